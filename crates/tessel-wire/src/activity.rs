@@ -1,4 +1,4 @@
-//! What a node is busy with, for an operator. It is sampled, and cut to a few lines.
+//! What a node is busy with, for an operator. It is sampled, and limited to a few lines.
 
 use std::sync::Arc;
 
@@ -12,13 +12,13 @@ pub const LINES: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
-    /// From when the gateway is sent a commit until it knows that it succeeded.
+    /// The time from a commit's arrival at the gateway until the gateway knows that it succeeded.
     pub latency: Histogram,
-    /// Of the hosts led here, hottest first.
+    /// The hot keys of the hosts that are led here, hottest first.
     pub hot: Vec<Hot>,
-    /// Of the gateway's workers, oldest first.
+    /// The running transactions of the gateway's workers, oldest first.
     pub oldest: Vec<Running>,
-    /// The most crowded first.
+    /// The keys that transactions are parked on, those with the most first.
     pub parked: Vec<Parking>,
 }
 
@@ -48,8 +48,8 @@ impl Histogram {
     }
 }
 
-/// How often commits have lately tried to change a key, and how often they came with an outdated
-/// read of it. A bag or queue goes by its head.
+/// How often commits have recently tried to change a key, and how often they had read an outdated
+/// version of it. A bag or queue is identified by its head.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hot {
     pub key: Key,
@@ -58,7 +58,7 @@ pub struct Hot {
 }
 
 impl Hot {
-    /// What they are ranked by.
+    /// The figure by which hot keys are ranked.
     pub fn heat(&self) -> f32 {
         self.writes_per_s + self.conflicts_per_s
     }
@@ -78,7 +78,7 @@ pub struct Running {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     Body,
-    /// It is waiting for an answer, perhaps in line.
+    /// It is waiting for an answer, perhaps in a wait queue.
     Reading,
     Committing,
 }
@@ -89,7 +89,8 @@ pub struct Parking {
     pub key: Key,
     /// An estimate, if the node has thousands of parks.
     pub count: u64,
-    /// Whose has been parked the longest, and for how long on its present connection.
+    /// The worker whose transaction has been parked longest, and for how long on its present
+    /// connection.
     pub first: Worker,
     pub longest_us: u64,
 }
@@ -97,7 +98,7 @@ pub struct Parking {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Worker {
     pub session: SessionId,
-    /// Known once it has held a reference.
+    /// Known once the worker has held a reference.
     pub process: Option<Arc<Process>>,
 }
 

@@ -41,7 +41,7 @@ number! {
     NodeId(u32), "{}"
 }
 number! {
-    /// An owner of variables. It has the number of the node it was made for.
+    /// A shard of the variables. It has the number of the node that it was created for.
     HostId(u32), "{}"
 }
 number! {
@@ -85,7 +85,8 @@ impl Timestamp {
 
 /// A variable of any [`Shape`](crate::Shape).
 ///
-/// Its maker numbers it, so making one needs no message and no identity is used twice.
+/// The worker that creates a variable numbers it, so creating one needs no message and no id is
+/// used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VarId {
     pub host: HostId,
@@ -179,7 +180,7 @@ pub struct TxId {
     pub seal: u64,
 }
 
-/// A transaction's age in wound-wait, kept across retries until it commits or parks. The smaller
+/// A transaction's age in wound-wait, kept across reruns until it commits or parks. The smaller
 /// priority is the older, and wins.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -1,4 +1,4 @@
-//! Sizes that workers keep to and nodes enforce.
+//! The size limits that workers respect and nodes enforce.
 
 /// One encoded value.
 pub const VALUE_BYTES: usize = 1 << 20;

@@ -1,4 +1,4 @@
-//! Everything that one node says to another.
+//! The messages between nodes.
 
 use std::sync::Arc;
 
@@ -8,8 +8,8 @@ use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
 use crate::{ClusterMap, HostId, TxId, reclaim, replica};
 
-/// Never delivered twice. It may be lost, or overtaken by much, only if its link breaks, and both
-/// nodes learn of a break by the time that they next hear each other.
+/// A message is never delivered twice. It may be lost, or overtaken by much later ones, only if its
+/// link breaks. Both nodes learn of a break by the time that they next hear each other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
     ToHost(ToHost),
@@ -18,7 +18,8 @@ pub enum PeerMessage {
     /// The epoch of the sender's map. Whoever has the newer map sends it to the other.
     Epoch(u64),
     Map(Arc<ClusterMap>),
-    /// The sender cannot reach all these participants, so will the receiver find out the outcome?
+    /// Asks the receiver to recover this transaction, because the sender cannot reach all its
+    /// participants.
     Recover(TxId, Vec<HostId>),
     Reclaim(reclaim::Message),
     /// From the directory's leader. Gets `Present`.

@@ -1,4 +1,4 @@
-//! Who may ask for what.
+//! The roles of callers, and which requests each may make.
 
 use std::fmt;
 
@@ -8,7 +8,7 @@ use crate::HostId;
 use crate::handshake::Hello;
 use crate::worker::{Park, Request};
 
-/// What a caller has proved itself to be. Each may do all that the one before may.
+/// The role that a caller has proved that it has. Each may do everything that the one before may.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
     /// Runs transactions, and reads the map and the status.
@@ -16,7 +16,7 @@ pub enum Role {
     Worker,
     /// Also founds the cluster, changes its map and gives orders.
     Operator,
-    /// Also links to nodes, and answers calls.
+    /// Also links to other nodes, and sends them peer messages.
     Node,
 }
 
@@ -35,7 +35,7 @@ impl fmt::Display for Role {
 }
 
 impl Hello {
-    /// The least role that may say this.
+    /// The lowest role that may send this.
     pub fn needs(&self) -> Role {
         match self {
             Self::Worker | Self::LocalWorker | Self::Map => Role::Worker,
@@ -46,7 +46,8 @@ impl Hello {
 }
 
 impl Request {
-    /// The least role that may ask this. There is no wildcard, so a new request must be placed.
+    /// The lowest role that may ask this. The match has no wildcard, so each new request must be
+    /// given a role.
     pub fn needs(&self) -> Role {
         match self {
             Self::Override { .. } | Self::OverrideSeed(_) | Self::Condemn(_) | Self::Backup(..) => {

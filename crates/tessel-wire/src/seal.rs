@@ -1,9 +1,10 @@
-//! Ids that cannot be mistyped or borrowed.
+//! Ids that cannot be mistyped or used by another session.
 //!
-//! - A commit's id is **sealed** to its participants. With any other list it is no id at all, so no
-//!   one can have a commit decided by some of its hosts, or by a stranger.
-//! - A session's id is a one-way digest of its **secret**, which only its receipts carry. Knowing a
-//!   commit's id lets anyone ask after it, and no one else have it forgotten.
+//! - A commit's id is **sealed** to its participants: it includes a digest of their list. With any
+//!   other list the id is invalid. So no client can have a commit decided by only some of its
+//!   hosts, or by another host.
+//! - A session's id is a one-way digest of its **secret**, which only its receipts carry. Anyone
+//!   who knows a commit's id can ask for its outcome, but only its session can release it.
 
 use std::hash::Hasher;
 

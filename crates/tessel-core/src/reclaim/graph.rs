@@ -1,8 +1,8 @@
 //! The subgraph that one collection has read, and the marking of it.
 //!
-//! A variable is *in scope* once a suspect is known to lead to it. The references to it that are left
-//! over when the edges within the scope are taken from its counts come from outside. Any scope is safe,
-//! since a smaller one only leaves more references outside.
+//! A variable is *in scope* once a suspect is known to lead to it. Subtracting the edges within the
+//! scope from its reference counts leaves the references from outside. Any scope is safe, since a
+//! smaller one only leaves more references outside.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use crate::rules::Rule;
 
 const CHUNK: usize = 4096;
 
-/// A vertex's place in its graph.
+/// A vertex's index in its graph.
 pub type Index = u32;
 
 /// The best reason that has been found to keep a variable. Marking passes it along every edge.
@@ -25,9 +25,10 @@ pub enum Mark {
     Garbage,
     /// Only a worker or a host that has long been silent may reach it, so it belongs on disk.
     PossiblyLive,
-    /// It was used during the collection, or whoever may reach it has only just gone silent.
+    /// It was used during the collection, or a worker or host that may reach it has only just gone
+    /// silent.
     Unsure,
-    /// A worker that is heard holds it.
+    /// A worker that has been heard from recently holds it.
     Held,
     /// A name, or a variable in memory that is outside the scope, refers to it.
     Stored,
@@ -35,10 +36,10 @@ pub enum Mark {
 
 pub struct Vertex {
     pub var: VarId,
-    /// Nothing until its host has described it.
+    /// `None` until its host has described it.
     pub residence: Option<Residence>,
     pub born: Timestamp,
-    /// The hosts that may refer to it, as a place in [`Graph::host_lists`].
+    /// The hosts that may refer to it, as an index into [`Graph::host_lists`].
     hosts: u32,
     pub edges: SmallVec<[Index; 2]>,
     /// The references to it that have been counted and not yet accounted for.
@@ -58,7 +59,7 @@ pub struct Vertex {
 
 #[derive(Default)]
 pub struct Graph {
-    /// A hash table, or one vector, would stop the node each time that it grew.
+    /// A hash table or a single vector would stall the node each time that it grew.
     indexes: BTreeMap<VarId, Index>,
     chunks: Vec<Vec<Vertex>>,
     host_lists: IndexSet<Vec<HostId>, FxBuildHasher>,
@@ -87,7 +88,8 @@ impl Vertex {
         self.spilled = add(self.spilled, counts.spilled);
     }
 
-    /// What the references from outside the scope make it, once every edge has been discounted.
+    /// The mark that references from outside the scope give it, once every edge has been
+    /// subtracted.
     pub fn outside_mark(&self) -> Mark {
         match self {
             Self { is_named: true, .. } | Self { in_memory: 1.., .. } => Mark::Stored,
@@ -131,7 +133,8 @@ impl Graph {
         })
     }
 
-    /// Takes in the first page of a variable. `all_hosts` may refer to one that has no list.
+    /// Records the first page of a variable. If the variable has no list of referrers, `all_hosts`
+    /// may refer to it.
     pub fn describe(&mut self, index: Index, it: Description, all_hosts: &[HostId]) {
         let mut hosts = it.referrers;
         if it.born == Timestamp::NEVER && Rule::UnlistedAsksEveryHost.kept() {
@@ -159,13 +162,14 @@ impl Graph {
         &self.host_lists[self[index].hosts as usize]
     }
 
-    /// Takes a vertex's edges from the counts of their targets. Returns how much work that was.
+    /// Subtracts a vertex's edges from the counts of their targets. Returns how much work that was.
     pub fn discount_edges(&mut self, from: Index) -> usize {
         let Vertex { var, residence, .. } = self[from];
         let edges = if self[from].is_candidate() { self[from].edges.len() } else { 0 };
         for edge in 0..edges {
             let to = self[from].edges[edge];
-            // A faulty worker can store a reference unlisted. That must not cancel a counted one.
+            // A faulty worker can store a reference without listing it. That must not cancel a
+            // counted one.
             let is_counted = || self.hosts(to).binary_search(&var.host).is_ok();
             if self[to].is_candidate() && (is_counted() || !Rule::OnlyCountedRefsCancel.kept()) {
                 let Vertex { in_memory, spilled, .. } = &mut self[to];

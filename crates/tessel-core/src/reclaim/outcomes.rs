@@ -1,8 +1,8 @@
 //! Dropping the outcome records that no worker is left to release.
 //!
-//! A host keeps the record of a commit until the commit's worker releases it, which a worker that
-//! is killed never does. A host's collector notices records that have outlasted a whole period, asks
-//! the other hosts about their sessions, and drops them under these rules:
+//! A host keeps the record of a commit until the commit's worker releases it, which a killed worker
+//! never does. A host's collector notices records that have lasted a whole period, asks the other
+//! hosts about their sessions, and drops them under these rules:
 //!
 //! - A session enrols before its first commit, and stays enrolled until it is known to have ended.
 //!   So a session that has a record, and that no host has enrolled, is gone.
@@ -13,9 +13,10 @@
 //!   needs the records, or does not answer, is asked alone until that changes.
 //! - The worker may have left the id of a commit with another process. So a host logs how far it has
 //!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
-//! - A slow message can enrol a session that is gone, at a host that has already been asked. But that host
-//!   moved its clock past the commits' births before it answered. So an enrolment from before a commit's birth
-//!   was there whenever the hosts were asked about the commit, and only such a one tells `resolve` anything.
+//! - A slow message can enrol a session that is gone, at a host that has already been asked. But
+//!   that host moved its clock past the commits' births before it answered. So an enrolment from
+//!   before a commit's birth was present whenever the hosts were asked about the commit, and
+//!   `resolve` relies only on such an enrolment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +31,7 @@ use crate::Time;
 use crate::rules::Rule;
 use crate::state::{SpeculativeState, State};
 
-/// The most sessions that one host follows. Any others wait until these are forgotten.
+/// The most sessions that one host tracks. Any others wait until these are forgotten.
 const MAX_SESSIONS: usize = 1 << 16;
 
 /// For how many periods the outcomes of a session that is gone can still be resolved.
@@ -43,7 +44,7 @@ impl Default for Retention {
     }
 }
 
-/// One host's old records. Losing this only keeps them for longer.
+/// One host's old records. Losing this state only means that they are kept for longer.
 #[derive(Default)]
 pub struct Orphans {
     /// The records that there were a period ago, of sessions that are not enrolled here.
@@ -57,7 +58,7 @@ struct Orphan {
     commits: Vec<TxId>,
     /// A host that needs the records, or did not answer.
     needed_by: Option<HostId>,
-    /// When every host had said that it does not.
+    /// When every host had answered that it does not need the records.
     gone_since: Option<Time>,
 }
 

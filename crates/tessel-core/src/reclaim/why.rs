@@ -6,8 +6,8 @@ use tessel_wire::{HostId, VarId};
 use super::Site;
 use crate::state::{State, Variable};
 
-/// A host counts its references to a variable, but must search for where they are: through at most this many
-/// variables and pages of each host, as commits wait meanwhile.
+/// A host counts its references to a variable, but must search to find where they are. It searches
+/// at most this many variables and pages of each host, because commits wait meanwhile.
 const SEARCH: usize = 50_000;
 const SHOWN: usize = 20;
 
@@ -34,7 +34,7 @@ fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
     why.names.extend(entries.take(SHOWN.saturating_sub(why.names.len())).cloned());
 }
 
-/// Nothing if it gave up.
+/// Returns `None` if the search gave up.
 fn find_referrers(var: VarId, state: &State, why: &mut Why) -> Option<()> {
     let (heap, mut budget) = (state.heap(), SEARCH);
     let counts = heap.references().counts(var);

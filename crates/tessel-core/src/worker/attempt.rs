@@ -1,10 +1,11 @@
 //! What each operation means, given what the attempt has seen and changed so far.
 //!
-//! An operation either completes, or changes nothing and says what it must learn first. It is then
-//! simply run again, so operations that are joined cannot disturb each other halfway.
+//! An operation either completes, or changes nothing and returns what it must first ask a host. It
+//! is then simply run again, so concurrent operations cannot disturb each other halfway.
 //!
-//! Everything that the body is told comes from the view. The one thing that is not asked first is a
-//! *presumed* deduction: it tells the body nothing, and only the commit checks it.
+//! Everything that the body is told comes from the attempt's view. The only operation that does not
+//! ask first is a *presumed* deduction, which tells the body nothing and is checked only by the
+//! commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -18,7 +19,7 @@ use super::{Error, Hold, Items, Stop};
 
 /// Why an operation did not complete.
 pub enum Halt {
-    /// Ask these, and run it again.
+    /// Ask for these keys, and run the operation again.
     Ask(Vec<(Key, Want)>),
     Stop(Stop),
 }
@@ -39,10 +40,10 @@ const RETRY: Halt = Halt::Stop(Stop::Retry);
 pub struct Attempt {
     pub view: View,
     pub changes: Changes,
-    /// On whatever it has created, or read or written a reference to.
+    /// The holds on every variable that the attempt has created, or read or written a reference to.
     pub holds: Vec<Hold>,
-    /// Whether a deduction may go ahead without asking, and the bounds that such ones count on.
-    /// They are not in the view: only the commit finds out whether they hold.
+    /// Whether a deduction may proceed without asking, and the bounds that such deductions rely on.
+    /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
     pub presumed: BTreeMap<Key, Bounds>,
 }
@@ -116,7 +117,7 @@ impl Attempt {
                 Some(const { &Content::Count(0) })
             }
             Some(Shape::Table) => Some(&*EMPTY),
-            // Its first content is among the changes.
+            // A new timer's first content is among the changes.
             Some(Shape::Timer(_)) => (key.index == 0).then_some(&*EMPTY),
             None => match self.view.known(key).and_then(|known| known.exact.as_ref()) {
                 Some(content) => content.as_ref(),
@@ -165,7 +166,7 @@ impl Attempt {
         Ok(stored.checked_add(added).ok_or(Error::Overflow(key))?)
     }
 
-    /// Where the stored count must be for `amount` more to be taken.
+    /// The bounds that the stored count must be within for `amount` more to be taken.
     fn needed(&self, key: Key, amount: i64) -> Result<Bounds, Error> {
         check_amount(amount)?;
         let min = amount.checked_sub(self.added(key)?).ok_or(Error::Overflow(key))?;
@@ -289,7 +290,7 @@ impl Attempt {
     }
 }
 
-/// Runs `operation` on each key, gathering what they all need into one round.
+/// Runs `operation` on each key, and gathers all that they need to ask into one round.
 pub fn each<T>(keys: &[Key], operation: impl Fn(Key) -> Result<T, Halt>) -> Result<Vec<T>, Halt> {
     let (mut results, mut asks) = (Vec::new(), Vec::new());
     for &key in keys {

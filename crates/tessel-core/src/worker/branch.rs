@@ -13,9 +13,9 @@ use super::{Error, Items, OperationId, Stop, Tx};
 
 /// The start of a part of a body that may be abandoned. Dropping it keeps what that part wrote.
 pub struct Branch {
-    /// None if the branch's writes cannot be told from others'.
+    /// `None` if the branch's writes cannot be separated from those of concurrent futures.
     start: Option<Savepoint>,
-    /// Whether something outside the branch has retried, which is not the branch's to clear.
+    /// Whether something outside the branch has retried. The branch must not clear that retry.
     outer_retry: bool,
     paused: Option<Pause>,
     /// The operations that it started are those from `operations_from` on, and those in
@@ -24,7 +24,7 @@ pub struct Branch {
     earlier_operations: Vec<Range<OperationId>>,
 }
 
-/// How the attempt stood when a branch last had to wait.
+/// The state of the attempt when a branch last had to wait.
 struct Pause {
     savepoint: Savepoint,
     mutations: u64,
@@ -89,7 +89,8 @@ impl Tx {
         }
     }
 
-    /// Starts a branch by hand. Nothing else may use the attempt, except between [`Self::step`]s.
+    /// Starts a branch that the caller drives by hand. Nothing else may use the attempt, except
+    /// between [`Self::step`]s.
     pub fn branch(&self) -> Branch {
         let now = self.pause();
         let outer_retry = now.as_ref().is_some_and(|now| now.retried);

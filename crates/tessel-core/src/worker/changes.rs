@@ -1,4 +1,4 @@
-//! What an attempt would write. Every mutation can be undone, latest first, when a branch is abandoned.
+//! The writes of an attempt. Each can be undone, latest first, when a branch is abandoned.
 
 use std::collections::BTreeMap;
 
@@ -18,9 +18,9 @@ pub enum Change {
 #[derive(Default)]
 pub struct Traffic {
     pub puts: Vec<Value>,
-    /// Of the stored items in the view.
+    /// How many of the stored items in the view have been taken.
     pub stored_taken: usize,
-    /// Of `puts`. Such a put and its take cancel out.
+    /// How many of `puts` have been taken again. Such a put and its take cancel out.
     pub own_taken: usize,
 }
 
@@ -134,7 +134,7 @@ impl Changes {
     }
 
     /// Undoes every mutation since `to`. Returns the stored items of bags that are no longer taken,
-    /// each by its place in the view.
+    /// each by its index in the view.
     pub fn roll_back(&mut self, to: Savepoint) -> Vec<(VarId, usize)> {
         let mut untaken = Vec::new();
         while self.undo.len() > to.0 {
@@ -157,8 +157,8 @@ impl Changes {
         untaken
     }
 
-    /// The keys of existing variables that are changed, each with the lock that this calls for.
-    /// A take calls for none, since its reservation is one.
+    /// The keys of existing variables that are changed, each with the lock that the change needs. A
+    /// take needs none, since its reservation is a lock.
     pub fn accesses(&self) -> impl Iterator<Item = (Key, Access)> {
         let cells = self.cells.iter().map(|(&key, change)| match change {
             Change::Set(_) => (key, Access::WRITE),

@@ -1,4 +1,4 @@
-//! The name of a commit whose outcome its caller did not wait for.
+//! The id of a commit whose outcome its caller did not wait for.
 
 use std::fmt;
 use std::str::FromStr;
@@ -13,9 +13,10 @@ use super::Error;
 /// a mistyped id is refused rather than answered wrongly.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct InDoubt {
-    /// Any other cluster would say, wrongly, that it never committed.
+    /// The cluster is recorded because any other cluster would wrongly say that the commit never
+    /// happened.
     pub cluster: ClusterId,
-    /// The commit.
+    /// The commit's id.
     pub id: TxId,
     /// Its participants.
     pub hosts: Vec<HostId>,

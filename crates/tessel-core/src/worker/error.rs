@@ -1,4 +1,4 @@
-//! The ways that an operation or a call can end short of its result.
+//! The ways in which an operation or a call can end without its result.
 
 use tessel_wire::{ClusterId, HostId, Key, VarId};
 
@@ -76,7 +76,7 @@ pub enum Stop {
 /// Why a call has no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure<E> {
-    /// The body's own error, which it came to from a state that really was.
+    /// The body's own error, which it reached from a state that really existed.
     #[error(transparent)]
     Body(E),
     /// Nothing was applied.

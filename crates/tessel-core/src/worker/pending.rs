@@ -1,5 +1,5 @@
-//! A call's hold on the session: a request it awaits, or a body it runs. Dropping either is enough
-//! to clean up, so it makes no difference how a call ends.
+//! Guards for what a call has open in the session: a request that it awaits, or a body that it
+//! runs. Dropping a guard cleans up, so it makes no difference how a call ends.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -71,7 +71,7 @@ impl Worker {
 }
 
 impl Pending {
-    /// Stops waiting for a commit. Unless this returns a doubt, it is never applied.
+    /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
     pub fn give_up(mut self) -> Option<InDoubt> {
         let id = self.id.take()?;
         self.worker.update(|session, _| session.give_up(id))

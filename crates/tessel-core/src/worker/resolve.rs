@@ -26,7 +26,7 @@ impl Worker {
     pub async fn resolve(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
         let found = loop {
             match self.ready().await {
-                // Here it would be mistaken for "not applied".
+                // Returning this error would be mistaken for "not applied".
                 Err(Error::Unreachable(_)) => {}
                 ready => break ready?.cluster,
             }
@@ -46,7 +46,8 @@ impl Worker {
         }
     }
 
-    /// The first participant nearly always settles it. Any host may have the session enrolled.
+    /// The first participant can nearly always explain the refusal. Failing that, any host may have
+    /// the session enrolled.
     async fn explain_refusal(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
         let of_participants = self.ask_in_turn(doubt, doubt.hosts.clone()).await?;
         if of_participants != Resolution::Forgotten {
@@ -59,7 +60,7 @@ impl Worker {
         self.ask_in_turn(doubt, map.hosts.keys().copied().filter(is_other).collect()).await
     }
 
-    /// Gives `Forgotten` if all these hosts answer, and none of them knows.
+    /// Returns `Forgotten` if all these hosts answer, and none of them knows the outcome.
     async fn ask_in_turn(&self, doubt: &InDoubt, hosts: Vec<HostId>) -> Result<Resolution, Error> {
         let mut otherwise = Ok(Resolution::Forgotten);
         for host in hosts {

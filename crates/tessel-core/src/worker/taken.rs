@@ -1,8 +1,8 @@
 //! Telling a host which items of a bag or queue an attempt has been given already.
 //!
-//! Listing them all in every ask would cost time quadratic in their number. So an attempt that has
-//! many asks for an item just above its last, and lists only the few that it has there. It sends the
-//! whole list only when the host has no free item in that window.
+//! Listing them all in every ask would take time quadratic in their number. So an attempt that has
+//! many items asks for one just above its last, and lists only the few that it has in that window.
+//! It sends the whole list only when the host has no free item there.
 
 use std::collections::BTreeSet;
 

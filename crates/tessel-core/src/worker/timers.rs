@@ -21,7 +21,7 @@ impl Tx {
         self.write(timer.head(), delivery.to_cell())
     }
 
-    /// What a timer is armed to do. There is nothing once it has fired or been cancelled.
+    /// What a timer is armed to do, or `None` once it has fired or been cancelled.
     pub async fn pending(&self, timer: VarId) -> Result<Option<Delivery>, Stop> {
         Ok(Delivery::of(&self.read(timer.head()).await?))
     }

@@ -1,10 +1,12 @@
-//! What an attempt has seen.
+//! The **view**: everything that an attempt has seen.
 //!
-//! - An answer enters the view only when its interval and those of all the conditions already there share a
-//!   timestamp. So whatever the body has been shown was all true at once.
+//! - An answer enters the view only if its validity interval shares a timestamp with those of all
+//!   the read conditions already there. So everything that the body has been shown was true at
+//!   once.
 //! - Everything from one host is from one term.
-//! - A speculative value has no interval, so a view that has one has only what came with it, from its batch.
-//! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
+//! - A speculative value has no validity interval. So a view that has one contains only the answers
+//!   that came with it from its batch.
+//! - Nothing leaves the view, because what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +26,7 @@ pub struct Sighting {
     pub key: Key,
     pub want: Want,
     pub seen: Seen,
-    /// The end of its interval.
+    /// The end of its validity interval.
     pub until: Timestamp,
     pub term: Term,
     /// Which of the attempt's rounds brought it.
@@ -34,7 +36,7 @@ pub struct Sighting {
 }
 
 impl Sighting {
-    /// Whether the answer is one that the question can have.
+    /// Whether the answer is a possible one for the question.
     pub fn is_apt(&self) -> bool {
         if let (Want::Item { taken }, Found::Busy) = (&self.want, &self.seen.found) {
             return taken.window.is_some();
@@ -71,17 +73,19 @@ impl Sighting {
 
 /// What is known of one key that the body asked about.
 pub struct Known {
-    /// What to park on: the version of the exact answer, or else of the first.
+    /// The version to park on: that of the exact answer, or else of the first answer.
     pub version: Timestamp,
     /// Since when an exact answer was true. This is after its version only for a table's purged value.
     since: Timestamp,
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
-    /// Its content once that is known exactly, which is none if it does not exist.
+    /// The key's content, once that is known exactly. The inner `None` means that it does not
+    /// exist.
     pub exact: Option<Option<Content>>,
     pub bounds: Bounds,
-    /// If it is a head, the stored items seen so far, by index and in the order they came.
+    /// If the key is a head, the stored items seen so far with their indexes, in the order of
+    /// arrival.
     pub items: Vec<(u64, Value)>,
     pub taken: TakenIndexes,
     /// If it is a table's head, the listings seen so far, by where they start.
@@ -90,13 +94,13 @@ pub struct Known {
 
 struct HostView {
     term: Term,
-    /// Each with the end of its interval. Only ever appended to.
+    /// The read conditions, each with the end of its validity interval. The list only grows.
     conditions: Vec<(ReadCondition, Timestamp)>,
     /// The lowest of those ends.
     until: Timestamp,
 }
 
-/// A request that some hosts stretch their intervals to `at`.
+/// A request that some hosts extend their validity intervals to `at`.
 pub struct Extension {
     at: Timestamp,
     /// Each host, and how many conditions it had.
@@ -125,7 +129,8 @@ impl View {
         self.keys.get(&key)
     }
 
-    /// Whether what it has seen may never come true, so that only a commit can settle it.
+    /// Whether the attempt has seen a value that may never come true, so that only a commit can
+    /// confirm it.
     pub fn has_speculative_value(&self) -> bool {
         self.has_speculative_value
     }
@@ -134,7 +139,7 @@ impl View {
         self.keys.is_empty()
     }
 
-    /// Fails if it can take in no other round.
+    /// Fails if the view can admit no further round of answers.
     pub fn is_open(&self) -> Result<(), Stop> {
         if self.has_speculative_value && Rule::SpeculativeValuesComeAlone.kept() {
             Err(Stop::Conflict)
@@ -166,7 +171,7 @@ impl View {
         Some((Extension { at, hosts }, queries.collect()))
     }
 
-    /// Stretches the intervals that were asked about, and no others: more may have come meanwhile.
+    /// Extends only the intervals that were asked about, since more may have been added meanwhile.
     pub fn extend(
         &mut self,
         Extension { at, hosts }: Extension,
@@ -197,7 +202,7 @@ impl View {
         Ok(())
     }
 
-    /// Takes in an answer that needs no extension.
+    /// Admits an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
         self.has_speculative_value |= new.seen.found.left_by().is_some();
         self.has_unconfirmed |= !new.is_confirmed;
@@ -270,7 +275,7 @@ impl View {
         }
     }
 
-    /// Whether a host gave it all in one answer, and so from one state.
+    /// Whether the whole view came in one answer from one host, and so from one state.
     pub fn is_one_answer(&self) -> bool {
         self.hosts.len() == 1 && !self.many_rounds
     }
@@ -284,7 +289,7 @@ impl View {
         !self.has_unconfirmed
     }
 
-    /// Whether these answers, one from each host read, all confirm it.
+    /// Whether these answers, one from each host that was read, all confirm the view.
     pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
         self.hosts.values().zip(answers).all(|(host, answer)| {
             matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
@@ -304,14 +309,15 @@ impl View {
 }
 
 impl Known {
-    /// Returns whether it is news. Joined reads may bring the same answer twice.
+    /// Returns whether the answer is new. Concurrent reads may bring the same answer twice.
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
         self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
         let content = match (seen.found, want) {
             (Found::Value(value) | Found::SpeculativeValue { value, .. }, _) => {
                 Some(Content::Value(value))
             }
-            // The host says that there is no other item, which must agree with those we have.
+            // The host says that there is no other item, which must agree with the items already
+            // seen.
             (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
                 return Err(Stop::Conflict);
             }
@@ -347,7 +353,7 @@ impl Known {
     }
 }
 
-/// A leader shows mutations before they are durable, and the next may not have them.
+/// A leader shows mutations before they are durable, and the next leader may not have them.
 fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
     if earlier != later && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
 }

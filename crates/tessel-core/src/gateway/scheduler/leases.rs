@@ -45,8 +45,8 @@ impl Scheduler {
         is_due
     }
 
-    /// The calls whose age was capped, but would be accepted now: a worker may notice a failover
-    /// before its new node does. They start afresh.
+    /// The calls whose claimed age was capped, but would be accepted now. That happens when a
+    /// worker notices a failover before its new node does. These calls start afresh.
     pub fn misjudged(&self, clock: &Clock, now: Time) -> Vec<Eviction> {
         let capped = self.calls.iter().filter(|(_, call)| call.locks.is_age_capped);
         capped
@@ -73,8 +73,9 @@ impl Scheduler {
                 overrun.insert((claimed, call.conn));
             }
         }
-        // A silent worker's queued calls go too, or each would hold up its queue when its lock came.
-        // On a starved machine most workers are silent at once, so one pass finds the calls of all.
+        // A silent worker's queued calls are evicted too. Otherwise each would hold up its wait
+        // queue when it was granted its lock. On a starved machine most workers are silent at once,
+        // so one pass finds the calls of all of them.
         let mut idle = BTreeMap::<ConnId, BTreeSet<Priority>>::new();
         for (&claimed, &Call { conn, idle_timeout, .. }) in &self.calls {
             if silent.contains(&conn)

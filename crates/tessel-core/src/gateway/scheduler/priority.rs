@@ -2,7 +2,7 @@
 //! out.
 //!
 //! A priority is a timestamp, and the older call wins. Workers may lie, so the gateway accepts only
-//! an age that it has seen pass.
+//! an age that it has itself seen elapse.
 //!
 //! - A priority that is new to the gateway has its age capped at [`timing::MAX_CLAIMED_AGE`]. So a call
 //!   that has waited that long is ahead of every forged priority that is yet to come.
@@ -21,15 +21,15 @@ use crate::{Clock, Time, timing};
 /// Why a call needs a priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
-    /// It reads, or asks for its first lock.
+    /// The call reads, or asks for its first lock.
     Read,
-    /// It commits without holding any lock. With its claimed age it would pass the read barriers
-    /// that hosts raised while it waited to be sent.
+    /// The call commits without holding any lock. With its claimed age it would pass the read
+    /// barriers that hosts raised while it waited to be sent.
     Commit,
-    /// It has been woken. Its claimed priority was drawn when it parked, and with that age it would
-    /// take the items reserved for calls that are about to commit.
+    /// The call has been woken. Its claimed priority was drawn when it parked, and with that age it
+    /// would take the items reserved for calls that are about to commit.
     Wake,
-    /// It has overrun its hold limit, and goes to the back of every wait queue.
+    /// The call has overrun its hold limit, and goes to the back of every wait queue.
     Overrun,
 }
 

@@ -30,10 +30,11 @@ use crate::{Time, timing};
 /// Up to this many requests blocked on a key are retried whenever the key is notified.
 const MAX_UNPACED_BLOCKED: usize = 16;
 
-/// When a transaction left its gateway, as nearly as all its hosts can agree.
+/// The time at which a transaction left its gateway, as nearly as all its hosts can agree on it.
 ///
-/// It is the later of the id's time and the priority's. Either alone can predate the barrier and let a
-/// new commit through: an id may have waited for admission, and a retry keeps its first priority.
+/// It is the later of the id's time and the priority's. Either alone can predate the barrier and
+/// let a new commit through: an id may have waited for admission, and a rerun keeps its first
+/// priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct SendOrder(Timestamp, TxId);
 
@@ -181,7 +182,7 @@ impl Barriers {
         true
     }
 
-    /// Has `key` come back from [`Self::next_retry`] at `time`, unless it is to come back already.
+    /// Makes [`Self::next_retry`] return `key` at `time`, unless a retry is scheduled already.
     #[cfg(feature = "sabotage")]
     pub fn retry_later(&mut self, key: Key, time: Time) {
         if self.retries.iter().all(|&(_, other)| other != key) {

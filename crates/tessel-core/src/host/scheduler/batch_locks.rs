@@ -10,12 +10,13 @@ use crate::host::participant::View;
 use crate::host::request::Wait;
 
 impl Scheduler {
-    /// A retry that could join a batch has read nothing yet, so it holds no lock while it waits behind
-    /// an older transaction. Otherwise each of its keys would grow a queue as long as the longest.
+    /// A rerun that could join a batch has read nothing yet, so it holds no lock while it waits
+    /// behind an older transaction. Otherwise each of its keys would grow a queue as long as the
+    /// longest.
     ///
-    /// It checks every key before it locks any, and yields its locks at most once an instant. Taking
-    /// and releasing a lock notifies the key, so two queries of one priority could otherwise wake
-    /// each other for ever.
+    /// The rerun checks every key before it locks any, and yields its locks at most once at any
+    /// instant. Taking and releasing a lock notifies the key, so two queries of one priority could
+    /// otherwise wake each other for ever.
     pub(super) fn stand_back(
         &mut self,
         priority: Priority,

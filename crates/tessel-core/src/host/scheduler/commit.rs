@@ -1,4 +1,4 @@
-//! The scheduler's say in a commit.
+//! The scheduler's policy for commits.
 //!
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
 //! may wait for them. A prepare is refused instead, because the older transaction may be waiting for

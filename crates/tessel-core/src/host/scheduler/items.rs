@@ -1,8 +1,8 @@
 //! Reserving the items of bags and queues for consumers.
 //!
-//! An item is a key, and a reservation is a lock on it: it expires, and yields to an older priority.
-//! A bag reserves a different item for each consumer, so that they do not conflict. A queue can offer
-//! only its front, so its consumers wait in the queue of its head.
+//! An item is a key, and a reservation is a lock on that key, so it expires and yields to an older
+//! priority. A bag reserves a different item for each consumer, so that they do not conflict. A
+//! queue can offer only its front item, so its consumers wait in the wait queue of its head key.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -59,10 +59,10 @@ impl Reservations {
     }
 }
 
-/// Until when a query with speculative takes waits for a free item, rather than wound a holder or
-/// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
-/// The query is attempted again as a whole, so the consumer takes from an earlier branch if that has
-/// gained an item meanwhile.
+/// The deadline until which a query with speculative takes waits for a free item, rather than wound
+/// a holder or leave a take unanswered. The query is a first attempt that holds nothing, so no call
+/// is waiting for it. It is attempted again as a whole, so the consumer takes from an earlier
+/// branch if that has gained an item meanwhile.
 pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
     query
         .asks()
@@ -71,7 +71,7 @@ pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
         .map(|_| arrived + timing::SPECULATIVE_TAKE_TIMEOUT)
 }
 
-/// Where a consumer waits for an item of a bag. It conflicts with no one there.
+/// Where a consumer waits for an item of a bag. It conflicts with no other request there.
 fn wait_for_item(ask: &Ask) -> Wait {
     Wait::Queued(ask.key, Access::empty())
 }

@@ -1,8 +1,9 @@
 //! Large commits, which enter the log one at a time.
 //!
 //! A log is replicated in order, so each large entry delays every reply and every wakeup that is
-//! logged after it. A gateway limits only the large commits that it sends itself. So the leader has a
-//! large commit wait here while earlier large ones are not yet durable, and small commits pass it.
+//! logged after it. A gateway limits only the large commits that it sends itself. So the leader
+//! makes a large commit wait here while earlier large ones are not yet durable, and small commits
+//! pass it.
 //!
 //! - Only large parts are counted, so no stream of small commits can starve a large one.
 //! - The waiting commits go oldest first. They wait only for the log, never for a transaction.
@@ -50,7 +51,7 @@ impl LargeCommits {
         self.waiting.insert((proposal.priority, asker), proposal);
     }
 
-    /// Whether [`Self::next_ready`] has a commit to give.
+    /// Whether [`Self::next_ready`] would return a commit.
     pub fn is_ready(&self) -> bool {
         !self.waiting.is_empty() && self.has_room()
     }

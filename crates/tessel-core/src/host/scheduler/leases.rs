@@ -18,14 +18,15 @@ use crate::{Time, timing};
 pub struct Lease {
     /// The node that sent its last query.
     gateway: NodeId,
-    /// When it was last granted a lock, and when its gateway was last reminded since.
+    /// When the transaction was last granted a lock, and when its gateway was last reminded since
+    /// then.
     since: Time,
     reminded_at: Option<Time>,
     /// The locks that it was granted. Older transactions may have taken some of them since.
     pub locks: Vec<(Key, Access)>,
     /// Its queries that are in locks' wait queues.
     pub queued: Vec<Asker>,
-    /// When it last [yielded](super::batch_locks) its locks.
+    /// When the transaction last [yielded](super::batch_locks) its locks.
     yielded_at: Option<Time>,
 }
 

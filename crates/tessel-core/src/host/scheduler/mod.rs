@@ -3,9 +3,10 @@
 //! It may delay a request or a vote, refuse with `Conflict`, or choose which item of a bag a consumer
 //! gets. It sees the kernel only through a [`View`], so a mistake here costs speed and never safety.
 //!
-//! The rule of progress is wound-wait (Rosenkrantz, Stearns and Lewis, 1978): an older transaction
-//! takes [`locks`] from younger ones, and a younger one waits in the [`queue`]. Locks last as long as
-//! their [`leases`]. A [`barrier`] lets a busy counter be read, and [`items`] are reserved for consumers.
+//! Progress rests on wound-wait (Rosenkrantz, Stearns and Lewis, 1978): an older transaction takes
+//! [`locks`] from younger ones, and a younger one waits in the [`queue`]. Locks last as long as
+//! their [`leases`]. A [`barrier`] lets a busy counter be read, and [`items`] are reserved for
+//! consumers.
 //!
 //! There is no deadlock. A request waits only for older priorities, for intents, and for read
 //! barriers, which wait only for intents. A prepare waits for none of these, and its vote waits only
@@ -112,7 +113,7 @@ impl Scheduler {
         self.messages.drain(..)
     }
 
-    /// Has the key's waiters try again.
+    /// Makes the key's waiters try again.
     pub fn notify(&mut self, key: Key) {
         self.notified.push(key);
     }

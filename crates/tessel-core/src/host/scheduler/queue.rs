@@ -63,7 +63,7 @@ impl Waiters {
         self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
     }
 
-    /// The queries that have been blocked for too long. No lease ends these.
+    /// The queries that have been blocked for too long. No lease covers these.
     fn timed_out(&mut self, now: Time) -> Vec<Asker> {
         if now < self.next_sweep() {
             return Vec::new();
@@ -92,7 +92,7 @@ enum Stage {
 }
 
 impl Scheduler {
-    /// Takes in a new request, and returns it if it is to be attempted now.
+    /// Receives a new request, and returns it if it is to be attempted now.
     pub fn submit(&mut self, asker: Asker, work: Work, now: Time) -> Option<Pending> {
         if let Some(delay) = self.push_delay(&work) {
             self.waiters.delayed.insert((now + delay, asker), work);
@@ -106,14 +106,15 @@ impl Scheduler {
             }
             None
         } else if self.waiters.by_asker.contains_key(&asker) {
-            // A gateway repeats its queries after a broken link. The first copy is still waiting.
+            // A gateway repeats its queries after a broken link. The original query is still
+            // waiting.
             None
         } else {
             Some(Pending { asker, work, arrived: now, waited: None })
         }
     }
 
-    /// Notes that a request has been answered, or else has it wait at `wait`.
+    /// Records that a request has been answered, or else makes it wait at `wait`.
     pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, now: Time) {
         let Pending { asker, work, arrived, waited } = pending;
         let priority = priority_of(&work);
@@ -204,8 +205,8 @@ impl Scheduler {
         tidied
     }
 
-    /// Ends the leases and the waits that have run out. A gateway that still wants a request that
-    /// is dropped sends it again, and its priority gets it its place back.
+    /// Ends the leases and the waits that have expired. If a gateway still wants a dropped request
+    /// it sends it again, and the request's priority restores its position.
     pub fn expire(&mut self, detector: &mut Detector, now: Time) {
         self.waiters.timed_out(now).into_iter().for_each(|asker| self.cancel(asker));
         let Sweep { expired, reminders } = self.leases.sweep(detector, now);
@@ -216,7 +217,8 @@ impl Scheduler {
         }
     }
 
-    /// The next request whose deadline has come or whose delay is over, or a large commit whose turn it is.
+    /// The next request whose deadline has come or whose delay is over, or a large commit that may
+    /// now be logged.
     pub fn next_due(&mut self, now: Time) -> Option<Pending> {
         if let Some(&(deadline, asker)) = self.waiters.deadlines.first()
             && deadline <= now

@@ -1,4 +1,4 @@
-//! The scheduler's say in a read: which locks it takes, and how long it waits.
+//! The scheduler's policy for reads: which locks a read takes, and how long it waits.
 
 use std::ops::RangeInclusive;
 
@@ -71,8 +71,8 @@ impl Scheduler {
             || !barrier::is_overtaken(key, arrived, view)
     }
 
-    /// A queued reader may not keep others out, since the older transaction that it waits for may be
-    /// one of them.
+    /// A queued reader must not keep other transactions out, since the older one that it waits for
+    /// may be among them.
     fn reopen_barrier(&mut self, reader: Asker) {
         self.notified.extend(self.barriers.reopen(reader));
     }

@@ -51,8 +51,8 @@ pub struct Machine {
     /// How far its clock is from the others'.
     skew: u64,
     inbox: VecDeque<Packet>,
-    /// In the term that it serves: its writes that are yet to settle, and the rounds that are yet to
-    /// be checked, each with the newest term that had been served when it was asked for.
+    /// For the term that it serves: its unsettled writes, and its unconfirmed read index rounds.
+    /// Each round has the newest term that had been served when it was requested.
     term: Term,
     writes: VecDeque<(Position, Link)>,
     rounds: VecDeque<(u64, Term)>,
@@ -63,7 +63,7 @@ pub struct Group {
     pub rng: Rng,
     pub machines: Vec<Machine>,
     pub history: History,
-    /// The chance that a leader writes in a millisecond, and that it checks its lead.
+    /// The chance that a leader writes in a millisecond, and that it starts a read index round.
     pub load: f64,
     pub loss: f64,
     /// The most that a packet or a flush takes. A few packets take far longer, if any are lost.

@@ -1,4 +1,4 @@
-//! The workload, and the judge of it.
+//! The workload, and its checker.
 //!
 //! Each write is a link in one chain: it has the next number, and a mark that no other write has.
 //! The head variable holds the latest link, so any state says which history it belongs to.

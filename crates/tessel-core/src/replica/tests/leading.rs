@@ -1,4 +1,4 @@
-//! How long failover and hand-back take on the made-up clock, and what a leader sends.
+//! How long failover and leader transfer take in simulated time, and what a leader sends.
 
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
@@ -7,7 +7,7 @@ use super::disk::Image;
 use super::group::{Group, Packet};
 use super::{A, B, C};
 
-/// The longest that a loaded host goes without a stand-in after `fault` strikes its home.
+/// The longest that a loaded host goes without an interim leader after `fault` strikes its home.
 fn worst_failover(fault: fn(&mut Group)) -> u64 {
     let failover = |seed| {
         let mut group = Group::running(seed);

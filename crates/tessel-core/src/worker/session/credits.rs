@@ -1,13 +1,13 @@
 //! Making new calls wait, before their bodies run, until the gateway has room for them.
 //!
-//! The gateway grants each session a number of **credits**, as in Breakwater (Cho et al., OSDI 2020).
-//! A call starts only while the session has fewer requests outstanding than that. A waiting call has
-//! no priority, id or reads that could grow stale, so it costs the cluster nothing and can be
-//! cancelled without a word to anyone.
+//! The gateway grants each session a number of **credits**, as in Breakwater (Cho et al., OSDI
+//! 2020). A call starts only while the session has fewer requests outstanding than that. A waiting
+//! call has no priority, id or reads that could grow stale, so it costs the cluster nothing and can
+//! be cancelled without any message.
 //!
 //! - Only a call's start waits. Reruns, woken bodies and commits go ahead at once.
 //! - Parked calls and running bodies use no credit, so calls cannot deadlock over credits.
-//! - The kinds of transaction take turns, and each kind is served oldest first. A backlog of one
+//! - The kinds of transaction are served round-robin, and each kind oldest first. A backlog of one
 //!   kind therefore does not hold up the others.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +17,7 @@ use tessel_wire::limits;
 
 use crate::{Time, timing};
 
-/// Tells apart the calls that run different code.
+/// Distinguishes the calls that run different code.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Kind(pub u64);
 
@@ -75,7 +75,7 @@ impl Credits {
         }
     }
 
-    /// Keeps a credit from the waiting calls, for a call that is about to make a request.
+    /// Withholds a credit from the waiting calls, for a call that is about to make a request.
     pub fn reserve(&mut self, now: Time) {
         if !self.waiting.is_empty() {
             self.reservations.push_back(now + timing::KEEPALIVE);

@@ -1,6 +1,7 @@
 //! Asking again, a few at a time, for large answers that the node had no room for.
 //!
-//! Asked for all at once they would all be fetched again, and most of them turned away again.
+//! If the worker asked for them all at once, the node would fetch them all again and turn most away
+//! again.
 
 use std::collections::VecDeque;
 
@@ -8,13 +9,14 @@ use tessel_wire::RequestId;
 
 use crate::{Time, timing};
 
-/// So many of the largest values fit in what a node keeps for a worker.
+/// This many of the largest values fit in the space that a node keeps for a worker.
 const AT_ONCE: usize = 6;
 
 #[derive(Default)]
 pub struct DeferredReads {
     waiting: VecDeque<RequestId>,
-    /// Oldest first, with when each was let go.
+    /// The requests that have been sent again, oldest first, each with the time at which it was
+    /// sent.
     out: VecDeque<(RequestId, Time)>,
 }
 
@@ -37,7 +39,7 @@ impl DeferredReads {
         self.note_back(id);
     }
 
-    /// Moves those whose lock has come to `unsent`.
+    /// Moves the requests that may now be sent again to `unsent`.
     pub fn let_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
         if self.out.front().is_some_and(|&(_, since)| now - since >= timing::LARGE_READ_TIMEOUT) {
             self.out.clear();

@@ -1,19 +1,21 @@
-//! Telling a stalled node from a slow answer.
+//! Distinguishing a stalled node from a slow answer.
 //!
-//! Silence earns a ping, and an unanswered ping a hang-up. The wait for the answer is counted in
-//! ticks, so however long the worker is itself paused, the node is blamed for one tick of it.
+//! After a silence the worker pings its node, and if the ping goes unanswered it hangs up. The wait
+//! for the answer is counted in ticks, so a pause of the worker itself counts as only one tick
+//! against the node.
 //!
-//! A **watched** node is one whose stalls the driver reports. Its silence means little, so its workers
-//! keep no short timers. From a stall until it answers a ping, it is treated like any other.
+//! A **watched** node is one whose stalls the driver reports. Its silence means little, so its
+//! workers keep no short timers. After a stall it is treated like any other node until it answers a
+//! ping.
 //!
 //! An idle worker that holds references pings its node now and then. If it stayed on a dead
 //! connection it would count as silent, and older garbage at its hosts could not be deleted.
 //!
-//! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
-//! together they would take the CPU that the line needs to move.
+//! A query may wait for seconds in a wait queue behind thousands of others. Its worker's pings grow
+//! further apart, because together they would take the CPU that the queue needs to move.
 //!
-//! The workers of a starved node must not all leave it together, to swamp the next. So each session
-//! has ticks of its own length for a ping, a little shorter than the usual.
+//! The workers of a starved node must not all leave it together and overload the next. So each
+//! session's ticks are shorter than usual by a different small amount while a ping is outstanding.
 
 use std::mem;
 use std::time::Duration;
@@ -24,8 +26,9 @@ use crate::{Time, timing};
 const MAX_TICKS_QUEUED: u32 = 16;
 /// The ticks of silence before a watched node is pinged. Its answer says if a host is unreachable.
 const TICKS_WHEN_WATCHED: u32 = 10;
-/// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
-/// A parked call cannot afford that, so while there is one, a ping gets only twice what the last took.
+/// The ticks allowed for a ping's answer. They double with each hang-up, in case every node is just
+/// busy. A parked call cannot afford that, so while there is one, a ping gets only twice as long as
+/// the last one took.
 const MIN_PING_TICKS: u32 = timing::PING_TICKS;
 const MAX_PING_TICKS: u32 = 80;
 
@@ -47,17 +50,18 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Health {
-    /// How much shorter this session's ticks are while a ping is out.
+    /// How much shorter this session's ticks are while a ping is outstanding.
     jitter: Duration,
     /// The start of the silence, or the last tick of it.
     since: Time,
-    /// Whether a request has left since the node was last heard, even one since cancelled.
+    /// Whether a request has been sent since the node was last heard, even if it was then
+    /// cancelled.
     owed: bool,
     /// The ticks left, while the node owes an answer to a ping.
     ticks_left: Option<u32>,
     /// The ticks that the outstanding ping has taken so far, or else that the last one took.
     ticks_taken: u32,
-    /// The ticks of silence that earn the next ping, if the last request sent was a query.
+    /// The ticks of silence before the next ping, if the last request sent was a query.
     ticks_in_line: Option<u32>,
     max_silence: Option<Duration>,
     ping_ticks: u32,
@@ -90,19 +94,21 @@ impl Health {
         (self.since, self.owed, self.ticks_left) = (now, false, None);
     }
 
-    /// A request is out. If the node owed nothing, the silence so far was no fault of its own.
+    /// Records that a request is outstanding. If none was before, the silence so far does not count
+    /// against the node.
     pub fn asked(&mut self, now: Time) {
         if !mem::replace(&mut self.owed, true) && self.ticks_left.is_none() {
             self.since = now;
         }
     }
 
-    /// A new request has left.
+    /// Records that a new request has been sent.
     pub fn sent(&mut self, is_query: bool) {
         self.ticks_in_line = is_query.then_some(1);
     }
 
-    /// The node owes a prompt word: a pong, or the welcome on a new connection.
+    /// Records that the node must answer promptly, with a pong or with the welcome on a new
+    /// connection.
     fn probe(&mut self, has_parks: bool, now: Time) {
         if self.ping_ticks == 0 || now - self.hung_up > timing::HANG_UP_MEMORY {
             self.ping_ticks = MIN_PING_TICKS;

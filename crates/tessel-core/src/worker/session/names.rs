@@ -1,4 +1,4 @@
-//! The ids that a worker makes up. None needs a message, and none is ever made twice.
+//! The ids that a worker generates. None needs a message, and none is ever generated twice.
 
 use tessel_wire::{HostId, Priority, Secret, SessionId, Timestamp, TxId, VarId};
 
@@ -15,7 +15,7 @@ pub struct Names {
 
 impl Names {
     pub fn new(seed: u64) -> Self {
-        // Everyone sees the session and the maker, so neither may lead back to the secret.
+        // The session id and the maker are public, so neither may reveal the secret.
         let secret = Secret(seed);
         let (session, maker) = (secret.session(), scramble(secret.session().0));
         Self { session, secret, maker, variables_made: 0, clock: Clock::default() }
@@ -47,7 +47,7 @@ impl Names {
 
     pub fn variable(&mut self, host: HostId) -> VarId {
         self.variables_made += 1;
-        // Maker 0 is kept for the variables that hosts are born with.
+        // Maker 0 is reserved for the variables that every host starts with.
         let maker = self.maker.wrapping_add(self.variables_made >> u32::BITS).max(1);
         VarId { host, maker, serial: self.variables_made as u32 }
     }

@@ -1,8 +1,8 @@
 //! Telling hosts that they may forget a commit.
 //!
-//! A release costs no packet of its own if anything else is sent within a second. It is not
-//! acknowledged, so the recent ones are repeated on the next connection. Losing one costs a host a
-//! little memory and nothing more.
+//! A release needs no packet of its own if anything else is sent within a second. It is not
+//! acknowledged, so the recent ones are repeated on the next connection. A lost release only costs
+//! a host a little memory.
 
 use std::collections::VecDeque;
 
@@ -12,13 +12,15 @@ use tessel_wire::worker::{Receipt, Request};
 
 use crate::{Time, timing};
 
-/// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
+/// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
+/// its speed.
 const MAX_KEPT: usize = 4_000;
 
 #[derive(Default)]
 pub struct Releases {
-    /// Oldest first, each with when its commit was known. Its hosts are kept beside it: memory that
-    /// is freed seconds later has left the cache, and is the next to be handed out.
+    /// The recent releases, oldest first, each with the time at which its commit was known. The
+    /// hosts are stored inline, because memory that is freed seconds later has left the cache and
+    /// is the next to be allocated.
     recent: VecDeque<(Time, Receipt, SmallVec<[HostId; 4]>)>,
     /// How many of them have been sent on this connection.
     sent: usize,
@@ -44,7 +46,8 @@ impl Releases {
         })
     }
 
-    /// The node has brought a host's answer. Its own word is not enough: it may have been removed.
+    /// Records that the node has delivered a host's answer. The node's own answer would not be
+    /// enough, since it may have been removed from the cluster.
     pub fn note_service(&mut self, now: Time) {
         while self.sent > 0
             && (self.recent[0].0 + timing::RELEASE_KEPT < now || self.recent.len() > MAX_KEPT)

@@ -30,8 +30,8 @@ impl Session {
         while let Some(call) = self.credits.start_next(self.outstanding(), now) {
             self.woken.push(call);
         }
-        // While requests are out, a timer that is too early is left to fire. Otherwise it would wake
-        // a sleeping process for nothing, so it is moved once it draws near.
+        // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
+        // would wake a sleeping process for nothing, so it is moved once it draws near.
         let next = self.next_timer(now);
         let is_idle = self.awaited == 0 && self.link == Link::Up;
         let is_put_off = is_idle && (self.timer < now + timing::TIMER_SLACK || next == Time::NEVER);
@@ -81,7 +81,7 @@ impl Session {
             let id = self.unsent.pop_front().expect("there is one to send");
             let open = self.open.get_mut(&id).expect("an unsent request is open");
             if let Some(conflict) = open.unenrolled(&self.holds) {
-                // It was made for an earlier connection. Its rerun enrols this one.
+                // The request was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;
             }
@@ -117,7 +117,7 @@ impl Session {
         })
     }
 
-    /// Whether it has been without a node for so long that calls fail.
+    /// Whether the session has been without a node for so long that calls fail.
     pub(super) fn is_unreachable(&self, now: Time) -> bool {
         self.link != Link::Up && now - self.lost >= timing::CONNECT_TIMEOUT
     }

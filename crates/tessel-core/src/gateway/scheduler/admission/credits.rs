@@ -1,17 +1,17 @@
-//! Dealing the budget out to the sessions.
+//! Dividing the gateway's budget among the sessions, as credits.
 //!
 //! Every message to a worker says how many requests it may have outstanding before its new calls
-//! wait. The busy sessions share twice the budget equally, so that the gateway always has the next
-//! request at hand. Requests that are only waiting earn extra credits, so that they do not hold up
-//! their session's other calls.
+//! wait. The busy sessions share twice the budget equally, so that the gateway always has a next
+//! request ready. A session gets extra credits for requests that are only waiting, so that they do
+//! not hold up its other calls.
 
 use rustc_hash::FxHashMap;
 use tessel_wire::limits;
 
 use crate::io::ConnId;
 
-/// A session may start this many calls beyond twice what it has outstanding. So idle sessions hoard
-/// no credits, which they might all spend at one moment.
+/// A session may start this many calls beyond twice what it has outstanding. So idle sessions
+/// cannot accumulate credits and then all spend them at once.
 const BURST: usize = 16;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
@@ -19,12 +19,13 @@ const BLOCKED_ALLOWANCE: usize = 256;
 /// What an unanswered request costs its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {
-    /// It is being worked on, or waits only for the budget. It uses a credit.
+    /// The request is being worked on, or waits only for the budget. It uses a credit.
     Active,
-    /// It waits in the queue for a lock, or for a slow host. It uses a credit once the allowance
-    /// for such requests is spent, so that those queues are bounded.
+    /// The request waits for a lock, or for a slow host. It uses a credit once the allowance for
+    /// such requests is spent, so that those queues are bounded.
     Blocked,
-    /// It waits for a host that is down, or in a queue that has stopped moving. It uses no credit.
+    /// The request waits for a host that is down, or in a queue that has stopped moving. It uses no
+    /// credit.
     Stuck,
 }
 
@@ -101,8 +102,8 @@ impl Accounts {
         credits as u32
     }
 
-    /// Takes the sessions that can start nothing, though they are owed more credits and have no
-    /// active request whose answer would bring those.
+    /// Takes the sessions that are owed more credits, but can start nothing and have no active
+    /// request whose response would deliver them.
     pub fn take_short(&mut self, budget: usize) -> Vec<ConnId> {
         let mut short = std::mem::take(&mut self.maybe_short);
         short.sort();

@@ -2,20 +2,21 @@
 //!
 //! Past the cluster's capacity, more requests in flight only make each of them slower. So a new
 //! call's first request waits here until the budget has room. The budget is a congestion
-//! [window](Window), counted in requests to hosts. It is dealt out to the sessions as
+//! [window](Window), counted in requests to hosts. It is divided among the sessions as
 //! [credits](credits), so nearly all of a backlog waits in the workers, and little of it here.
 //!
 //! - Work that is under way never waits: reruns, later reads, commits that rely on reads, and woken
 //!   calls. It is counted all the same, and so is recovery.
-//! - The sessions are served in turn, by start-time fair queueing. One that floods delays only itself.
-//!   That holds at each gate, though some gates move more slowly than others.
+//! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
+//!   only itself. That holds at each [`Gate`], though some gates move more slowly than others.
 //! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or a
 //!   hot key does not hold up the calls that do not need it.
-//! - Each node has a window of its own, so one that is swamped is spared while the rest are not
-//!   slowed. Large commits have a limit in bytes for each host, and small ones pass them.
-//! - Each new call at a host whose lock queues are long makes them longer, if it conflicts. So while
-//!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent there.
-//! - A request that waits here has had no effect. To drop it is as if it had never been sent.
+//! - Each node has its own window, so an overloaded node is sent less while the others are not
+//!   slowed. Large commits have a limit in bytes for each host, and small commits pass them.
+//! - If a host's wait queues are long, each new call that conflicts makes them longer. So while
+//!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent
+//!   there.
+//! - A request that waits here has had no effect, so dropping it is the same as never sending it.
 
 mod credits;
 #[cfg(test)]
@@ -40,22 +41,23 @@ use crate::io::ConnId;
 use crate::{Time, timing};
 
 const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initial: 32.0 };
-/// The gateways of a small cluster share at least this much. So few requests cause no long queue, and
-/// sending fewer would not help a machine that is slow for some other reason.
+/// The gateways of a small cluster have at least this budget in total. So few requests cause no
+/// long queue, and sending fewer would not help a machine that is slow for some other reason.
 const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
-/// A node is contended once this many reruns wait there: from the whole cluster, as far as each gateway
-/// can tell from its share. The share has limits, and a node's own gateway has the largest.
+/// A node is **contended** once this many reruns from the whole cluster wait there. Each gateway
+/// estimates that from its own share. The share has limits, and a node's own gateway has the
+/// largest.
 const CONTENDED_RERUNS: usize = 1152;
 const CONTENDED_SHARE: RangeInclusive<usize> = 24..=128;
 /// What a gateway may have in flight at a contended node. Calls that need no hot key still get through.
 const CONTENDED_WINDOW: usize = 4;
 /// A commit of this size is large.
 const LARGE_BYTES: usize = 32 << 10;
-/// No more large commits go to a host while this much of them is on its way there.
+/// No more large commits go to a host while this many bytes of them are in flight to it.
 const MAX_LARGE_BYTES: usize = 4 << 20;
 
-/// What a request is waiting for.
+/// A **gate** is what a request is waiting for. Each gate has its own queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Gate {
     /// Only room in the budget. Requests at the other gates need that too.
@@ -90,7 +92,7 @@ struct Large {
 #[derive(Clone, Debug)]
 struct Entry {
     state: State,
-    /// What it costs its session.
+    /// What the request costs its session.
     usage: Use,
 }
 
@@ -139,7 +141,7 @@ impl Destination {
 #[derive(Clone, Debug)]
 pub struct Admission {
     budget: Window,
-    /// The work in flight that is no worker's request.
+    /// The work in flight that no worker requested, such as recovery.
     background: usize,
     nodes: FxHashMap<NodeId, Destination>,
     large_bytes: FxHashMap<HostId, usize>,
@@ -152,7 +154,8 @@ pub struct Admission {
     arrivals: u64,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
-    /// The keys for which a request for locks has lately ended, and when. Their queues are moving.
+    /// The keys for which a request for locks has recently ended, and when. Their wait queues are
+    /// moving.
     moved_at: FxHashMap<Key, Time>,
     swept_at: Time,
 }
@@ -179,7 +182,7 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Takes in a worker's request of `bytes`, and hands it back if it may start now.
+    /// Receives a worker's request of `bytes`, and returns it if it may start now.
     pub fn submit(
         &mut self,
         caller: Caller,
@@ -257,7 +260,7 @@ impl Admission {
         self.gate_tags.values_mut().for_each(|tags| _ = tags.remove(&conn));
     }
 
-    /// Takes in the queueing delay of a round trip to `node`.
+    /// Records the queueing delay of a round trip to `node`.
     pub fn observe(&mut self, node: NodeId, delay: Duration, now: Time) {
         self.budget.observe(delay, now);
         self.node(node).window.observe(delay, now);
@@ -307,7 +310,7 @@ impl Admission {
             let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
                 continue;
             };
-            // A lock's queue that moves is backpressure, however long it is.
+            // A wait queue that is moving counts as backpressure, however long it is.
             let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
             let is_stuck = (*is_query && now - *at > timing::STUCK_AFTER && !is_moving())
                 || (is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)));
@@ -321,7 +324,8 @@ impl Admission {
             if waiting.is_empty() { Default::default() } else { transport.oldest_votes() };
         for (caller, usage) in waiting {
             let State::Started(mut started) = self.entries[&caller].state.clone() else { continue };
-            // A commit keeps its place at each host that owes it a vote, so a slow host is sent no more.
+            // A commit stays counted at each host that has yet to vote, so a slow host is sent no
+            // more.
             let (at, is_commit) = (started.at, usage == Use::Blocked && !started.is_query);
             let is_owed =
                 |host| is_commit && oldest_votes.get(&host).is_some_and(|&since| since <= at);
@@ -351,7 +355,7 @@ impl Admission {
         for host in hosts_of(&it.request) {
             match transport.sound_leader(host, now) {
                 Some(node) => full = full.or((!self.node(node).has_room()).then_some(node)),
-                // It goes on, to be told so.
+                // The request proceeds, so that it fails with `Unreachable`.
                 None if transport.is_unreachable(host, now) => return None,
                 None => return Some(Gate::Leader(host)),
             }
@@ -406,8 +410,9 @@ impl Admission {
         self.queues.entry(gate).or_default().insert(place, waiting);
     }
 
-    /// A request's place at a gate that may have fallen behind the virtual time. With its own tag it
-    /// would wait for all that any session has left there, so the sessions take turns from the front.
+    /// A request's position at a gate that may have fallen behind the virtual time. With its own
+    /// tag, the request would wait for everything that any session has queued there. So the
+    /// sessions alternate from the front of that queue.
     fn place_at(&mut self, gate: Gate, conn: ConnId, (tag, arrival): Place) -> Place {
         let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
         let front = front.map_or(tag, |&(front, _)| front);
@@ -452,7 +457,8 @@ impl Admission {
         request
     }
 
-    /// Takes a request out of the budget, and out of its nodes' windows but for the hosts to `keep`.
+    /// Takes a request out of the budget, and out of its nodes' windows except for the hosts to
+    /// `keep`.
     fn uncount(&mut self, started: &mut Started, keep: impl Fn(HostId) -> bool, now: Time) {
         self.budget.remove(std::mem::take(&mut started.cost), now);
         for (host, node) in &mut started.hosts {
@@ -525,7 +531,7 @@ fn as_large(request: &Request, bytes: usize) -> Option<Large> {
     Some(Large { host: *host, bytes })
 }
 
-/// A commit with references must not be overtaken by its worker's word that it has dropped them.
+/// A commit with references must not be overtaken by its worker's message that it has dropped them.
 fn has_no_refs(part: &Part) -> bool {
     part.refs().next().is_none()
 }

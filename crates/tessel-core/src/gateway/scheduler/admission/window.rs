@@ -1,18 +1,19 @@
 //! A congestion window: how much may be in flight, judged by the queueing delay in round trips.
 //!
-//! The law is that of TCP Vegas and Swift. The window grows while it is the limit and the delay is
-//! under a target, and shrinks while the delay is over it. The delay includes no wait for a disk or a
-//! lock, because sending less would not shorten those.
+//! The control law is that of TCP Vegas and Swift. The window grows while it is the limit and the
+//! delay is under a target, and shrinks while the delay is over the target. The delay excludes
+//! waits for a disk or a lock, because sending less would not shorten those.
 
 use std::time::Duration;
 
 use crate::{Time, timing};
 
-/// The share of a window that one interval can take away.
+/// The largest fraction of a window that one interval can take away.
 const MAX_CUT: f64 = 0.4;
-/// A delay that outlasts this many intervals at the least window is not this gateway's doing.
+/// A delay that lasts for this many intervals at the smallest window is not caused by this gateway.
 const INTERVALS_TO_REBASE: u32 = 5;
-/// What is left of the base delay after an interval in which the window was well above its least.
+/// The fraction of the base delay that remains after an interval in which the window was well above
+/// its minimum.
 const BASE_DECAY: f64 = 0.98;
 
 /// What a window aims for.
@@ -32,9 +33,10 @@ pub struct Window {
     base: Duration,
     /// The last interval's mean delay above the base, as a multiple of the target.
     load: f64,
-    /// How many intervals in a row have been over the target at the least window.
+    /// How many intervals in a row have been over the target at the smallest window.
     intervals_at_least: u32,
-    /// How much has finished lately. It settles at the amount that finishes in `MAX_BACKLOG`.
+    /// How much work has finished recently. It converges on the amount that finishes in
+    /// `MAX_BACKLOG`.
     finished: f64,
     interval: Interval,
 }
@@ -98,7 +100,7 @@ impl Window {
         self.interval.was_full = true;
     }
 
-    /// Takes in the queueing delay of one round trip. It counts for at most twice the target, so the
+    /// Records the queueing delay of one round trip. It counts as at most twice the target, so the
     /// mean is over the target only if most round trips are.
     pub fn observe(&mut self, delay: Duration, now: Time) {
         self.adjust(now);
@@ -116,7 +118,7 @@ impl Window {
             let used = self.limit.min(peak_in_flight as f64);
             self.limit = (used * (1.0 - MAX_CUT * (self.load - 1.0))).max(self.policy.least);
         } else if was_full {
-            // An equal step for every gateway is what brings them to equal shares.
+            // Every gateway adds the same step, which makes their shares converge.
             self.limit += 1.0;
         }
         self.finished /= 1.0 + (now - began).div_duration_f64(timing::MAX_BACKLOG);
@@ -131,7 +133,7 @@ impl Window {
         self.intervals_at_least = if is_squeezed { self.intervals_at_least + 1 } else { 0 };
         let Some(mean) = self.mean_delay() else { return };
         self.base = if self.intervals_at_least >= INTERVALS_TO_REBASE {
-            // Any more would squeeze the other gateways, which would then raise theirs.
+            // A higher base would squeeze the other gateways, which would then raise theirs.
             mean - self.policy.target
         } else if self.limit > 2.0 * self.policy.least {
             self.base.mul_f64(BASE_DECAY).min(mean)
