@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
+use tessel_node::in_parallel;
 use tessel_wire::reclaim::{Progress, Why};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
 use tessel_wire::{ClusterMap, HostId, NodeId, VarId};
@@ -165,16 +165,5 @@ pub fn newest_map(addresses: &[String], timeout: Duration) -> Result<Arc<Cluster
         let why = answers.iter().find_map(|answer| answer.as_ref().err());
         let why = why.map_or("no address was given".to_owned(), ToString::to_string);
         Error::NoNode { addresses: addresses.join(", "), why }
-    })
-}
-
-/// Runs `work` on a thread for each item, so that any number of paused nodes cost only one timeout.
-fn in_parallel<T: Send, R: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> R + Sync,
-) -> Vec<R> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a probe does not panic")).collect()
     })
 }

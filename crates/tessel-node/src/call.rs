@@ -133,8 +133,8 @@ fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Gives each item a thread, since each may wait long for its node.
-pub(crate) fn in_parallel<T: Send, R: Send>(
+/// Runs `work` on each item in its own thread, since each may wait long for its node.
+pub fn in_parallel<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {

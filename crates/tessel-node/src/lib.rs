@@ -31,7 +31,7 @@ mod stalls;
 mod system;
 mod unjoined;
 
-pub use call::{CallError, fetch_map, with_advice};
+pub use call::{CallError, fetch_map, in_parallel, with_advice};
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};
 pub use listener::Listener;

@@ -364,7 +364,7 @@ impl History {
     fn timestamp_batch_of(&mut self, member: TxId, timestamp: Timestamp) {
         let Some(&(batch, place)) = self.members.get(&member) else { return };
         for (id, &(_, other)) in self.members.iter().filter(|(_, it)| it.0 == batch) {
-            let commit = self.commits.get_mut(id).expect("a rider has left its worker");
+            let commit = self.commits.get_mut(id).expect("a batch member has left its worker");
             commit.show(Timestamp(timestamp.0 - place + other));
         }
     }

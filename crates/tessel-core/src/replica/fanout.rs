@@ -1,13 +1,14 @@
 //! Decides what a leader sends to which follower, and when. Nothing here affects safety.
 //!
-//! A commit needs only a majority, so a leader sends each entry and each lead check at once only to
-//! its quickest followers. The other voters are **spares**. A spare gets its entries in batches, in
-//! place of heartbeats. When an entry or a check takes longer than nine in ten round trips do, the
-//! leader sends it to the spares too. That is a hedged request, as in Dean and Barroso's "The Tail
-//! at Scale".
+//! A commit needs only a majority, so a leader sends each entry and each read index request at once
+//! only to its quickest followers. The other voters are **spares**. A spare gets its entries in
+//! batches, in place of heartbeats. When an entry or a check takes longer than nine in ten round
+//! trips do, the leader sends it to the spares too. That is a hedged request, as in Dean and
+//! Barroso's "The Tail at Scale".
 //!
-//! A follower gets a heartbeat only if it has been sent no entry for [`IDLE_HEARTBEAT_TICKS`], or has
-//! answered nothing for longer. Followers learn what is committed from the next append or heartbeat.
+//! A follower gets a heartbeat only if it has been sent no entry for [`IDLE_HEARTBEAT_TICKS`], or
+//! has answered nothing for longer. Followers learn what is committed from the next append or
+//! heartbeat.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -106,7 +107,7 @@ impl Follower {
 }
 
 impl LeaderState {
-    /// When the oldest entry or lead check that lacks a majority is late.
+    /// When the oldest entry or read index request that lacks a majority is late.
     fn late_at(&self) -> Time {
         self.waiting_since().map_or(Time::NEVER, |since| since + self.hedge_delay.get())
     }
@@ -121,7 +122,7 @@ impl LeaderState {
 }
 
 impl Replica {
-    /// Sends each follower the entries, lead check and heartbeat that it is due.
+    /// Sends each follower the entries, read index request and heartbeat that it is due.
     pub(super) fn fan_out(&mut self, ticks: bool, now: Time) {
         self.time_acknowledgements(now);
         let Some(leader_state) = &self.leader_state else { return };
@@ -166,7 +167,8 @@ impl Replica {
     fn send_entries(&mut self, node: NodeId, may_wait: bool, ticks: bool, now: Time) {
         let (end, is_replicating) =
             (self.end().index, self.progress(node).state == ProgressState::Replicate);
-        // What a spare lacks fits in one append, so after a failover it catches up in one round trip.
+        // What a spare lacks fits in one append, so after a failover it catches up in one round
+        // trip.
         let batch_bytes = SPARE_BATCH_BYTES.min(self.sizes.message_bytes / 2);
         let Some(follower) = self.follower(node) else { return };
         follower.flow.idle_ticks += usize::from(ticks);

@@ -37,7 +37,8 @@ const SMALL_BATCH_BYTES: usize = 2 << 10;
 /// A full batch gains nothing by waiting, so a few more may be uncommitted.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// A leader proposes nothing while its own disk lacks this many committed entries, or this many
-/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch up.
+/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch
+/// up.
 const MAX_UNFLUSHED_ENTRIES: usize = 512;
 const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
 
@@ -164,7 +165,7 @@ impl LeaderState {
         (self.asked_round > self.checked_round).then_some(self.asked_round)
     }
 
-    /// When the oldest entry or lead check that still lacks a majority was sent.
+    /// When the oldest entry or read index request that still lacks a majority was sent.
     pub fn waiting_since(&self) -> Option<Time> {
         let check = self.open_check().map(|_| self.asked_at);
         self.uncommitted.front().map(|proposed| proposed.at).into_iter().chain(check).min()

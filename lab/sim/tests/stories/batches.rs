@@ -17,7 +17,7 @@ fn batches_commit_many_times_a_round_and_starve_no_one() {
                 attempts.iter().filter(|it| !it.speculative_values.is_empty()).count();
             assert!(
                 speculative_values * 3 > attempts.len(),
-                "{speculative_values} drafts in {} attempts",
+                "{speculative_values} speculative values in {} attempts",
                 attempts.len()
             );
             Ok(())
