@@ -13,7 +13,8 @@ pub struct Fault {
     pub message: String,
 }
 
-/// The kinds of error. Each but `InDoubt`, `Forgotten` and `Internal` means that nothing was applied.
+/// The kinds of error. Each but `InDoubt`, `Forgotten` and `Internal` means that nothing was
+/// applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// The attempt has retried or met a conflict, so its body must stop. No caller sees this.

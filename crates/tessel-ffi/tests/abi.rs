@@ -1,4 +1,5 @@
-//! The C ABI, called as a careless client would. `clients/conformance` tests what transactions mean.
+//! The C ABI, called as a careless client would. `clients/conformance` tests what transactions
+//! mean.
 
 #![allow(unsafe_code, reason = "these tests call the C functions")]
 

@@ -33,7 +33,8 @@ pub use programs::{lab_program, server_program};
 pub use survey::{Survey, newest_map};
 pub use usage::Usage;
 
-/// Tries for about three seconds, since a killed process keeps its locks and ports until it is gone.
+/// Tries for about three seconds, since a killed process keeps its locks and ports until it is
+/// gone.
 fn retry_briefly<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
     (0..30).find_map(|tries| {
         thread::sleep(Duration::from_millis(7 * tries));

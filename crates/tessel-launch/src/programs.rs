@@ -1,7 +1,7 @@
 //! How `tessel` and `tessel-lab` find each other.
 //!
-//! They lie in one folder, and the second's name is the first's with `-lab` added. So two builds can
-//! share a folder, as `old` and `old-lab` beside `new` and `new-lab`, and are never mixed.
+//! They lie in one folder, and the second's name is the first's with `-lab` added. So two builds
+//! can share a folder, as `old` and `old-lab` beside `new` and `new-lab`, and are never mixed.
 
 use std::path::PathBuf;
 use std::{env, io};

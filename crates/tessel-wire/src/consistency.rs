@@ -15,6 +15,7 @@ pub enum Message {
     Ask { check: u64, index: u64 },
     /// To the leader. There is no digest if the follower could not take its state at that entry.
     Answer { check: u64, digest: Option<Digest> },
-    /// From the leader: what the check showed. It says nothing of a replica that is in neither list.
+    /// From the leader: what the check showed. It says nothing of a replica that is in neither
+    /// list.
     Verdict { check: u64, sound: Vec<NodeId>, divergent: Vec<NodeId> },
 }

@@ -130,7 +130,8 @@ impl VarId {
     }
 }
 
-/// Compares field by field, but as one number, so that a search among variables has no branch to mispredict.
+/// Compares field by field, but as one number, so that a search among variables has no branch to
+/// mispredict.
 impl Ord for VarId {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {

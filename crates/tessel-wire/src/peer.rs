@@ -24,7 +24,8 @@ pub enum PeerMessage {
     Reclaim(reclaim::Message),
     /// From the directory's leader. Gets `Present`.
     RollCall,
-    /// The epoch of the sender's map, and the configurations by which its hosts have finished moving.
+    /// The epoch of the sender's map, and the configurations by which its hosts have finished
+    /// moving.
     Present(u64, Vec<(HostId, Configuration)>),
     Timing(Timing),
 }

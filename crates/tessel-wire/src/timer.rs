@@ -1,8 +1,8 @@
 //! What the cell of a [timer](crate::Shape::Timer) holds.
 //!
-//! The cell is an empty value while the timer is not armed. Otherwise its bytes are a header that says
-//! when the timer is due, followed by the item's bytes. Its references are the target, followed by the
-//! item's references. So a timer keeps both alive as any variable would.
+//! The cell is an empty value while the timer is not armed. Otherwise its bytes are a header that
+//! says when the timer is due, followed by the item's bytes. Its references are the target,
+//! followed by the item's references. So a timer keeps both alive as any variable would.
 
 use std::iter::once;
 use std::ops::Add;
@@ -39,8 +39,8 @@ impl Add<Duration> for WallTime {
 pub enum Due {
     /// When the wall clock of the host's leader shows this time.
     At(WallTime),
-    /// This long after the write is applied. The host notes when that was, so the worker's clock plays
-    /// no part.
+    /// This long after the write is applied. The host notes when that was, so the worker's clock
+    /// plays no part.
     After(Duration),
 }
 

@@ -1,7 +1,9 @@
-//! The warning about a `Vec<u8>`, which `serde` stores as a list of numbers at up to twice its size.
+//! The warning about a `Vec<u8>`, which `serde` stores as a list of numbers at up to twice its
+//! size.
 //!
 //! The encoder could store such a list as bytes, but not every type could then read it back: an
-//! untagged enum would take it for text. So the program is told, and chooses [`Bytes`](crate::Bytes).
+//! untagged enum would take it for text. So the program is told, and chooses
+//! [`Bytes`](crate::Bytes).
 
 use std::any::type_name;
 use std::io::{self, Write};

@@ -1,13 +1,13 @@
-//! `or_else` over any number of branches. The branches are run one after another, and not nested, so
-//! their number costs neither stack nor the compiler's recursion limit.
+//! `or_else` over any number of branches. The branches are run one after another, and not nested,
+//! so their number costs neither stack nor the compiler's recursion limit.
 
 use crate::{Attempt, Tx};
 
 impl Tx {
     /// Runs `branch`, and if that retries, undoes its writes and returns `None`.
     ///
-    /// It turns any operation that waits into one that does not. As with [`or_else`](Self::or_else),
-    /// what the branch read still counts.
+    /// It turns any operation that waits into one that does not. As with
+    /// [`or_else`](Self::or_else), what the branch read still counts.
     pub fn optional<T>(
         &self,
         branch: impl AsyncFnOnce(&Tx) -> Attempt<T>,
@@ -15,7 +15,8 @@ impl Tx {
         self.or_else(async |tx| branch(tx).await.map(Some), async |_| Ok(None))
     }
 
-    /// Runs `branch` on each of `choices` in turn, until a run does not retry. Retries if they all do.
+    /// Runs `branch` on each of `choices` in turn, until a run does not retry. Retries if they all
+    /// do.
     ///
     /// For branches that are not alike there is [`or_else!`](crate::or_else).
     ///
@@ -59,7 +60,8 @@ impl Tx {
     }
 }
 
-/// [`Tx::or_else`] with any number of branches. It gives the result of the first that does not retry.
+/// [`Tx::or_else`] with any number of branches. It gives the result of the first that does not
+/// retry.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

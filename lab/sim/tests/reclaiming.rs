@@ -108,8 +108,9 @@ fn report_drops(world: &mut World, worker: usize) {
     world.run_for(ms(20));
 }
 
-/// Leaves worker 1 with the only handle on a variable of host 1, which refers to one of host 2. Returns
-/// the first, once host 1's collector has taken both snapshots and has asked every gateway but that worker's.
+/// Leaves worker 1 with the only handle on a variable of host 1, which refers to one of host 2.
+/// Returns the first, once host 1's collector has taken both snapshots and has asked every gateway
+/// but that worker's.
 fn collect_while_only_worker_1_holds(world: &mut World) -> Verdict<VarId> {
     let outer = make(world, 0, 1)?;
     make(world, 0, 2)?;
@@ -338,8 +339,9 @@ fn deliver_slow_commit(world: &mut World) -> Verdict {
     Ok(())
 }
 
-/// A dead worker's last commit is slow, and its gateway stops answering collectors. Host 2, where it
-/// got the reference, has retired it. Host 1 has not, but last heard from it before the variable was made.
+/// A dead worker's last commit is slow, and its gateway stops answering collectors. Host 2, where
+/// it got the reference, has retired it. Host 1 has not, but last heard from it before the variable
+/// was made.
 #[test]
 fn silent_are_revoked() {
     needs(Rule::SilentAreRevoked, 3, |world| {
@@ -360,8 +362,8 @@ fn silent_are_revoked() {
     });
 }
 
-/// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives up
-/// and moves to another node. So neither snapshot names the gateway that has the commit.
+/// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives
+/// up and moves to another node. So neither snapshot names the gateway that has the commit.
 #[test]
 fn late_enrolments_are_revoked() {
     needs(Rule::LateEnrolmentsAreRevoked, 3, |world| {
@@ -393,8 +395,9 @@ fn examines_host_2(packet: &Packet) -> bool {
     is_request(packet, Party::Host(HostId(2)), examines)
 }
 
-/// Two of node 1's questions for its own host come back to it late, by way of node 2: one from an earlier
-/// collection and one from this. Each takes a new snapshot, whose barrier has missed a read.
+/// Two of node 1's questions for its own host come back to it late, by way of node 2: one from an
+/// earlier collection and one from this. Each takes a new snapshot, whose barrier has missed a
+/// read.
 #[test]
 fn one_snapshot_per_host() {
     needs(Rule::OneSnapshotPerHost, 2, |world| {
@@ -422,8 +425,8 @@ fn one_snapshot_per_host() {
     });
 }
 
-/// Host 3's leader is cut off from its followers, and its clock is too slow for it to notice. The next
-/// leader stores a reference, while the old one still answers another host's collector.
+/// Host 3's leader is cut off from its followers, and its clock is too slow for it to notice. The
+/// next leader stores a reference, while the old one still answers another host's collector.
 #[test]
 fn validation_proves_lead() {
     needs(Rule::ValidationProvesLead, 5, |world| {
@@ -445,7 +448,8 @@ fn validation_proves_lead() {
     });
 }
 
-/// A backup has no lists, so in the restored cluster only host 2 knows that it refers to the variable.
+/// A backup has no lists, so in the restored cluster only host 2 knows that it refers to the
+/// variable.
 #[test]
 fn unlisted_asks_every_host() {
     needs(Rule::UnlistedAsksEveryHost, 2, |world| {
@@ -458,8 +462,8 @@ fn unlisted_asks_every_host() {
     });
 }
 
-/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4. No
-/// promise covers that, but what the worker reads there afterwards is still kept for it.
+/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4.
+/// No promise covers that, but what the worker reads there afterwards is still kept for it.
 #[test]
 fn enrol_in_each_term() {
     let story = || {
@@ -682,7 +686,8 @@ fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant(
     });
 }
 
-/// They are woken by a new leader's watch, by a read, by a commit and by a collection, on every replica.
+/// They are woken by a new leader's watch, by a read, by a commit and by a collection, on every
+/// replica.
 #[test]
 fn no_node_waits_for_its_disk_to_wake_a_variable() {
     holds(3, |world| {

@@ -1,5 +1,5 @@
-//! What to call the keys that a status lists: a [path](crate::path) from a name if one is found, and
-//! otherwise an id. `tessel get` takes either.
+//! What to call the keys that a status lists: a [path](crate::path) from a name if one is found,
+//! and otherwise an id. `tessel get` takes either.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;

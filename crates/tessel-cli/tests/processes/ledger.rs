@@ -80,7 +80,8 @@ impl Ledger {
         self.tellers.iter().map(|(teller, _)| teller.acknowledged()).collect()
     }
 
-    /// Checks a restored cluster against what the tellers had been told before and after its backup.
+    /// Checks a restored cluster against what the tellers had been told before and after its
+    /// backup.
     pub async fn audit_restored(auditor: &Tessel, before: &[u64], after: &[u64]) {
         let books: TVar<Books> = in_time(auditor.lookup("books")).await.unwrap();
         let (bins, tallies) = auditor.atomically(async |tx| books.read(tx).await).await.unwrap();

@@ -58,7 +58,8 @@ fn snapshots(rig: &Rig, index: usize) -> usize {
 #[test]
 fn dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts() {
     let mut rig = Rig::new(3);
-    // However slow the machine, the load outlasts the changes: a run that ends is followed by another.
+    // However slow the machine, the load outlasts the changes: a run that ends is followed by
+    // another.
     let mut changes = (0..10).peekable();
     while changes.peek().is_some() {
         let running = rig.nodes().iter().filter(|node| node.pid().is_some());

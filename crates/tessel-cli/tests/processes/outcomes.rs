@@ -136,7 +136,8 @@ async fn a_commit_left_in_doubt_resolves_to_what_happened_even_after_a_restart()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_reached_one_host_of_two_resolves_to_not_applied() {
     let (mut rig, worker, vars) = scene().await;
-    // Host 2's leader logs its yes, but no follower lives to read it, and the leader loses its disk.
+    // Host 2's leader logs its yes, but no follower lives to read it, and the leader loses its
+    // disk.
     let doubt = leave_in_doubt(&rig, &worker, &vars).await;
     rig.kill_all();
     std::fs::remove_dir_all(rig.node(1).dir()).unwrap();

@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 
 use crate::rig::{Rig, eventually};
 
-/// Runs `body` again and again, and returns the row that `status` then has in `list` with this kind.
-/// The body may be hot, or may park.
+/// Runs `body` again and again, and returns the row that `status` then has in `list` with this
+/// kind. The body may be hot, or may park.
 async fn row_for(
     rig: &Rig,
     (list, kind): (&str, &str),

@@ -73,8 +73,8 @@ impl Vertex {
         self.is_in_scope && self.residence.is_some_and(|it| it != Residence::Gone)
     }
 
-    /// Whether it is a suspect only for being new, and something refers to it. If it is garbage, then
-    /// so is its referrer, and some other suspect leads to both.
+    /// Whether it is a suspect only for being new, and something refers to it. If it is garbage,
+    /// then so is its referrer, and some other suspect leads to both.
     pub fn is_harmless(&self) -> bool {
         let is_new = self.residence == Some(Residence::Live) && self.born != Timestamp::NEVER;
         is_new && self.is_referred_to && !self.may_be_in_cycle

@@ -6,13 +6,13 @@
 //!
 //! - A session enrols before its first commit, and stays enrolled until it is known to have ended.
 //!   So a session that has a record, and that no host has enrolled, is gone.
-//! - A record is dropped only if it said "committed" before the hosts were asked, and none of them had
-//!   an undecided transaction of that session. Every participant had prepared the commit by then, so
-//!   every participant has decided it, and none will ask about it.
-//! - Both tests need the answer of every host, so nothing is dropped while one is absent. A host that
-//!   needs the records, or does not answer, is asked alone until that changes.
-//! - The worker may have left the id of a commit with another process. So a host logs how far it has
-//!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
+//! - A record is dropped only if it said "committed" before the hosts were asked, and none of them
+//!   had an undecided transaction of that session. Every participant had prepared the commit by
+//!   then, so every participant has decided it, and none will ask about it.
+//! - Both tests need the answer of every host, so nothing is dropped while one is absent. A host
+//!   that needs the records, or does not answer, is asked alone until that changes.
+//! - The worker may have left the id of a commit with another process. So a host logs how far it
+//!   has forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
 //! - A slow message can enrol a session that is gone, at a host that has already been asked. But
 //!   that host moved its clock past the commits' births before it answered. So an enrolment from
 //!   before a commit's birth was present whenever the hosts were asked about the commit, and
@@ -118,7 +118,8 @@ impl Orphans {
         self.unsettled().for_each(|(_, orphan)| orphan.gone_since = Some(now));
     }
 
-    /// Drops the records that have been kept for long enough, having first logged that they may be missing.
+    /// Drops the records that have been kept for long enough, having first logged that they may be
+    /// missing.
     pub fn forget(&mut self, keep: Retention, pace: Pace, now: Time, host: &mut SpeculativeState) {
         let is_due = |since: Time| now - since >= pace.0.saturating_mul(keep.0);
         let due = self.sessions.extract_if(.., |_, orphan| orphan.gone_since.is_some_and(is_due));
@@ -135,8 +136,8 @@ impl Orphans {
     }
 }
 
-/// Those of `sessions` that are enrolled at a host, or have a transaction prepared there, alone or as
-/// a member of a batch.
+/// Those of `sessions` that are enrolled at a host, or have a transaction prepared there, alone or
+/// as a member of a batch.
 pub fn needed(mut sessions: Vec<SessionId>, state: &State) -> Vec<SessionId> {
     let prepared = state.outcomes().filter_map(|(_, outcome)| match outcome {
         Outcome::Prepared(proposal) if Rule::ForgettingWaitsForDecisions.kept() => Some(proposal),

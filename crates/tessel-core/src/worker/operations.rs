@@ -6,7 +6,8 @@
 //! unfinished fails with [`Error::Unawaited`].
 //!
 //! Nothing is lost by an unfinished operation if the writes around it are discarded. So the rule
-//! does not apply to an attempt that retries or fails, nor to the operations of an abandoned branch.
+//! does not apply to an attempt that retries or fails, nor to the operations of an abandoned
+//! branch.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -99,8 +99,8 @@ impl Drop for Pending {
     }
 }
 
-/// A body that holds locks or reservations and is waiting for no response. While there is one, the gateway
-/// is told that this worker is not paused.
+/// A body that holds locks or reservations and is waiting for no response. While there is one, the
+/// gateway is told that this worker is not paused.
 pub struct Running {
     worker: Worker,
     since: Time,

@@ -75,7 +75,8 @@ impl Sighting {
 pub struct Known {
     /// The version to park on: that of the exact answer, or else of the first answer.
     pub version: Timestamp,
-    /// Since when an exact answer was true. This is after its version only for a table's purged value.
+    /// Since when an exact answer was true. This is after its version only for a table's purged
+    /// value.
     since: Timestamp,
     durable: bool,
     /// Whether a take found it empty.
@@ -263,8 +264,8 @@ impl View {
         self.hosts.keys().copied()
     }
 
-    /// What a commit needs of a condition. A bag or queue that was empty need only be empty again, however
-    /// many items have passed through it meanwhile.
+    /// What a commit needs of a condition. A bag or queue that was empty need only be empty again,
+    /// however many items have passed through it meanwhile.
     pub fn weaken(&self, condition: ReadCondition) -> ReadCondition {
         let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
         match condition {

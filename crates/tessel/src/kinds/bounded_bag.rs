@@ -77,8 +77,8 @@ impl<T> TBoundedBag<T> {
 }
 
 impl Tx {
-    /// Creates an empty bag on [`home`](Self::home) with room for `capacity` items, which must be at
-    /// least one. It comes to exist if the transaction commits.
+    /// Creates an empty bag on [`home`](Self::home) with room for `capacity` items, which must be
+    /// at least one. It comes to exist if the transaction commits.
     pub fn bounded_bag<T>(&self, capacity: u64) -> Attempt<TBoundedBag<T>> {
         if capacity == 0 {
             return Err(Error::Invalid("a bag needs room for at least one item".into()).into());

@@ -13,13 +13,13 @@ use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue,
 /// Puts an item in a bag or queue at a later time, whatever has been restarted by then.
 ///
 /// Arming, moving and cancelling a timer are writes like any others: they happen if the transaction
-/// commits, and compose under [`Tx::or_else`] and [`Tx::retry`]. Firing is a transaction too, which the
-/// target's host runs. So an item is either delivered or cancelled, exactly once.
+/// commits, and compose under [`Tx::or_else`] and [`Tx::retry`]. Firing is a transaction too, which
+/// the target's host runs. So an item is either delivered or cancelled, exactly once.
 ///
-/// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. The wall clock
-/// of the host's leader decides when it has come, so a clock that is wrong or jumps moves that time.
-/// If it is set back, or the next leader's is behind, a delay at worst starts again.
-/// A timer whose target is full waits for room. An armed timer is kept even if no one refers to it.
+/// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. The wall
+/// clock of the host's leader decides when it has come, so a clock that is wrong or jumps moves
+/// that time. If it is set back, or the next leader's is behind, a delay at worst starts again. A
+/// timer whose target is full waits for room. An armed timer is kept even if no one refers to it.
 ///
 /// ```
 /// use std::time::Duration;
@@ -79,7 +79,8 @@ impl TTimer {
         })
     }
 
-    /// When it is due, if it is still armed. A delay that this transaction has set is counted from now.
+    /// When it is due, if it is still armed. A delay that this transaction has set is counted from
+    /// now.
     pub fn due(&self, tx: &Tx) -> impl Future<Output = Attempt<Option<SystemTime>>> {
         tx.operation("`TTimer::due`", async move { tx.due(tx.admit(self)?.var).await })
     }

@@ -105,7 +105,8 @@ impl Call {
         locks.is_age_capped = false;
     }
 
-    /// Counts time in which the call has worked with its locks. Returns whether it is over its limit.
+    /// Counts time in which the call has worked with its locks. Returns whether it is over its
+    /// limit.
     pub fn charge(&mut self, worked: Duration) -> bool {
         self.held += worked;
         self.held > self.hold_limit

@@ -1,11 +1,11 @@
 //! Ending the locks that no worker is using.
 //!
 //! A host keeps a call's locks until this gateway releases them or stops answering pings, so they
-//! need no renewal. The gateway releases the locks of a worker that is paused or dead, and those of a
-//! body that never ends. How soon depends on the call's [lease terms](super::call).
+//! need no renewal. The gateway releases the locks of a worker that is paused or dead, and those of
+//! a body that never ends. How soon depends on the call's [lease terms](super::call).
 //!
-//! A host asks about any lock that it has kept for long. The gateway then releases it if its call is
-//! gone, in case an earlier release was lost, or if the call is waiting for a host that is down.
+//! A host asks about any lock that it has kept for long. The gateway then releases it if its call
+//! is gone, in case an earlier release was lost, or if the call is waiting for a host that is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 

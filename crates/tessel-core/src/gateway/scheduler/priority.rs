@@ -4,8 +4,8 @@
 //! A priority is a timestamp, and the older call wins. Workers may lie, so the gateway accepts only
 //! an age that it has itself seen elapse.
 //!
-//! - A priority that is new to the gateway has its age capped at [`timing::MAX_CLAIMED_AGE`]. So a call
-//!   that has waited that long is ahead of every forged priority that is yet to come.
+//! - A priority that is new to the gateway has its age capped at [`timing::MAX_CLAIMED_AGE`]. So a
+//!   call that has waited that long is ahead of every forged priority that is yet to come.
 //! - A first attempt takes no locks, and may be slow. If its priority was acceptable when a request
 //!   started, it stays acceptable for a while after the answer, but for one call only.
 //! - Any age is accepted just after a restart or a failover, which no worker can cause. Workers

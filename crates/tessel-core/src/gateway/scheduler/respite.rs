@@ -1,8 +1,8 @@
 //! Exponential backoff for a call that keeps losing its locks. The wait is called a **respite**.
 //!
-//! Older calls release their quiet keys while they wait in a long queue (see `reads/straddle.rs`), and
-//! take them again one after another. A younger call on those keys could lose an attempt to each of
-//! them. So its reruns are spaced out while that queue drains. It keeps its priority.
+//! Older calls release their quiet keys while they wait in a long queue (see `reads/straddle.rs`),
+//! and take them again one after another. A younger call on those keys could lose an attempt to
+//! each of them. So its reruns are spaced out while that queue drains. It keeps its priority.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,8 @@ use crate::{Time, timing};
 const FROM_ATTEMPT: u32 = 8;
 const MAX_DOUBLINGS: u32 = 6;
 
-/// The requests that are waiting out a respite. They are open, so the limits on connections bound them.
+/// The requests that are waiting out a respite. They are open, so the limits on connections bound
+/// them.
 #[derive(Clone, Debug, Default)]
 pub struct Respites(BTreeMap<(Time, Caller), Request>);
 
@@ -35,7 +36,8 @@ impl Respites {
 }
 
 impl Scheduler {
-    /// If the request is the first of a rerun that must wait, returns its call and when it may start.
+    /// If the request is the first of a rerun that must wait, returns its call and when it may
+    /// start.
     pub(super) fn respite_for(&mut self, request: &Request, now: Time) -> Option<(Priority, Time)> {
         let &Request::Query { priority, attempt: attempt @ FROM_ATTEMPT.., .. } = request else {
             return None;

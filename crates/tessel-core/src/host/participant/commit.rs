@@ -58,7 +58,8 @@ impl Participant {
         self.intents.insert(prepared);
     }
 
-    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or created.
+    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or
+    /// created.
     pub(super) fn apply(
         &mut self,
         proposal: &Proposal,

@@ -1,13 +1,15 @@
 //! Read barriers, which let a busy counter be read exactly.
 //!
 //! A busy counter always has intents, so its reader would wait for ever. But a reader may pass the
-//! intents of transactions that have not voted. So a blocked reader raises a barrier, in two stages:
+//! intents of transactions that have not voted. So a blocked reader raises a barrier, in two
+//! stages:
 //!
-//! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that have
-//!    voted are decided. Nothing is refused, and the held prepares are being flushed meanwhile.
-//! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its counts are
-//!    also closed to new locks, and to prepares that have no lock. This is the last resort, since each
-//!    refused prepare comes back as three requests.
+//! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that
+//!    have voted are decided. Nothing is refused, and the held prepares are being flushed
+//!    meanwhile.
+//! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its
+//!    counts are also closed to new locks, and to prepares that have no lock. This is the last
+//!    resort, since each refused prepare comes back as three requests.
 //!
 //! A busy counter is also notified thousands of times a second. So while it has intents, a large
 //! number of blocked requests is retried only as often as the host can afford.

@@ -1,8 +1,8 @@
 //! The scheduler's policy for commits.
 //!
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
-//! may wait for them. A prepare is refused instead, because the older transaction may be waiting for
-//! its intents on another host.
+//! may wait for them. A prepare is refused instead, because the older transaction may be waiting
+//! for its intents on another host.
 
 use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Priority};

@@ -21,8 +21,8 @@ use crate::{Time, timing};
 /// There may be thousands, and the oldest transaction is older than the holder of any of them.
 const MAX_WOUND_CANDIDATES: usize = 8;
 
-/// A queue's consumers commit one at a time, and its producers all at once. So that producers do not
-/// starve consumers of CPU, a push is delayed once this many consumers are waiting.
+/// A queue's consumers commit one at a time, and its producers all at once. So that producers do
+/// not starve consumers of CPU, a push is delayed once this many consumers are waiting.
 const MIN_CONSUMERS_FOR_DELAY: usize = 32;
 
 /// Where to start looking for each bag's free items.
@@ -38,8 +38,8 @@ impl Reservations {
         key.index != 0 && self.first_free.contains_key(&key.var)
     }
 
-    /// If `key` is an item of a bag, notes that it may be free again or gone, and returns true. Either
-    /// way the bag's next consumer should try again.
+    /// If `key` is an item of a bag, notes that it may be free again or gone, and returns true.
+    /// Either way the bag's next consumer should try again.
     pub fn on_item_notified(&mut self, key: Key, state: &State) -> bool {
         let Some(first_free) = self.first_free.get_mut(&key.var).filter(|_| key.index != 0) else {
             return false;
@@ -107,8 +107,9 @@ impl Scheduler {
         self.reserve(priority, ask, index, view)
     }
 
-    /// Reserves the first item of a bag in `window` that is not in `taken`, and is free or reserved for
-    /// this transaction already. A transaction that drains a bag so examines each item about once.
+    /// Reserves the first item of a bag in `window` that is not in `taken`, and is free or reserved
+    /// for this transaction already. A transaction that drains a bag so examines each item about
+    /// once.
     pub(super) fn reserve_in(
         &mut self,
         priority: Priority,
@@ -181,8 +182,9 @@ impl Scheduler {
         }
     }
 
-    /// How long to delay `work`, if it is a push to a queue with many waiting consumers. Only a commit
-    /// with no reads and no locks is delayed, since it has nothing to go stale and holds no one up.
+    /// How long to delay `work`, if it is a push to a queue with many waiting consumers. Only a
+    /// commit with no reads and no locks is delayed, since it has nothing to go stale and holds no
+    /// one up.
     pub(super) fn push_delay(&self, work: &Work) -> Option<Duration> {
         let Work::Commit(proposal) = work else { return None };
         let Proposal { hosts, part: Part { conditions, writes, .. }, priority, .. } = &**proposal;

@@ -66,8 +66,8 @@ impl Leases {
         self.leases.remove(&priority)
     }
 
-    /// Notes that a query has been attempted, and whether it is now in a lock's wait queue. Its place
-    /// there lasts only as long as the lease.
+    /// Notes that a query has been attempted, and whether it is now in a lock's wait queue. Its
+    /// place there lasts only as long as the lease.
     pub fn on_query(&mut self, priority: Priority, asker: Asker, is_queued: bool, now: Time) {
         let lease = match is_queued {
             true => Some(self.leases.entry(priority).or_insert_with(|| Lease::new(now))),
@@ -85,8 +85,8 @@ impl Leases {
         !lease.locks.is_empty() && lease.yielded_at.replace(now) != Some(now)
     }
 
-    /// All the leases of a suspected gateway expire together, so that it delays each queue once, and
-    /// not once for each of its transactions.
+    /// All the leases of a suspected gateway expire together, so that it delays each queue once,
+    /// and not once for each of its transactions.
     pub fn sweep(&mut self, detector: &mut Detector, now: Time) -> Sweep {
         let mut sweep = Sweep::default();
         if now < self.next_timer() {

@@ -1,8 +1,8 @@
 //! The lock table: who holds each key, and who is waiting for it.
 //!
 //! A key has an entry only while it is in use. No two priorities hold locks that conflict. Holders
-//! and queued requests are sorted by access and then by age, so that among thousands it takes only a
-//! few steps to find the oldest that conflicts.
+//! and queued requests are sorted by access and then by age, so that among thousands it takes only
+//! a few steps to find the oldest that conflicts.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;

@@ -1,7 +1,8 @@
 //! The scheduler, which decides when requests run so that every transaction makes progress.
 //!
-//! It may delay a request or a vote, refuse with `Conflict`, or choose which item of a bag a consumer
-//! gets. It sees the kernel only through a [`View`], so a mistake here costs speed and never safety.
+//! It may delay a request or a vote, refuse with `Conflict`, or choose which item of a bag a
+//! consumer gets. It sees the kernel only through a [`View`], so a mistake here costs speed and
+//! never safety.
 //!
 //! Progress rests on wound-wait (Rosenkrantz, Stearns and Lewis, 1978): an older transaction takes
 //! [`locks`] from younger ones, and a younger one waits in the [`queue`]. Locks last as long as
@@ -9,8 +10,9 @@
 //! consumers.
 //!
 //! There is no deadlock. A request waits only for older priorities, for intents, and for read
-//! barriers, which wait only for intents. A prepare waits for none of these, and its vote waits only
-//! for the decisions of transactions that were sent before it. A [`large`] commit may also wait for the log.
+//! barriers, which wait only for intents. A prepare waits for none of these, and its vote waits
+//! only for the decisions of transactions that were sent before it. A [`large`] commit may also
+//! wait for the log.
 
 mod barrier;
 mod batch_locks;
@@ -81,7 +83,8 @@ impl Scheduler {
         if view.intents.conflict_with(key, access) { wait } else { Ok(()) }
     }
 
-    /// Whether a closed read barrier keeps this access out. It lets in the holders of locks on the key.
+    /// Whether a closed read barrier keeps this access out. It lets in the holders of locks on the
+    /// key.
     fn is_shut_out(&self, priority: Priority, key: Key, access: Access) -> bool {
         self.barriers.is_closed(key)
             && access.is_change()

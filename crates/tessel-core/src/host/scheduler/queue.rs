@@ -84,7 +84,8 @@ pub struct Pass(Option<(Key, Stage)>);
 enum Stage {
     /// Retrying the requests that are blocked on the key's intents.
     Blocked(btree_set::IntoIter<Asker>),
-    /// Retrying the readers that votes are being held for, even if the other blocked requests are not.
+    /// Retrying the readers that votes are being held for, even if the other blocked requests are
+    /// not.
     Readers(std::vec::IntoIter<Asker>),
     /// Retrying the wait queue. Whatever stops the oldest request with some access also stops the
     /// younger ones, so that access is `stuck` and they are not tried.

@@ -41,8 +41,8 @@ const RATES: [(&str, [f64; 4]); 6] = [
 /// timeouts of gateways and of recovery.
 const MAX_DELAYS: [u64; 4] = [4_000, 30_000, 200_000, 1_500_000];
 
-/// A query that changes where it waits has the other waiters retried, so random answers could keep a
-/// crowd of them busy for ever without time passing. After this many attempts at one instant, the
+/// A query that changes where it waits has the other waiters retried, so random answers could keep
+/// a crowd of them busy for ever without time passing. After this many attempts at one instant, the
 /// real scheduler answers.
 const MAX_ATTEMPTS_AT_ONCE: u32 = 100;
 
@@ -161,7 +161,8 @@ impl<'a, 'b> RandomRead<'a, 'b> {
         if happens(GRANT) { Ok(()) } else { real(self.0) }
     }
 
-    /// May forget a lock on `key` or all the locks of its holder, and may make the query wait there.
+    /// May forget a lock on `key` or all the locks of its holder, and may make the query wait
+    /// there.
     fn disturb(&mut self, key: Key, view: View) -> Result<(), Wait> {
         let scheduler = &mut *self.0.scheduler;
         if let Some(holder) = scheduler.locks.holder(key) {

@@ -1,9 +1,9 @@
 //! Choosing the nodes that are offered a bag's or a queue's items.
 //!
-//! A node subscribes to a bag or queue while it has consumers parked on it. Each new item is offered
-//! to one subscriber, in rotation. If the item is still free a moment later it is offered to the next,
-//! until every subscriber has had an offer since the last change. An offer is only advice: whoever
-//! asks first gets the item.
+//! A node subscribes to a bag or queue while it has consumers parked on it. Each new item is
+//! offered to one subscriber, in rotation. If the item is still free a moment later it is offered
+//! to the next, until every subscriber has had an offer since the last change. An offer is only
+//! advice: whoever asks first gets the item.
 
 use std::collections::{BTreeSet, VecDeque};
 

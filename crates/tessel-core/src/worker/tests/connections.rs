@@ -172,7 +172,8 @@ fn a_commit_in_doubt_is_never_released_even_once_it_is_resolved() {
     s.assert_silent();
 }
 
-/// A restored cluster has the old one's data and none of its outcomes, so it would say "not applied".
+/// A restored cluster has the old one's data and none of its outcomes, so it would say "not
+/// applied".
 #[test]
 fn a_doubt_from_another_cluster_is_not_resolved() {
     let (mut s, _) = committing();

@@ -120,7 +120,8 @@ fn a_local_workers_last_words_are_heard() {
     let mut rig = Rig::first(&[]);
     let (_remote, greeting) = rig.greet(Hello::Worker);
     let Greeting::Worker { socket: Some(name) } = greeting else { panic!("{greeting:?}") };
-    // With a response on its way it is the write that finds the worker gone, and otherwise the read.
+    // With a response on its way it is the write that finds the worker gone, and otherwise the
+    // read.
     for is_owed_a_response in [false, true] {
         rig.inputs.clear();
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();

@@ -9,8 +9,8 @@
 //!   calls. It is counted all the same, and so is recovery.
 //! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
 //!   only itself. That holds at each [`Gate`], though some gates move more slowly than others.
-//! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or a
-//!   hot key does not hold up the calls that do not need it.
+//! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or
+//!   a hot key does not hold up the calls that do not need it.
 //! - Each node has its own window, so an overloaded node is sent less while the others are not
 //!   slowed. Large commits have a limit in bytes for each host, and small commits pass them.
 //! - If a host's wait queues are long, each new call that conflicts makes them longer. So while
@@ -50,7 +50,8 @@ const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8
 /// largest.
 const CONTENDED_RERUNS: usize = 1152;
 const CONTENDED_SHARE: RangeInclusive<usize> = 24..=128;
-/// What a gateway may have in flight at a contended node. Calls that need no hot key still get through.
+/// What a gateway may have in flight at a contended node. Calls that need no hot key still get
+/// through.
 const CONTENDED_WINDOW: usize = 4;
 /// A commit of this size is large.
 const LARGE_BYTES: usize = 32 << 10;
@@ -281,9 +282,9 @@ impl Admission {
         self.accounts.take_short(self.budget.limit())
     }
 
-    /// Counts the `background` work in flight, and stops counting the requests that are only waiting.
-    /// A request is taken to be waiting once it has been out for two of the failure detector's
-    /// `timeout`s, which is longer than any queue in the network would explain.
+    /// Counts the `background` work in flight, and stops counting the requests that are only
+    /// waiting. A request is taken to be waiting once it has been out for two of the failure
+    /// detector's `timeout`s, which is longer than any queue in the network would explain.
     pub fn poll(
         &mut self,
         background: usize,

@@ -37,7 +37,8 @@ impl Rig {
         Self { gateway, now: Time(0), last: 0 }
     }
 
-    /// A gateway that has been sent many more commits for `A` than it has room for, and those it sent.
+    /// A gateway that has been sent many more commits for `A` than it has room for, and those it
+    /// sent.
     fn swamped() -> (Self, Vec<ToHost>) {
         let mut rig = Self::new();
         (0..100).for_each(|_| _ = rig.commit(FLOOD, &[A]));
@@ -189,7 +190,8 @@ fn a_stalled_host_soon_holds_up_no_other_not_even_one_that_shares_its_commits() 
     assert_eq!(Vec::from_iter(rig.sent().iter().map(|it| it.host)), [B; 20]);
 }
 
-/// The commits for `A` have used the whole budget. They give it back after two timeouts, at the next sweep.
+/// The commits for `A` have used the whole budget. They give it back after two timeouts, at the
+/// next sweep.
 #[test]
 fn a_busy_host_holds_up_no_other_for_more_than_three_timeouts() {
     let (mut rig, _) = Rig::swamped();

@@ -142,7 +142,8 @@ impl Window {
         };
     }
 
-    /// Little's law bounds the wait where round trips show no queue, as at a disk that is saturated.
+    /// Little's law bounds the wait where round trips show no queue, as at a disk that is
+    /// saturated.
     fn backlog_bound(&self) -> f64 {
         self.policy.initial + self.finished
     }
