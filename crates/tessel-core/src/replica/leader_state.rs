@@ -26,6 +26,7 @@ use super::snapshot_transfer::Outgoing;
 use super::{Replica, codec};
 use crate::rules::Rule;
 use crate::state::{FULL_BATCH_BYTES, Position, SpeculativeState};
+use crate::timing::{ABSENCE_TICKS, STUCK_DISK_TICKS};
 use crate::{Time, timing};
 
 /// While this many entries are uncommitted, the next batch stays open and grows.
@@ -36,13 +37,10 @@ const SMALL_BATCH_BYTES: usize = 2 << 10;
 /// A full batch gains nothing by waiting, so a few more may be uncommitted.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// A leader proposes nothing while its own disk lacks this many committed entries, or this many
-/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch up.
+/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch
+/// up.
 const MAX_UNFLUSHED_ENTRIES: usize = 512;
 const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
-/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
-const STUCK_DISK_TICKS: usize = 20;
-/// The leader stops keeping entries for a follower that has been silent for this long.
-const ABSENCE_TICKS: usize = 60;
 
 /// See the [module](self).
 pub struct LeaderState {
@@ -167,7 +165,7 @@ impl LeaderState {
         (self.asked_round > self.checked_round).then_some(self.asked_round)
     }
 
-    /// When the oldest entry or lead check that still lacks a majority was sent.
+    /// When the oldest entry or read index request that still lacks a majority was sent.
     pub fn waiting_since(&self) -> Option<Time> {
         let check = self.open_check().map(|_| self.asked_at);
         self.uncommitted.front().map(|proposed| proposed.at).into_iter().chain(check).min()
@@ -408,10 +406,10 @@ impl Replica {
     }
 
     pub(super) fn progress(&self, node: NodeId) -> &raft::Progress {
-        self.raft.prs().get(codec::id(node)).expect("Raft tracks every copy")
+        self.raft.prs().get(codec::id(node)).expect("Raft tracks every replica")
     }
 
     pub(super) fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
-        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every copy")
+        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every replica")
     }
 }

@@ -1,8 +1,8 @@
 //! `tessel bench storm`: many workers parked on one variable, and how soon each sees it change.
 //!
-//! The workers are tasks of this process, or on a fleet processes of their own. Each writes down its
-//! parks, and the controller and the takers of jobs write down their changes. Only at the end are the
-//! two compared, so that a wakeup that was late, or had no cause, cannot go unseen.
+//! The workers are tasks of this process or, on a fleet, separate processes. Each worker records
+//! its parks. The controller and the workers that take jobs record their changes. The two are
+//! compared at the end, which reveals every wakeup that was late or had no cause.
 
 mod bystander;
 mod machine;
@@ -35,7 +35,7 @@ use crate::testbed::{Testbed, survey};
 
 /// Jobs a second, unless there is a `--rate`.
 const JOB_RATE: f64 = 20.0;
-/// Longer than any wakeup may take, so that one that is missed cannot be hidden by the next change.
+/// This is longer than any wakeup may take, so that the next change cannot hide a missed wakeup.
 const QUIET_TIME: Duration = Duration::from_millis(1500);
 
 struct Storm<'a> {
@@ -46,7 +46,7 @@ struct Storm<'a> {
     board: TVar<Board>,
     /// Counts the controller's own calls.
     shared: Shared,
-    /// Whom each job was for.
+    /// The worker that each job was offered to.
     offers: Vec<u32>,
     wake_log: WakeLog,
     rng: SmallRng,
@@ -64,7 +64,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     storm.isolated_write(&mut report).await?;
     storm.stream_beside_bystander(&mut report).await?;
     let host = &storm.testbed.hosts[0];
-    if host.copies > 1 && (storm.testbed.is_local() || storm.pool.controls(host.home.node)) {
+    if host.replicas > 1 && (storm.testbed.is_local() || storm.pool.controls(host.home.node)) {
         storm.failover().await?;
     } else {
         storm.stage("no kill: that takes three nodes or more, and the means to restart one");
@@ -153,7 +153,7 @@ impl<'a> Storm<'a> {
         self.stream(Phase::Failover, half).await?;
         self.settle().await?;
 
-        // Nothing changes while the node comes back and takes over, so no one may wake.
+        // Nothing changes while the node restarts and takes back the lead, so no worker may wake.
         match self.testbed.is_local() {
             true => drop(self.testbed.restart_busiest()?),
             false => self.pool.command(node, Request::Restart).await?,
@@ -200,7 +200,7 @@ impl<'a> Storm<'a> {
         };
         let version = waiter::call_until_done(&self.testbed.tessel, &self.shared, body).await?;
         let version = version.context("the run has stopped")?;
-        // An isolated write is timed from before it is sent, as other systems' are.
+        // An isolated write is timed from before it is sent, as other systems time theirs.
         self.wake_log.changed(version, if phase == Phase::Release { began } else { now() });
         self.wake_log.enter_phase(phase, version);
         Ok(())
@@ -232,8 +232,8 @@ impl<'a> Storm<'a> {
     async fn host_messages(&self) -> Result<u64> {
         let host = &self.testbed.hosts[0];
         let status = Tessel::connect(host.home.address.as_str()).await?.status().await?;
-        let copy = status.copies.iter().find(|copy| copy.host == host.id);
-        Ok(copy.and_then(|copy| copy.leader.as_ref()).context("the host has moved")?.messages)
+        let hosted = status.copies.iter().find(|hosted| hosted.host == host.id);
+        Ok(hosted.and_then(|hosted| hosted.leader.as_ref()).context("the host has moved")?.messages)
     }
 
     async fn cpu_us(&self) -> Result<u64> {
