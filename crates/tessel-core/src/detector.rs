@@ -38,6 +38,8 @@ pub struct Detector {
     typical: Decaying,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
+    /// Until when this node tells its peers that calls wait long for its locks.
+    contended_until: Time,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -179,6 +181,17 @@ impl Detector {
         self.typical = Decaying { value, at: now };
     }
 
+    /// Notes that a call has waited long for a lock on this node. The peers hear of it with the
+    /// round trips that they measure.
+    pub fn note_contention(&mut self, now: Time) {
+        self.contended_until = now + timing::CONTENTION_MEMORY;
+    }
+
+    /// Whether a call has lately waited long for a lock on this node.
+    pub fn is_contended(&self, now: Time) -> bool {
+        now < self.contended_until
+    }
+
     /// The peers that need a packet, even if the node has nothing else to say to them.
     pub fn take_due(&mut self) -> Vec<NodeId> {
         std::mem::take(&mut self.due)
@@ -195,6 +208,7 @@ impl Detector {
 
     /// As [`Self::stamp`], for a packet to which the peer owes no answer.
     pub fn stamp_last_word(&mut self, to: NodeId, now: Time) -> Option<Timing> {
+        let is_contended = self.is_contended(now);
         let peer = self.peers.entry(to).or_default();
         let is_urgent = peer.owes_ping || peer.owes_pong;
         // Do not echo a time that has waited here for long: a difference in the two clocks' rates
@@ -202,11 +216,11 @@ impl Detector {
         let fresh = peer.to_echo.take().filter(|&(_, arrived)| now - arrived < timing::MAX_TIMEOUT);
         let echo = fresh.map(|(sent_us, arrived)| Echo { sent_us, held_us: now.0 - arrived.0 });
         if !is_urgent && peer.stamped.is_some_and(|at| now - at < timing::SAMPLE_INTERVAL) {
-            return echo.map(|_| Timing { sent_us: None, echo, is_ping: false });
+            return echo.map(|_| Timing { sent_us: None, echo, is_ping: false, is_contended });
         }
         let is_ping = std::mem::take(&mut peer.owes_ping);
         (peer.stamped, peer.owes_pong) = (Some(now), false);
-        Some(Timing { sent_us: Some(now.0), echo, is_ping })
+        Some(Timing { sent_us: Some(now.0), echo, is_ping, is_contended })
     }
 }
 
@@ -238,7 +252,11 @@ mod tests {
         let now = now + timing::SAMPLE_INTERVAL;
         let sent = detector.stamp(peer, now).expect("a sample is due");
         let echo = Some(Echo { sent_us: sent.sent_us.unwrap(), held_us: 0 });
-        detector.handle(peer, Timing { sent_us: None, echo, is_ping: false }, now + round_trip);
+        detector.handle(
+            peer,
+            Timing { sent_us: None, echo, is_ping: false, is_contended: false },
+            now + round_trip,
+        );
         now + round_trip
     }
 
@@ -296,7 +314,11 @@ mod tests {
         let mut detector = Detector::default();
         detector.stamp(PEER, Time(0));
         let suspected = (0..200).map(|ms| Time(0) + MS * ms).any(|now| {
-            detector.handle(PEER, Timing { sent_us: Some(now.0), echo: None, is_ping: false }, now);
+            detector.handle(
+                PEER,
+                Timing { sent_us: Some(now.0), echo: None, is_ping: false, is_contended: false },
+                now,
+            );
             detector.suspects(PEER, Time(0), now)
         });
         assert!(suspected);

@@ -54,11 +54,16 @@ pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 // Controlling overload.
 
-/// The queueing delay, in a round trip, at which a gateway stops admitting more work. A call that waits
-/// for a lock pays it several times for each call ahead of it.
-pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
+/// The queueing delay, in a round trip, at which a gateway stops admitting more work.
+pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
 /// The same for the work that it sends to one node. That node's own gateway gives way first.
 pub const TARGET_NODE_DELAY: Duration = times(TARGET_DELAY, 3);
+/// What takes the place of `TARGET_DELAY` on the links of a contended node.
+pub const CONTENDED_TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
+/// A node is contended once a call has waited this long for a lock there.
+pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
+/// It stays contended for this long afterwards.
+pub const CONTENTION_MEMORY: Duration = times(WAKE_DEADLINE, 2);
 /// How often a congestion window is adjusted. It covers the two round trips of a slow commit.
 pub const CONTROL_INTERVAL: Duration = times(MIN_TIMEOUT, 2);
 /// How much of a link's time the pieces of large messages may take up ahead of a small message.

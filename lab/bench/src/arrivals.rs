@@ -7,6 +7,7 @@ use std::pin::Pin;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Exp};
 use tokio::task::coop::unconstrained;
@@ -15,6 +16,13 @@ use tokio::task::yield_now;
 use crate::burst::Burst;
 use crate::clock::{Alarm, Micros, SECOND, now};
 use crate::record::Offered;
+
+/// A worker that has over a second's calls open, and at least [`MIN_BACKLOG`], makes its new ones in
+/// groups this far apart. They would only wait behind the others, and are still timed from when they
+/// were due. To wake the process for each would cost half as much CPU as to commit it, and on one
+/// machine that CPU would be taken from the cluster.
+const BACKLOG_GRAIN: Micros = SECOND / 4;
+const MIN_BACKLOG: f64 = 16.0;
 
 /// Makes one call after another during `span`, and passes each its start time.
 pub async fn closed_loop<F>(span: Range<Micros>, mut call: impl FnMut(Micros) -> F) -> Result<()>
@@ -84,6 +92,8 @@ impl Arrivals {
         F: Future<Output = Result<()>>,
     {
         let Self { span, per_second, burst, grain, max_open } = self;
+        // Workers that are behind must not all wake at the same moments.
+        let backlog_phase = rng.clone().random_range(0..BACKLOG_GRAIN);
         let gap = Exp::new(per_second / SECOND as f64)?;
         let moments = std::iter::successors(Some(0.0), |last| Some(last + gap.sample(&mut rng)))
             .skip(1)
@@ -97,10 +107,13 @@ impl Arrivals {
             loop {
                 open.yield_if_due().await;
                 let is_full = open.len() >= max_open;
+                let is_behind = open.len() as f64 > per_second.max(MIN_BACKLOG);
+                let (grain, phase) =
+                    if is_behind { (BACKLOG_GRAIN, backlog_phase) } else { (grain, 0) };
                 tokio::select! {
                     biased;
                     Some(ended) = open.next() => ended?,
-                    rung = alarm.wait(due + (-due).rem_euclid(grain)), if !is_full => break rung?,
+                    rung = alarm.wait(due + (phase - due).rem_euclid(grain)), if !is_full => break rung?,
                 }
                 if is_full {
                     last_full = now();

@@ -164,8 +164,8 @@ impl Gateway {
     }
 
     /// Takes in how long a round trip to `node` has just spent in queues.
-    pub fn handle_delay(&mut self, node: NodeId, delay: Duration, now: Time) {
-        self.scheduler.admission.observe(node, delay, now);
+    pub fn handle_delay(&mut self, node: NodeId, delay: Duration, is_contended: bool, now: Time) {
+        self.scheduler.admission.observe(node, delay, is_contended, now);
     }
 
     /// Whether the budget has room for background work that can wait.

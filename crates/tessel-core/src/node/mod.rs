@@ -373,7 +373,8 @@ impl Node {
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {
-                    self.gateway.handle_delay(from, delay, now);
+                    let is_contended = timing.is_contended || self.detector.is_contended(now);
+                    self.gateway.handle_delay(from, delay, is_contended, now);
                 }
             }
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),

@@ -42,6 +42,8 @@ pub struct Waiters {
     /// The requests whose first attempt is delayed, and until when.
     delayed: BTreeMap<(Time, Asker), Work>,
     swept_at: Time,
+    /// Whether a request has waited long for a lock since the detector was last told.
+    has_waited_long: bool,
 }
 
 impl Waiters {
@@ -129,6 +131,8 @@ impl Scheduler {
             self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
         }
         let Some(waited) = waited else { return };
+        self.waiters.has_waited_long |=
+            matches!(waited, Wait::Queued(..)) && now - arrived >= timing::CONTENDED_WAIT;
         if wait != Some(waited) {
             self.notify(waited.key());
         }
@@ -209,6 +213,9 @@ impl Scheduler {
     /// Ends the leases and the waits that have expired. If a gateway still wants a dropped request
     /// it sends it again, and the request's priority restores its position.
     pub fn expire(&mut self, detector: &mut Detector, now: Time) {
+        if std::mem::take(&mut self.waiters.has_waited_long) {
+            detector.note_contention(now);
+        }
         self.waiters.timed_out(now).into_iter().for_each(|asker| self.cancel(asker));
         let Sweep { expired, reminders } = self.leases.sweep(detector, now);
         expired.into_iter().for_each(|priority| self.release(priority));

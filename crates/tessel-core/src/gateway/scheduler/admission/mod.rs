@@ -48,11 +48,11 @@ const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8
 /// A node is **contended** once this many reruns from the whole cluster wait there. Each gateway
 /// estimates that from its own share. The share has limits, and a node's own gateway has the
 /// largest.
-const CONTENDED_RERUNS: usize = 1152;
-const CONTENDED_SHARE: RangeInclusive<usize> = 24..=128;
-/// What a gateway may have in flight at a contended node. Calls that need no hot key still get
+const CROWDED_RERUNS: usize = 1152;
+const CROWDED_SHARE: RangeInclusive<usize> = 24..=128;
+/// What a gateway may have in flight at a crowded node. Calls that need no hot key still get
 /// through.
-const CONTENDED_WINDOW: usize = 4;
+const CROWDED_WINDOW: usize = 4;
 /// A commit of this size is large.
 const LARGE_BYTES: usize = 32 << 10;
 /// No more large commits go to a host while this many bytes of them are in flight to it.
@@ -122,19 +122,18 @@ struct Started {
 #[derive(Clone, Debug)]
 struct Destination {
     window: Window,
-    /// The reruns that have asked the node for locks, and how many of them make it contended.
+    /// The reruns that have asked the node for locks, and how many of them make it crowded.
     reruns: usize,
     max_reruns: usize,
 }
 
 impl Destination {
-    fn is_contended(&self) -> bool {
+    fn is_crowded(&self) -> bool {
         self.reruns > self.max_reruns
     }
 
     fn has_room(&self) -> bool {
-        self.window.has_room(0)
-            && !(self.is_contended() && self.window.in_flight() >= CONTENDED_WINDOW)
+        self.window.has_room(0) && !(self.is_crowded() && self.window.in_flight() >= CROWDED_WINDOW)
     }
 }
 
@@ -262,7 +261,13 @@ impl Admission {
     }
 
     /// Records the queueing delay of a round trip to `node`.
-    pub fn observe(&mut self, node: NodeId, delay: Duration, now: Time) {
+    ///
+    /// A queue makes batches larger, and so raises throughput. But a call that waits for a lock pays
+    /// the delay again for each call ahead of it. So the delay counts for more if either node
+    /// `is_contended`.
+    pub fn observe(&mut self, node: NodeId, delay: Duration, is_contended: bool, now: Time) {
+        let weight = timing::TARGET_DELAY.div_duration_f64(timing::CONTENDED_TARGET_DELAY);
+        let delay = if is_contended { delay.mul_f64(weight) } else { delay };
         self.budget.observe(delay, now);
         self.node(node).window.observe(delay, now);
     }
@@ -300,8 +305,7 @@ impl Admission {
         self.swept_at = now;
         let gateways = transport.map.members.len().max(1);
         self.budget.set_least((MIN_FOR_A_CLUSTER / gateways as f64).max(BUDGET.least));
-        let share =
-            (CONTENDED_RERUNS / gateways).clamp(*CONTENDED_SHARE.start(), *CONTENDED_SHARE.end());
+        let share = (CROWDED_RERUNS / gateways).clamp(*CROWDED_SHARE.start(), *CROWDED_SHARE.end());
         let others = self.nodes.iter_mut().filter(|&(&node, _)| node != transport.node);
         others.for_each(|(_, other)| other.max_reruns = share);
         self.moved_at.retain(|_, &mut at| now - at <= timing::STUCK_AFTER);
@@ -374,7 +378,7 @@ impl Admission {
                 Gate::Budget => true,
                 Gate::Node(node) => {
                     let node = self.nodes.get_mut(&node).expect("a full window exists");
-                    if !node.is_contended() {
+                    if !node.is_crowded() {
                         node.window.note_full();
                     }
                     node.has_room()
@@ -478,7 +482,7 @@ impl Admission {
     }
 
     fn node(&mut self, node: NodeId) -> &mut Destination {
-        let max_reruns = *CONTENDED_SHARE.end();
+        let max_reruns = *CROWDED_SHARE.end();
         let new = || Destination { window: Window::new(NODE_WINDOW), reruns: 0, max_reruns };
         self.nodes.entry(node).or_insert_with(new)
     }
