@@ -16,6 +16,10 @@ const BURST: usize = 16;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
 
+/// How many unused turns in the fair queue a session may save up. A light session then goes first,
+/// even through a moment in which its share falls below what it needs.
+const SAVED_TURNS: u64 = 32;
+
 /// What an unanswered request costs its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {
@@ -87,10 +91,11 @@ impl Accounts {
         self.accounts.remove(&conn);
     }
 
-    /// The start tag of a session's next request. A session that has been idle goes to the front.
+    /// The start tag of a session's next request. A session that has used less than its share goes
+    /// ahead of those that have used all of theirs.
     pub fn next_tag(&mut self, conn: ConnId, virtual_time: u64) -> u64 {
         let account = self.accounts.entry(conn).or_default();
-        account.tag = virtual_time.max(account.tag + 1);
+        account.tag = virtual_time.saturating_sub(SAVED_TURNS).max(account.tag + 1);
         account.tag
     }
 

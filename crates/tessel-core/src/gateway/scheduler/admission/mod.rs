@@ -267,8 +267,7 @@ impl Admission {
     /// `is_contended`.
     pub fn observe(&mut self, node: NodeId, delay: Duration, is_contended: bool, now: Time) {
         let weight = timing::TARGET_DELAY.div_duration_f64(timing::CONTENDED_TARGET_DELAY);
-        let delay = if is_contended { delay.mul_f64(weight) } else { delay };
-        self.budget.observe(delay, now);
+        self.budget.observe(if is_contended { delay.mul_f64(weight) } else { delay }, now);
         self.node(node).window.observe(delay, now);
     }
 
