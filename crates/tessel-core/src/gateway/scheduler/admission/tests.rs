@@ -118,7 +118,7 @@ impl Rig {
             }
             self.now = self.now + timing::CONTROL_INTERVAL;
             for node in (1..HOSTS).map(NodeId) {
-                self.gateway.handle_delay(node, delay(node), self.now);
+                self.gateway.handle_delay(node, delay(node), false, self.now);
             }
             let mut next = self.sent();
             sent.iter().for_each(|commit| self.answer(commit));
