@@ -5,6 +5,8 @@
 //! [`MIN_TIMEOUT`] and [`MAX_TIMEOUT`]. The rest are derived here, and the relations that must hold
 //! between them are checked as this file is compiled.
 //!
+//! A driver's own durations, such as how long it polls or waits for a socket, are in the driver.
+//!
 //! No safety rule rests on any of them. A wrong value can cost time, but cannot cause a wrong
 //! answer.
 
@@ -52,11 +54,17 @@ pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 // Controlling overload.
 
-/// The queueing delay, in a round trip, at which a gateway stops admitting more work. A call that waits
-/// for a lock pays it several times for each call ahead of it.
-pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
-/// The same for the work that it sends to one node. That node's own gateway gives way first.
-pub const TARGET_NODE_DELAY: Duration = times(TARGET_DELAY, 3);
+/// The queueing delay, in a round trip, at which a gateway stops admitting more work.
+pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
+/// The same for the work that it sends to one node. That node's own gateway gives way first, but only
+/// just, or its workers would get far less than their share.
+pub const TARGET_NODE_DELAY: Duration = part(TARGET_DELAY, 6, 5);
+/// What takes the place of `TARGET_DELAY` on the links of a contended node.
+pub const CONTENDED_TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
+/// A node is contended once a call has waited this long for a lock there.
+pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
+/// It stays contended for this long afterwards.
+pub const CONTENTION_MEMORY: Duration = times(WAKE_DEADLINE, 2);
 /// How often a congestion window is adjusted. It covers the two round trips of a slow commit.
 pub const CONTROL_INTERVAL: Duration = times(MIN_TIMEOUT, 2);
 /// How much of a link's time the pieces of large messages may take up ahead of a small message.
@@ -177,6 +185,8 @@ pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
 /// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
 pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
+/// The longest that the watermark waits for that rerun.
+pub const MAX_WATERMARK_PAUSE: Duration = times(FENCE_LIFETIME, 12);
 /// The longest that a backup keeps a host from forgetting.
 pub const FORGET_PAUSE_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// The longest that a backup keeps a host from committing.
@@ -241,6 +251,31 @@ pub const ELECTION_TICKS: u32 = 6;
 pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
 /// The ticks for which a worker waits for the answer to a ping, at first.
 pub const PING_TICKS: u32 = 5;
+
+// A replica's other waits, in ticks of one heartbeat.
+
+/// How long a candidate waits for votes at first. The wait doubles with each failed election, for
+/// slow disks and links.
+pub const CANDIDATE_TICKS: usize = ELECTION_TICKS as usize / 2;
+/// A replica whose disk has finished nothing for this long answers no poll.
+pub const DISK_STALL_TICKS: usize = 2;
+/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
+pub const STUCK_DISK_TICKS: usize = 20;
+/// A leader tells a follower that it is behind, once it has acknowledged nothing for this long.
+pub const LAGGARD_TICKS: usize = 20;
+/// A leader stops keeping entries for a follower that has been silent for this long.
+pub const ABSENCE_TICKS: usize = 60;
+/// How long a successor must have kept up before the first try at transferring the lead to it.
+pub const STEADY_TICKS: u32 = ELECTION_TICKS;
+/// How long the first try at transferring the lead may take. Each later one gets a tick more.
+pub const DRAIN_TICKS: u32 = 3;
+/// A stalled window of a snapshot's chunks is sent again after this long, and then at doubling gaps.
+pub const RESEND_TICKS: u32 = 4;
+/// The longest of those gaps.
+pub const LONGEST_RESEND_TICKS: u32 = 32;
+/// A stall of a node's event loop is logged if it is this long. After a slightly longer one, the
+/// node's followers stand for election.
+pub const LONG_STALL: Duration = times(HEARTBEAT, ELECTION_TICKS - 1);
 
 const _: () = {
     // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.

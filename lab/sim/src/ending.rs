@@ -1,4 +1,4 @@
-//! How every run ends: the faults stop, everything must finish, and the checkers have their say.
+//! The end of every run: the faults stop, every call must finish, and the checkers run.
 
 use std::time::Duration;
 
@@ -18,17 +18,22 @@ use crate::work::Step;
 use crate::world::{Hardware, World};
 use crate::{check, model};
 
-/// How long a cluster with no faults may take over anything.
+/// The longest that anything may take in a cluster with no faults.
 const AMPLE: Duration = Duration::from_secs(30);
-/// How long an idle one may take to forget what it can.
+/// How long an idle cluster may take to forget what it can.
 const LONG_IDLE: Duration = Duration::from_secs(300);
-/// Five minutes, at the shipped pace.
+/// Five minutes' worth of collections, at the default period.
 const COLLECTIONS_TO_RECLAIM: u32 = 15;
 
 impl World {
     /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
     pub fn ready(nodes: usize, workers: usize, seed: u64) -> Verdict<Self> {
-        let mut world = Self::new(Hardware::plain(nodes, workers), seed);
+        Self::ready_on(Hardware::plain(nodes, workers), seed)
+    }
+
+    /// The same on any machines.
+    pub fn ready_on(hardware: Hardware, seed: u64) -> Verdict<Self> {
+        let mut world = Self::new(hardware, seed);
         world.await_homes()?;
         Ok(world)
     }
@@ -42,7 +47,7 @@ impl World {
         })
     }
 
-    /// Lets time pass until `done`, which is `what` should happen.
+    /// Lets time pass until `done`. `what` describes that condition, for the failure message.
     pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Verdict {
         let (limit, mut pace) = (self.now() + AMPLE, ms(1) / 8);
         while !done(self) {
@@ -93,7 +98,7 @@ impl World {
     /// Ends every fault, and waits until the cluster has recovered and each call has ended or parked.
     pub fn settle(&mut self) -> Verdict {
         self.mend();
-        self.run_until("every copy to catch up and every host to be led", |world| {
+        self.run_until("every replica to catch up and every host to be led", |world| {
             world.is_healthy()
                 && world.is_in_shape()
                 && world.map().hosts.keys().all(|&host| world.leader(host).is_some())
@@ -101,7 +106,7 @@ impl World {
         self.await_calls("each call to end or park", |call| call.end.is_some() || call.is_parked())
     }
 
-    /// Settles, and holds all that has happened to every promise.
+    /// Settles, and checks the history against every promise.
     pub fn judge(&mut self, fences: Fences) -> Verdict {
         let auditor = self.conclude()?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
@@ -129,7 +134,8 @@ impl World {
         self.run_until(what, |world| world.history().calls.iter().all(&ready))
     }
 
-    /// Gives the calls that are still parked the second that they may be owed, then cancels them.
+    /// Gives the calls that are still parked the second in which they may have to wake, and then
+    /// cancels them.
     fn end_calls(&mut self) -> Verdict {
         let start = self.now();
         self.run_until("a calm second", |world| {
@@ -178,8 +184,8 @@ impl World {
     fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {
         let limit = self.now() + LONG_IDLE;
         while residue::check(self, fences).is_err() && self.now() < limit {
-            // Traces may log every 200 ms, and followers apply an entry up to 100 ms after their
-            // leader. Longer steps can fall in with that rhythm, and miss every quiet moment.
+            // Collections may log every 200 ms, and followers apply an entry up to 100 ms after
+            // their leader. Longer steps could fall into that rhythm, and miss every quiet moment.
             self.run_for(ms(10));
         }
         residue::check(self, fences)
@@ -211,15 +217,15 @@ impl World {
         let speculative_values = history.attempts().flat_map(|(_, it)| &it.speculative_values);
         let speculative_values = speculative_values.map(|id| &history.commits[id]);
         paths.extend(speculative_values.map(|writer| match writer.timestamp() {
-            Some(_) => "draft shown, and committed",
-            None => "draft shown, then dropped",
+            Some(_) => "speculative value shown, and committed",
+            None => "speculative value shown, then dropped",
         }));
         paths.extend(history.batched_pops.iter().map(|id| match history.commits[id].timestamp() {
             Some(_) => "batched pop: committed",
             None => "batched pop: refused",
         }));
         paths.extend(history.members.keys().map(|id| match &history.commits[id] {
-            member if member.timestamp().is_none() => "rider across hosts: refused",
+            member if member.timestamp().is_none() => "batch member across hosts: refused",
             member
                 if history.troubles.is_calm(
                     history.calls[member.attempt.0].worker,
@@ -227,9 +233,9 @@ impl World {
                     member.verdicts[0].0,
                 ) =>
             {
-                "rider across hosts: committed"
+                "batch member across hosts: committed"
             }
-            _ => "rider across hosts: committed amid faults",
+            _ => "batch member across hosts: committed amid faults",
         }));
         let dropped =
             history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tessel_sim::{Options, Probes, run};
 
-/// For each of four tests. Some planted bugs took 10,000 seeds to show.
+/// For each of five tests. Some planted bugs took 10,000 seeds to show.
 const SEEDS: u64 = 5_000;
 
 /// If a change to the simulator or the protocols makes one of these unreachable, the seeds that
@@ -17,7 +17,7 @@ const RARE_PATHS: &[&str] = &[
     "call: in doubt, and not applied",
     "call: overflowed",
     "commit shown by a leader, then dropped",
-    "draft shown, then dropped",
+    "speculative value shown, then dropped",
     "link broken",
     "node came back with an old, empty or damaged disk",
     "node crashed, losing writes",
@@ -26,8 +26,8 @@ const RARE_PATHS: &[&str] = &[
     "reclaim: deleted",
     "reclaim: went dormant",
     "reclaim: woke",
-    "rider across hosts: committed amid faults",
-    "rider across hosts: refused",
+    "batch member across hosts: committed amid faults",
+    "batch member across hosts: refused",
     "sent: absent",
     "sent: deposed, unknown",
     "sent: new leader",
@@ -44,7 +44,8 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn so_do_they_while_nodes_come_and_go() {
-    let paths = ["node joined", "node removed", "node retired", "copy discarded", "sent: roster"];
+    let paths =
+        ["node joined", "node removed", "node retired", "replica discarded", "sent: configuration"];
     check_seeds(Options { reshapes: true, ..Options::default() }, &paths);
 }
 
@@ -58,7 +59,7 @@ fn safety_does_not_depend_on_the_scheduler() {
         "scheduler: refused",
         "scheduler: chose any item",
         "attempt: woken",
-        "rider across hosts: committed amid faults",
+        "batch member across hosts: committed amid faults",
     ];
     check_seeds(Options { random_scheduler: true, ..Options::default() }, &paths);
 }
@@ -73,6 +74,12 @@ fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
         "restore: an old folder came back",
     ];
     check_seeds(Options { restores: true, ..Options::default() }, &paths);
+}
+
+#[test]
+fn so_do_they_when_workers_have_sponsors() {
+    let paths = ["reclaim: sponsors listed", "reclaim: sponsors unlisted", "reclaim: went dormant"];
+    check_seeds(Options { sponsors: true, ..Options::default() }, &paths);
 }
 
 fn check_seeds(options: Options, rare_paths: &[&str]) {

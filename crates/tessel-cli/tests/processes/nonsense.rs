@@ -1,10 +1,10 @@
-//! Requests that are well formed and make no sense. They draw on so few ids, priorities and keys that
-//! they keep meeting each other.
+//! Requests that are well formed but make no sense. They use so few ids, priorities and keys that
+//! they keep colliding.
 
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tessel_wire::reclaim::Holder;
+use tessel_wire::reclaim::{Enrolment, Holder, Sponsors};
 use tessel_wire::worker::{Park, Parked, Receipt, Request};
 use tessel_wire::*;
 
@@ -16,7 +16,7 @@ const SECRET: Secret = Secret(7);
 
 struct Babbler {
     rng: Rng,
-    /// The latest of any gateway.
+    /// The latest clock that any gateway has sent.
     clock: Timestamp,
 }
 
@@ -138,7 +138,11 @@ impl Babbler {
             0 => Query::Extend { conditions, at },
             1 => Query::Confirm { conditions, at },
             2 => Query::Export(self.var(host), self.number() as u64),
-            3 => Query::Enrol(self.holder(), self.some(2, |it| it.var(host))),
+            3 => {
+                let (holder, adopted) = (self.holder(), self.some(2, |it| it.var(host)));
+                let sponsors = self.sponsors();
+                Query::Enrol(Enrolment { holder, adopted, sponsors }.into())
+            }
             _ => self.read(host),
         }
     }
@@ -146,6 +150,10 @@ impl Babbler {
     fn holder(&mut self) -> Holder {
         let (connection, node) = (self.number() as u32, NodeId(self.number() as u32));
         Holder { session: SECRET.session(), connection, node, process: Arc::default() }
+    }
+
+    fn sponsors(&mut self) -> Option<Sponsors> {
+        self.rng.bool().then(|| Sponsors([(); 2].map(|()| HostId(self.number() as u32))))
     }
 
     fn park(&mut self, hosts: &[HostId]) -> Park {
@@ -187,7 +195,7 @@ impl Babbler {
             19 => {
                 let others = [
                     Request::Attach(self.holder()),
-                    Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0]))),
+                    Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0])), self.sponsors()),
                     Request::Why(self.var(hosts[0])),
                     Request::Goodbye,
                 ];
@@ -215,7 +223,7 @@ fn no_nonsense_stops_a_node() {
             is_holder[index] |= matches!(request, Request::Attach(_));
             workers[index].send_as(id, request);
         }
-        // A trace may have a gateway forget a holder's connection, which then gets no pong.
+        // A collection may make a gateway drop a holder's connection, which then gets no pong.
         workers[index].ask(if is_holder[index] { Request::Status } else { Request::Ping });
         babbler.clock = babbler.clock.max(workers[index].clock);
         if babbler.rng.u8(..20) == 0 {

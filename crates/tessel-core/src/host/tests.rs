@@ -24,7 +24,8 @@ thread_local! {
 struct Bench {
     speculative: SpeculativeState,
     leader: Leader,
-    /// It is that of the gateway's own node, and so never suspects the gateway, unless it is replaced.
+    /// The detector belongs to the gateway's own node, so it never suspects the gateway unless a
+    /// test replaces it.
     detector: Detector,
     now: Time,
     out: Vec<Output>,
@@ -323,23 +324,23 @@ fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
 /// The scheduler looks only at the first item, so this is the kernel's own check.
 #[test]
 fn a_read_of_a_queues_front_waits_for_an_undecided_take_of_any_item_in_it() {
-    let mut b = Bench::new();
-    b.speculative.mutation(Mutation::Create(
-        BAG.var,
-        Shape::Queue { capacity: None },
-        Timestamp(1),
-    ));
-    let writes = vec![Write::Put(BAG.var, Value::default()); 2];
-    b.prepare_part(priority(2), 2, Part { writes, ..Part::default() });
-    b.decide(2);
-    let queue = b.speculative.state().variable(BAG.var).and_then(|it| it.items()).unwrap();
-    let second = *queue.items.keys().nth(1).unwrap();
-    b.prepare(3, Write::Take(BAG.var.at(second)));
-    b.ask(4, BAG, Want::Front(2), Lock::None);
-    assert_eq!(b.reply(4), None);
-    b.decide(3);
-    b.wait_ms(10);
-    assert!(matches!(b.count_read_by(4), Some(Found::Front(items)) if items.len() == 1));
+    let items_shown = || {
+        let (mut b, shape) = (Bench::new(), Shape::Queue { capacity: None });
+        b.speculative.mutation(Mutation::Create(BAG.var, shape, Timestamp(1)));
+        let writes = vec![Write::Put(BAG.var, Value::default()); 2];
+        b.prepare_part(priority(2), 2, Part { writes, ..Part::default() });
+        b.decide(2);
+        let queue = b.speculative.state().variable(BAG.var).and_then(|it| it.items()).unwrap();
+        let second = *queue.items.keys().nth(1).unwrap();
+        b.prepare(3, Write::Take(BAG.var.at(second)));
+        b.ask(4, BAG, Want::Front(2), Lock::None);
+        b.decide(3);
+        b.wait_ms(10);
+        let Some(Found::Front(items)) = b.count_read_by(4) else { panic!("{:?}", b.reply(4)) };
+        items.len()
+    };
+    assert_eq!(items_shown(), 1);
+    assert_eq!(crate::rules::Rule::ItemReadWaitsForIntents.broken_in(items_shown), 2);
 }
 
 fn megabyte(fill: u64) -> Value {
@@ -464,4 +465,23 @@ fn a_watch_waits_for_the_log_only_if_its_own_version_or_subscriber_is_not_durabl
     is_answered_at_once(&mut b, 0, Request::Decide(id(2), Decision::Commit(Timestamp(2))));
     assert!(is_answered_at_once(&mut b, 3, Request::Watch(vec![COUNT])));
     assert!(!is_answered_at_once(&mut b, 4, Request::Watch(vec![COUNT, VALUE])));
+}
+
+#[test]
+fn a_commit_that_is_slower_than_the_watermark_gets_through_when_it_is_rerun() {
+    let (mut bench, second) = (Bench::new(), 1_000_000);
+    let mut is_accepted_after_twelve_seconds = || {
+        let born = bench.now.0 + 1;
+        for _ in 0..12 {
+            bench.send(0, Request::QueryAndFence(id(bench.now.0 + second / 10)));
+            bench.wait_ms(1000);
+        }
+        bench.prepare(born, Write::Add(COUNT, 1));
+        matches!(
+            bench.speculative.state().outcome(id(born)),
+            Some(tessel_wire::log::Outcome::Prepared(_))
+        )
+    };
+    assert!(!is_accepted_after_twelve_seconds());
+    assert!(is_accepted_after_twelve_seconds());
 }

@@ -58,7 +58,8 @@ fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
     }
 }
 
-/// Its hosts wait longer before they fence it out, but not before they look whether it has committed.
+/// The call's hosts wait longer before they fence it, but not before they check whether it has
+/// committed.
 #[test]
 fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
     tell(|world| {
@@ -203,7 +204,8 @@ fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
     });
 }
 
-/// The stand-in's own gateway seeks the outcome, and has never had a reason to learn who leads.
+/// The interim leader's own gateway runs the recovery, and has never had a reason to learn who
+/// leads.
 #[test]
 fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
     tell(|world| {
@@ -256,7 +258,7 @@ fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
 fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
     let outcomes = |world: &World| {
         let replica = world.node(NodeId(3)).and_then(|node| node.state(HostId(2)));
-        replica.expect("node 3 mirrors host 2").state().outcomes().count()
+        replica.expect("node 3 has a replica of host 2").state().outcomes().count()
     };
     tell(|world| {
         world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
@@ -286,7 +288,7 @@ fn a_silent_leader_is_seldom_probed_and_its_successor_answers_unasked() -> Verdi
     let call = world.call(stranger.0 as usize - 1, [Set(A)]);
     world.run_for(ms(200));
     let probes = std::mem::take(world.held());
-    assert_eq!(probes.len(), 2 * 3, "each copy is asked twice");
+    assert_eq!(probes.len(), 2 * 3, "each replica is asked twice");
     // No election is over yet, and no later probe arrives.
     probes.into_iter().for_each(|probe| world.pass(probe));
     world.run_for(ms(400));

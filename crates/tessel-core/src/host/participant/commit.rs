@@ -58,7 +58,8 @@ impl Participant {
         self.intents.insert(prepared);
     }
 
-    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or created.
+    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or
+    /// created.
     pub(super) fn apply(
         &mut self,
         proposal: &Proposal,
@@ -157,7 +158,13 @@ impl Participant {
             Write::Put(var, value) => {
                 step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
             }
-            Write::Take(item) => step.speculative.mutation(Mutation::Item(*item, None)),
+            Write::Take(item) => {
+                debug_assert!(
+                    step.state().version(*item) != Timestamp::NEVER || !Rule::all_kept(),
+                    "an item is taken at most once"
+                );
+                step.speculative.mutation(Mutation::Item(*item, None))
+            }
             Write::Set(..) | Write::Add(..) => {}
         }
         Some(key)

@@ -170,7 +170,8 @@ impl<T> Script<T> {
         };
         // The session enrolled on an earlier connection, so a commit of no reference need not.
         let mut session = script.worker.session();
-        (session.holds.holder.connection, session.holds.enrolled) = (1, 1);
+        session.holds.enrolments.holder.connection = 1;
+        session.holds.enrolments.first_enrolled_at = Some(Timestamp::NEVER);
         drop(session);
         script.connect(ClusterId(1), watched).unwrap();
         script
@@ -204,6 +205,7 @@ impl<T> Script<T> {
             name_hosts,
             fallbacks,
             heartbeat_ms: 10_000,
+            sponsors: Default::default(),
         };
         self.deliver(RequestId(0), Response::Welcome(Box::new(welcome)))
     }
@@ -317,7 +319,16 @@ impl<T> Script<T> {
     fn enrol(&mut self) -> Vec<VarId> {
         let Request::Holds { taken, .. } = self.request() else { panic!("expected holds") };
         let Request::Attach(holder) = self.request() else { panic!("expected a holder") };
-        assert_eq!(self.queries(), [(A, Query::Enrol(holder, Vec::new()))]);
+        assert_eq!(
+            self.queries(),
+            [(
+                A,
+                Query::Enrol(
+                    tessel_wire::reclaim::Enrolment { holder, adopted: Vec::new(), sponsors: None }
+                        .into()
+                )
+            )]
+        );
         self.answer([Answer::Holds { clock: Timestamp(0), term: TERM }]);
         taken
     }
