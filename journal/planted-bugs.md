@@ -7,8 +7,8 @@ planted there, one at a time, each behind a switch in one build.
 Each was tried against the tests that are nearest to it. The torture runs, the Python tests and the
 clients' conformance suite were not run, so some of the survivors might have been caught there.
 
-**Ten were caught, and fourteen survived.** Two of the survivors change nothing that can be seen. Each
-of the other twelve now has a test, which was seen to fail with the bug and to pass without it.
+**Ten were caught, and fourteen survived.** Three of the survivors are masked by other code. Each
+of the other eleven now has a test, which was seen to fail with the bug and to pass without it.
 
 | where | the bug | caught by | the test that was added |
 | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ of the other twelve now has a test, which was seen to fail with the bug and to p
 | timers | No search is made after the wall clock is set back. | the test of a stale reading, which was written just before | |
 | work queue | A job's size is checked without its lease's overhead. | the tests of work queues | |
 | work queue | A claimed job loses its references. | nothing | `a_job_keeps_its_references_from_one_try_to_the_next` |
-| pops | A read of a queue's front ignores an undecided take. | nothing | `a_read_of_a_queues_front_waits_for_an_undecided_take_of_any_item_in_it` |
+| pops | A read of a queue's front ignores an undecided take. | nothing | None: takes begin at the first item, and the scheduler waits for that one too. The seeds with the random scheduler, which should show it, did not. |
 | pops | A pop in a batch is not marked as speculative. | the stories | |
 | replica | A leader whose disk is stuck does not give way. | the replica's tests | |
 | replica | A committed entry confirms a round that was asked for after it was sent. | nothing | `an_entry_does_not_confirm_a_round_that_was_asked_for_after_it_was_sent` |

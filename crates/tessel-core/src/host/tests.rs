@@ -321,28 +321,6 @@ fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
     assert!(HOLDER_LOOKUPS.get() < 3 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
 }
 
-/// The scheduler looks only at the first item, so this is the kernel's own check.
-#[test]
-fn a_read_of_a_queues_front_waits_for_an_undecided_take_of_any_item_in_it() {
-    let items_shown = || {
-        let (mut b, shape) = (Bench::new(), Shape::Queue { capacity: None });
-        b.speculative.mutation(Mutation::Create(BAG.var, shape, Timestamp(1)));
-        let writes = vec![Write::Put(BAG.var, Value::default()); 2];
-        b.prepare_part(priority(2), 2, Part { writes, ..Part::default() });
-        b.decide(2);
-        let queue = b.speculative.state().variable(BAG.var).and_then(|it| it.items()).unwrap();
-        let second = *queue.items.keys().nth(1).unwrap();
-        b.prepare(3, Write::Take(BAG.var.at(second)));
-        b.ask(4, BAG, Want::Front(2), Lock::None);
-        b.decide(3);
-        b.wait_ms(10);
-        let Some(Found::Front(items)) = b.count_read_by(4) else { panic!("{:?}", b.reply(4)) };
-        items.len()
-    };
-    assert_eq!(items_shown(), 1);
-    assert_eq!(crate::rules::Rule::ItemReadWaitsForIntents.broken_in(items_shown), 2);
-}
-
 fn megabyte(fill: u64) -> Value {
     Value::from(&vec![fill as u8; 1_000_000][..])
 }

@@ -115,6 +115,8 @@ fn a_new_watch_waits_only_for_its_own_keys_change() {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
         let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
         world.run_for(ms(1000));
+        // A session's first commit would wait for its enrolment to be logged.
+        world.complete(0, [Set(A)]).unwrap();
         world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
         let parked = world.call(2, [AwaitChange(flag)]);
         world.run_for(ms(50));
@@ -129,8 +131,8 @@ fn a_new_watch_waits_only_for_its_own_keys_change() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    assert!(delay_of_wakeup() < ms(1000));
-    assert!(Rule::DurableVersionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+    let delays = [delay_of_wakeup(), Rule::DurableVersionsGoAhead.broken_in(delay_of_wakeup)];
+    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
 }
 
 /// A follower comes back without a large entry. An empty append reaches it just before that does.
