@@ -50,7 +50,8 @@ pub enum Greeting {
     Siblings(Vec<String>),
 }
 
-/// One node's name for a connection to another, which tells a new dial from a belated one.
+/// One node's id for a connection to another, which distinguishes a new dial from a delayed old
+/// one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkId {
     /// Drawn at random each time the node starts.

@@ -1,7 +1,7 @@
-//! Between a gateway and the leader of a host.
+//! The messages between a gateway and the leader of a host.
 //!
 //! A message is lost only if its link breaks, and the network never repeats one. A replica answers
-//! every request that has a reply, if only to hand it back.
+//! every request that has a reply, even if only to say that it did nothing.
 
 use std::sync::Arc;
 
@@ -108,7 +108,7 @@ pub enum Reply {
     NotLeader,
     /// The leader did nothing with the request, and asks for it again in a moment.
     Busy,
-    /// The leader was deposed with the request in hand. It may or may not take effect.
+    /// The leader was deposed while handling the request, which may or may not take effect.
     Unknown,
     /// The request was overtaken by its transaction's decision, or by a `Leave`, and gets no other
     /// answer. A gateway that still wants one treats this like `Unknown`.
@@ -126,8 +126,8 @@ pub enum Vote {
     Absent,
 }
 
-/// Keys whose watches have fired or whose items are offered. A new leader announces itself with an
-/// empty one.
+/// The keys whose watches have fired or whose items are offered. A new leader announces itself with
+/// an empty list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct News {
     pub number: u64,

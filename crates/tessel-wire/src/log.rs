@@ -27,7 +27,8 @@ pub enum Mutation {
     TimestampBound(Timestamp),
     /// Transactions born before this are refused, so their fences can go.
     Watermark(Timestamp),
-    /// The second number is for how many milliseconds the host has been led. The first is unused.
+    /// The second number is the milliseconds for which the host has had a leader. The first is
+    /// unused.
     Led(u64, u64),
     /// Has no effect. Only the files of earlier versions contain it.
     Obsolete(VarId, u64),
@@ -44,10 +45,12 @@ pub enum Mutation {
     Configuration(Box<Configuration>),
     /// The record of a commit born before this may have been dropped because its session is gone.
     Forgotten(Timestamp),
-    /// A value of this table that takes no room may have been emptied as late as this version.
+    /// An empty value of this table that has been purged may have been emptied as late as this
+    /// version.
     Purged(VarId, Timestamp),
-    /// A timestamp from before a variable was created. It also says that every host which stores a
-    /// reference to the variable is a `Referrer`. Without it, any host may store one unlisted.
+    /// A timestamp from before a variable was created. It also promises that every host which
+    /// stores a reference to the variable is a `Referrer`. Without it, any host may store an
+    /// unlisted reference.
     Birth(VarId, Timestamp),
     /// Lists a host that stores references to these variables, for as long as they exist.
     Referrer(HostId, Vec<VarId>),
@@ -117,7 +120,7 @@ pub struct Arrival {
     pub hosts: Vec<HostId>,
 }
 
-/// A place in a Raft log. The order is Raft's: the later term is the more up to date.
+/// A position in a Raft log. The order is Raft's: the later term is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Point {
     pub term: Term,

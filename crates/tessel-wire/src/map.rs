@@ -1,4 +1,4 @@
-//! Who is in the cluster, and where each host's replicas are.
+//! The cluster map: which nodes are members, and where each host's replicas are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use crate::{ClusterId, HostId, Key, NodeId, VarId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
-    /// One more with every change.
+    /// The map's version number, which rises by one with every change.
     pub epoch: u64,
     pub members: BTreeMap<NodeId, Member>,
     /// Where each host's replicas were when they last stopped moving. The first is its home.
@@ -22,7 +22,7 @@ pub struct ClusterMap {
     pub moves: BTreeMap<HostId, Move>,
     /// For each host that has moved, the entry in its log that made `hosts` true.
     pub arrivals: BTreeMap<HostId, Point>,
-    /// What operators have said of members.
+    /// The members that operators have drained, removed or declared gone.
     pub standings: BTreeMap<NodeId, Standing>,
     /// The members that have long been silent.
     pub absent: BTreeSet<NodeId>,
@@ -41,14 +41,14 @@ pub struct Move {
     pub visited: BTreeSet<NodeId>,
 }
 
-/// Why a member is to lead nothing and hold nothing. Each says more than the one before.
+/// Why a member must lead nothing and hold no replica. Each is stronger than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// For a while.
+    /// It is emptied temporarily.
     Drained,
     /// It is dropped from the map once its replicas have moved.
     Leaving,
-    /// The same, and no one listens to it meanwhile.
+    /// Like `Leaving`, and the other nodes ignore it meanwhile.
     Gone,
 }
 
@@ -62,7 +62,7 @@ pub struct Member {
     pub zone: String,
     /// Whether it may be given followers of other hosts.
     pub permanent: bool,
-    /// Drawn at random by the node, so that it can tell whether its joining went through.
+    /// Drawn at random by the node, so that it can tell whether its request to join succeeded.
     pub token: u64,
 }
 
@@ -99,7 +99,7 @@ impl ClusterMap {
         self.members.contains_key(&home).then_some(home)
     }
 
-    /// Every member but `node` once, counting round from the one at place `first`.
+    /// Every member except `node`, starting at index `first` and wrapping round.
     pub fn others_from(&self, first: usize, node: NodeId) -> impl Iterator<Item = NodeId> {
         let all = self.members.keys().copied();
         all.clone().skip(first).chain(all.take(first)).filter(move |&other| other != node)
@@ -116,13 +116,13 @@ impl ClusterMap {
         self.standings.get(&node) >= Some(&Standing::Leaving)
     }
 
-    /// Whether `node` is leaving, and holds nothing more.
+    /// Whether `node` is leaving, and has no replicas left.
     pub fn is_spent(&self, node: NodeId) -> bool {
         self.is_leaving(node) && self.replicas_on(node).next().is_none()
     }
 
-    /// Whether `node` has been removed or declared gone. That is for ever: its host keeps its number
-    /// from being used again.
+    /// Whether `node` has been removed or declared gone. That is permanent, because its host keeps
+    /// its number from being used again.
     pub fn has_dismissed(&self, node: NodeId) -> bool {
         match self.members.contains_key(&node) {
             true => self.standings.get(&node) == Some(&Standing::Gone),

@@ -18,7 +18,7 @@ pub struct Process {
     /// The same for processes that can see whether each other's sessions last. Zero if it is unknown.
     pub namespace: u64,
     pub pid: u32,
-    /// Tells it from a later process with the same `pid`.
+    /// Distinguishes it from a later process with the same `pid`.
     pub started: u64,
 }
 
@@ -35,7 +35,7 @@ pub struct Holder {
 /// A set of variables, as a bitmap for each block.
 pub type Bitmaps = Vec<(Block, u64)>;
 
-/// A request or its reply. Any node passes one on, so two nodes that cannot talk can use a third.
+/// A request or its reply. Any node forwards one, so two nodes that cannot talk can use a third.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     /// The node that made the request, and the number that it chose for it.
@@ -85,7 +85,7 @@ pub enum Request {
 pub struct Questions {
     /// Whether the collection has had no reply from this host yet.
     pub is_first: bool,
-    /// Variables of this host, each with the place in it to go on from.
+    /// Variables of this host, each with the offset to continue from.
     pub describe: Vec<(VarId, u64)>,
     /// How many neighbours of each to describe as well: those with higher ids, or lower if negative.
     pub prefetch: i32,
@@ -147,7 +147,8 @@ pub struct Description {
     pub referrers: Vec<HostId>,
     /// The references to it from its own host.
     pub counts: Counts,
-    /// The references in it, from the place `first` on, and the place to go on from if it has more.
+    /// The references in it from the offset `first` on, and the offset to continue from if it has
+    /// more.
     pub refs: Vec<VarId>,
     pub first: u64,
     pub next: Option<u64>,
@@ -168,7 +169,7 @@ pub struct Roots {
     pub statuses: Vec<Status>,
     /// What those connections hold that have been heard lately, and what undecided commits store.
     pub live: Bitmaps,
-    /// What the others hold.
+    /// The holds of the other connections.
     pub possibly_live: Bitmaps,
 }
 
@@ -176,7 +177,7 @@ pub struct Roots {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Status {
     Heard,
-    /// It is closed or has long said nothing, but what it holds is known.
+    /// It is closed or has long been silent, but its holds are known.
     Unheard,
     /// Nothing is known of it.
     Unknown,
@@ -213,7 +214,7 @@ pub struct Why {
     pub parked: Vec<Option<Holder>>,
     /// Some variables, of the hosts led here, that refer to it, and whether each is an export.
     pub referrers: Vec<(VarId, bool)>,
-    /// The entries of names that do.
+    /// The names' entries that refer to it.
     pub names: Vec<Value>,
     /// Whether there was too much here to search it all.
     pub partial: bool,
@@ -227,13 +228,14 @@ pub enum Residence {
     Gone,
 }
 
-/// How reclaiming stands, at one node or in a whole cluster.
+/// The progress of reclaiming, at one node or in a whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     /// The collections that have ended, and how many of those lost touch with a host.
     pub finished: u64,
     pub failed: u64,
-    /// The rest is of each host's last collection. This is how long the slowest took.
+    /// The remaining fields describe each host's last collection. This is how long the slowest
+    /// took.
     pub took_ms: u64,
     pub absent_hosts: Vec<HostId>,
     /// Holders that are neither heard nor known to be gone.

@@ -1,4 +1,4 @@
-//! Between the replicas of one host.
+//! The messages between the replicas of one host.
 //!
 //! Raft's messages travel as these types, so its protobuf parser never sees the network.
 
@@ -14,12 +14,12 @@ use crate::{NodeId, Term};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "crate::codec::fixed")] pub u64);
 
-/// Who a host's replicas are, as far as one of them knows.
+/// A host's replicas, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownReplicas {
     /// The newest configuration known to be committed.
     pub since: Point,
-    /// Those that it names, and those that any later one does.
+    /// The nodes that this configuration or any later one names.
     pub nodes: BTreeSet<NodeId>,
 }
 
@@ -53,7 +53,7 @@ pub enum Message {
         known_replicas: KnownReplicas,
         saved_epoch: u64,
     },
-    /// Means something only between the two incarnations that `link` was made from.
+    /// Valid only between the two incarnations that `link` was made from.
     Linked {
         #[serde(with = "crate::codec::fixed")]
         link: u64,
@@ -93,15 +93,15 @@ pub enum Body {
         binding: bool,
         granted: bool,
     },
-    /// The leader tells its heir to call an election now.
+    /// The leader tells its successor to call an election now.
     TakeOver,
-    /// The leader has stepped down, because it hears no one or its disk is stuck.
+    /// The leader has stepped down, because it hears no follower or its disk is stuck.
     Resign,
-    /// Asks whether the leader's term is still the newest.
+    /// A read index request, which asks whether the leader's term is still the newest.
     Check {
         round: u64,
     },
-    /// It is.
+    /// The leader's term is still the newest.
     Checked {
         round: u64,
     },
@@ -126,12 +126,12 @@ pub enum Body {
     },
 }
 
-/// How long a machine has lately made a node's work wait, on average.
+/// How long a machine has recently made a node's work wait, on average.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delays {
-    /// For an event loop that had work to do and was not running.
+    /// The wait of an event loop that had work to do and was not running.
     pub stall_us: u32,
-    /// For one flush of the log.
+    /// The wait for one flush of the log.
     pub flush_us: u32,
 }
 

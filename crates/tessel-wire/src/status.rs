@@ -67,7 +67,7 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// By the last configuration in its log.
     pub voters: Vec<NodeId>,
-    /// The addresses that it is [waiting](Role::Waiting) for too, which are no member's.
+    /// The seed addresses that it is also [waiting](Role::Waiting) for, which belong to no member.
     pub unheard_seeds: Vec<String>,
     pub hindrance: Option<Hindrance>,
     /// The host's replicas, perhaps this one too, whose states a consistency check found to differ.
@@ -102,8 +102,8 @@ pub enum Role {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeaderStatus {
     pub watches: u64,
-    /// Requests waiting in a line.
+    /// The requests in wait queues.
     pub waiting: u64,
-    /// Requests taken in and replies sent, in this term.
+    /// Requests received and replies sent, in this term.
     pub messages: u64,
 }

@@ -101,8 +101,8 @@ pub enum Want {
     /// An item of the bag or queue whose head this is, other than those the attempt has taken
     /// already, or else the exact length. The item is reserved whatever the ask's [`Lock`].
     Item { taken: Taken },
-    /// A speculative take: a first item that the attempt may turn out not to want. The answer stops
-    /// short of this ask if an earlier ask was given an item, or if it would have to wait long.
+    /// A speculative take: a first item that the attempt may turn out not to want. The answer
+    /// leaves out this ask if an earlier ask was given an item, or if it would have to wait long.
     SpeculativeTake,
     /// Only a lock, with this access, for a key that the attempt changes without reading it.
     Lock(Access),
@@ -397,7 +397,8 @@ impl Query {
 /// A host's answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// `seen` may stop short of the asks, to keep within the size limit. Ask again for the rest.
+    /// `seen` may answer only the first asks, to keep within the size limit. Ask again for the
+    /// rest.
     Read {
         seen: Vec<Seen>,
         clock: Timestamp,
@@ -418,7 +419,7 @@ pub enum Recollection {
     /// This host still has the record.
     Committed(Timestamp),
     /// The commit's session has been enrolled here since before the commit was born, so no host has
-    /// dropped a record of it unreleased.
+    /// dropped an unreleased record of it.
     SessionLasts,
     /// This host has dropped no unreleased record of a commit born as late as this one.
     NoneForgotten,

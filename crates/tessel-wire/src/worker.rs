@@ -144,7 +144,7 @@ pub enum Response {
     Committed(Timestamp),
     Refused(Refusal),
     /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
-    /// requests are open, and is sent unprompted, with no id, to a worker that is parked on the
+    /// requests are open. It is also sent unprompted, with no id, to a worker that is parked on the
     /// host.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were

@@ -1,9 +1,9 @@
-//! A host's collector, which lasts for one term of its leader. In each period it does these in turn:
+//! A host's collector, which lasts for one term of its leader. In each period it does three things:
 //!
-//! 1. It asks some gateways about the connections that are enrolled here. It retires those that have
-//!    ended, and learns which suspects are plainly held and so need no examining.
+//! 1. It asks some gateways about the connections that are enrolled here. It retires those that
+//!    have ended, and learns which suspects are held by workers and so need not be examined.
 //! 2. It runs a [collection](super::collection) on the other suspects, if there are any.
-//! 3. It sees to the [outcomes](super::outcomes) of sessions that are gone.
+//! 3. It drops the [outcomes](super::outcomes) of sessions that are gone.
 //!
 //! A host with no suspects therefore does almost nothing, however many variables it has.
 
@@ -28,16 +28,16 @@ const USUAL_BUDGET: usize = 1 << 18;
 const MIN_BUDGET: usize = 1 << 15;
 /// How many gateways are asked in each period, besides those that there is a reason to ask.
 const ROUTINE_GATEWAYS: usize = 16;
-/// A collection that asks more hosts and gateways than this puts off the next, in proportion.
+/// A collection that asks more hosts and gateways than this delays the next one, in proportion.
 const PARTIES_PER_PERIOD: usize = 128;
-/// The most machines that are waiting to be given up.
+/// The most machines that can be waiting for their workers to be given up.
 const MAX_CONDEMNED: usize = 1024;
 /// How many suspects one mutation clears.
 const CLEARED_AT_ONCE: usize = 2048;
 
 enum Stage {
     Resting,
-    /// With the machines whose unheard workers are to be given up.
+    /// The set has the machines whose unheard workers are to be given up.
     AskingGateways(Box<RootSet>, BTreeSet<String>),
     Collecting(Box<Collection>),
     ReviewingOutcomes,
@@ -57,15 +57,16 @@ pub struct Collector {
     rests_until: Time,
     periods: u64,
     budget: usize,
-    /// Until then it is behind: it works in large slices, and soon repeats a collection that lost a host.
+    /// Until this time the collector is behind. It works in large slices, and soon repeats a
+    /// collection that lost a host.
     hurried_until: Time,
-    /// Where the last collection left off in some long piece of garbage. The next starts there.
+    /// Where the last collection stopped in some long chain of garbage. The next one starts there.
     frontier: Vec<VarId>,
-    /// The gateways that held suspects last time, and the last that was asked as a matter of routine.
+    /// The gateways that held suspects last time, and the last gateway that was asked routinely.
     witnesses: BTreeSet<NodeId>,
     last_routine: NodeId,
     condemned: BTreeSet<String>,
-    /// Since when each absentee has been missed, and the period in which it last was.
+    /// For each absentee, when it was first missed, and the period in which it was last missed.
     absentees: BTreeMap<Absentee, (Time, u64)>,
     orphans: Orphans,
     unheard: BTreeMap<SessionId, Holder>,
@@ -292,14 +293,15 @@ impl Collector {
         ended
     }
 
-    /// Sizes and times the next collection.
+    /// Chooses the size and the time of the next collection.
     fn learn_from(&mut self, collection: &Collection, pace: Pace, now: Time) {
         let took = now - self.began;
         self.witnesses.extend(&collection.roots.witnesses);
         self.was_interrupted = collection.is_interrupted;
         let Collection { scope, settled, is_partial, is_interrupted, .. } = *collection;
         self.budget = match (is_interrupted, is_partial) {
-            // A collection that is too large to fit between two failures gives way to smaller ones.
+            // If a collection is too large to finish between two failures, the next ones are
+            // smaller.
             (true, _) => MIN_BUDGET.max(scope / 2),
             (_, true) if settled >= scope / 2 => USUAL_BUDGET.min(self.budget * 2),
             _ => USUAL_BUDGET.max(scope * 4),

@@ -1,8 +1,9 @@
 //! Sending requests to hosts and gateways, a few at a time.
 //!
-//! A request goes first to the node where its party should be. If that node cannot serve it, or the
-//! link breaks, or no reply comes for a long time, it goes to another node, which passes it on. It
-//! fails when a few have been tried. Nothing is repeated after that: the next collection starts afresh.
+//! A request goes first to the node where its host or gateway (its **party**) should be. If that
+//! node cannot serve it, or the link breaks, or no reply comes for a long time, it goes to another
+//! node, which forwards it. It fails once a few nodes have been tried. Nothing is repeated after
+//! that, and the next collection starts afresh.
 //!
 //! These requests come after the workers' calls. While the gateway's budget is spent, one is outstanding, and
 //! it may take longer. So garbage collection has a small share under any load, and adds little to it.
@@ -40,7 +41,7 @@ struct Call {
     /// The nodes to try, of which `tried` have been.
     route: Vec<NodeId>,
     tried: usize,
-    /// When it will go to its next node, and how far overload can put that off.
+    /// When the call will go to its next node, and how far overload can postpone that.
     deadline: Time,
     last_deadline: Time,
 }

@@ -1,11 +1,11 @@
-//! What each of a gateway's workers holds.
+//! The references that each of a gateway's workers holds.
 //!
-//! A worker declares a hold before the request that lets its program have the reference, on the
-//! same connection. So the holds here include all that it got on that connection and still has,
-//! whether it is running, paused or cut off.
+//! A worker declares a hold before it sends the request that lets its program have the reference,
+//! on the same connection. So the holds here include every reference that the worker obtained on
+//! that connection and still has, whether it is running, paused or cut off.
 //!
-//! - Holds outlive their connection. Forgetting them is always safe, since the connection then counts
-//!   as silent, so they are forgotten once no host asks about them any more.
+//! - Holds outlive their connection. Forgetting them is always safe, since the connection then
+//!   counts as silent. They are forgotten once no host asks about them any more.
 //! - One answer reports a connection's holds as of one moment.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +19,7 @@ use crate::io::ConnId;
 use crate::rules::Rule;
 use crate::state::VarSet;
 
-/// How many ended sessions are remembered. A node can prove an older one gone all over again.
+/// How many ended sessions are remembered. A node can prove again that an older one is gone.
 const MAX_ENDED: usize = 1 << 16;
 /// The most blocks in one answer, which keeps it within a frame.
 const MAX_BLOCKS: usize = limits::FRAME_BYTES / 32;
@@ -43,7 +43,8 @@ pub struct Holds {
     open: BTreeMap<ConnId, Held>,
     closed: BTreeMap<(SessionId, u32), Held>,
     next_expiry: Time,
-    /// The sessions that have said goodbye or been proven dead, and the same in that order.
+    /// The sessions that have said goodbye or been proven dead, as a set and in the order of their
+    /// ending.
     ended: BTreeSet<SessionId>,
     ended_in_order: VecDeque<SessionId>,
     /// The most that one connection has held.
@@ -53,7 +54,7 @@ pub struct Holds {
     postponed: Enrolments,
 }
 
-/// What workers do.
+/// The operations that workers' requests cause.
 impl Holds {
     pub fn change(&mut self, conn: ConnId, taken: Vec<VarId>, dropped: Vec<VarId>) {
         let held = self.open.entry(conn).or_default();
@@ -107,7 +108,8 @@ impl Holds {
     }
 }
 
-/// What collections do. `heard` tells when an open connection last spoke.
+/// The operations that collections use. `heard` gives the time of an open connection's last
+/// message.
 impl Holds {
     /// Reports on `holders`, and on the variables of `hosts` that they hold or that are `in_flight`.
     pub fn roots(
@@ -167,7 +169,7 @@ impl Holds {
         }
     }
 
-    /// The open connections from `machine` that have long said nothing.
+    /// The open connections from `machine` that have long been silent.
     pub fn quiet_on(
         &self,
         machine: &str,

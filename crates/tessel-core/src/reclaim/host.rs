@@ -1,9 +1,9 @@
-//! A host's answers to collections, its own among them.
+//! A host's answers to collections, including its own collector's.
 //!
 //! - All that one collection reads of the host comes from one snapshot, and the barrier is open from
 //!   the moment that the snapshot is taken.
-//! - A validation is answered only once a mutation made with it is durable. That proves that the
-//!   snapshot is committed, and that no other leader has accepted anything that the barrier lacks.
+//! - A validation is answered only once a mutation logged with it is durable. That proves that the
+//!   snapshot is committed, and that no other leader has accepted anything that the barrier missed.
 //! - Each request is a bounded amount of work, since commits wait meanwhile.
 
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ impl Server {
                 leader.participant().enrol_after(born.min(Timestamp::LIMIT), step);
                 let (asked, state) = (sessions.len(), step.speculative.state());
                 let (needed, epoch) = (outcomes::needed(sessions, state), epoch(host, state));
-                // Only the word that a session is not needed has to come from the true leader.
+                // Only the answer that a session is not needed has to come from the true leader.
                 if needed.len() < asked {
                     leader.participant().log_time(step);
                 }
@@ -234,7 +234,8 @@ impl Snapshot {
 }
 
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
-    // A commit that is bound to abort can use garbage. It must find it there until it has.
+    // A commit that will certainly abort can still use garbage, which must exist until the commit
+    // has aborted.
     let in_doubt = leader.participant().in_doubt();
     let spare = |vars: Vec<VarId>| vars.into_iter().filter(|var| !in_doubt.contains(var)).collect();
     match sweep {
@@ -244,7 +245,7 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     }
 }
 
-/// The epoch of the map in the directory itself, which any node's own map may lag.
+/// The epoch of the map in the directory itself. Any node's own map may be older.
 fn epoch(host: HostId, state: &State) -> u64 {
     match state.cell(ClusterMap::KEY).map(|cell| &cell.content) {
         Some(Content::Value(value)) if host == HostId::DIRECTORY => {

@@ -63,11 +63,12 @@
 //!
 //! # Why garbage is deleted
 //!
-//! The last change to a piece of garbage makes a suspect that leads to it, and so does deleting any part
-//! of it. Suspects are replicated. One is cleared only if a collection that began after that change finds
-//! a reference to it from outside all that it reaches. For a suspect that is merely new, any reference will
-//! do, since the write that closes a cycle makes a suspect of its own. A suspect that only workers hold
-//! is never cleared, so a drop needs no message to any host.
+//! The last change to a piece of garbage makes a suspect that leads to it, and so does deleting any
+//! part of it. Suspects are replicated. A suspect is cleared only if a collection that began after
+//! that change finds a reference to it from outside everything that it reaches. For a suspect that
+//! is merely new, any reference is enough, since a write that closes a cycle makes a suspect of its
+//! own. A suspect that only workers hold is never cleared, so dropping a handle needs no message to
+//! any host.
 //!
 //! A collection has a budget, and a failover spoils only the part of it that involves that host. Garbage that
 //! is too long for one collection, such as a list, is deleted from its head, one stretch after another.
@@ -113,15 +114,16 @@ impl Default for Pace {
 }
 
 impl Pace {
-    /// Any quicker, and a collection would give up on a host for one slow flush.
+    /// With a shorter period, one slow flush would make a collection give up on a host.
     pub const QUICKEST: Self = Self(Duration::from_millis(100));
 
-    /// How often a worker that holds references speaks.
+    /// How often a worker that holds references sends a heartbeat.
     pub fn heartbeat(self) -> Duration {
         self.0 / 2
     }
 
-    /// After this long without a word from a worker, what only it holds is spilled.
+    /// After a worker has been silent for this long, the variables that only it holds are spilled
+    /// to disk.
     pub fn silence(self) -> Duration {
         self.0 * 3
     }
@@ -131,7 +133,8 @@ impl Pace {
         self.0 * 3
     }
 
-    /// The same for a host that does not answer, or a connection that no gateway knows.
+    /// Like [`Self::silence`], for a host that does not answer or a connection that no gateway
+    /// knows.
     fn absence(self) -> Duration {
         self.0 * 3 / 2
     }
@@ -169,13 +172,13 @@ impl Site<'_> {
         self.gateway.holds().pace
     }
 
-    /// A host's leader, if it is here and takes mutations.
+    /// A host's leader, if it is on this node and accepts mutations.
     fn leader(&mut self, host: HostId) -> Option<(&mut Leader, Step<'_>)> {
         self.replicas.get_mut(&host)?.reign(self.now)
     }
 }
 
-/// What the parts of one node have for others, or for each other.
+/// The messages that this node's parts have for other nodes, or for each other.
 struct Outbox {
     me: NodeId,
     last_id: u64,
@@ -198,7 +201,7 @@ impl Outbox {
         self.messages.push((via, Message { origin, id, body: Body::Reply(reply.map(Box::new)) }));
     }
 
-    /// Has something large dropped on another thread.
+    /// Sends something large to be dropped on another thread.
     fn dispose(&mut self, thing: impl Send + 'static) {
         self.effects.push(Effect::Disk(DiskJob::Dispose(Litter::of(thing))));
     }
@@ -234,7 +237,7 @@ impl Reclaimer {
         Self { retention, machine, led, enrolling, enrol_again: Time::NEVER, ended, inbox, out }
     }
 
-    /// Passes an operator's word on to every node.
+    /// Forwards to every node an operator's declaration that a machine is gone.
     pub fn condemn(&mut self, machine: String, gateway: &Gateway) {
         for &node in gateway.map().members.keys() {
             self.out.send(node, RequestId::default(), Body::Condemned(machine.clone()));
@@ -281,7 +284,7 @@ impl Reclaimer {
         led.fold(self.enrolling.next_timer().min(self.enrol_again), Time::min)
     }
 
-    /// Nothing until every host that is led here has been through a collection.
+    /// `None` until every host that is led here has finished a collection.
     pub fn progress(&self) -> Option<Progress> {
         let (finished, failed) = self.ended;
         let mut progress = Progress { finished, failed, ..Progress::default() };
@@ -295,7 +298,7 @@ impl Reclaimer {
         self.led.values_mut().map(|led| &mut led.collector.exchange).chain([&mut self.enrolling])
     }
 
-    /// A hand-over may come to nothing, so a host's part lasts until its term does.
+    /// A transfer of the lead may fail, so a host's collector lasts until its term ends.
     fn follow_leads(&mut self, site: &Site) {
         let term_of = |hosted: &HostedReplica| match hosted.replica.lead() {
             Lead::Serving(term) | Lead::Draining(term) => Some(term),
@@ -337,7 +340,7 @@ impl Reclaimer {
                         _ => None,
                     },
                 };
-                // A request is passed on at most once.
+                // A request is forwarded at most once.
                 match next.filter(|&next| via == origin && next != me) {
                     Some(next) => self.out.messages.push((next, Message { origin, id, body })),
                     None => self.out.reply(caller, None),
@@ -358,7 +361,8 @@ impl Reclaimer {
         }
     }
 
-    /// The driver looks for the processes of the unheard holders, so a later answer may say more.
+    /// The driver looks for the processes of the unheard holders, so a later answer may report that
+    /// they have ended.
     fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
         let Request::Roots(holders, hosts) = request else { return None };
         let roots = site.gateway.roots(&holders, &hosts, site.now);

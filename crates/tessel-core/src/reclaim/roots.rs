@@ -113,18 +113,19 @@ impl RootSet {
         }
     }
 
-    /// Nothing if it was not asked about.
+    /// `None` if the holder was not asked about.
     pub fn status(&self, holder: &Holder) -> Option<Status> {
         let status = self.statuses.get(&(holder.session, holder.connection)).copied();
         if self.ended.contains(&holder.session) { Some(Status::Ended) } else { status }
     }
 
-    /// An operator can give nodes other machine names, so if none has this one, any may be on it.
+    /// An operator can give nodes other machine names. So if no node has this name, any node may be
+    /// on that machine.
     fn inspectors(&self, machine: &str, gateway: NodeId) -> Vec<NodeId> {
         let is_named = self.map.members.values().any(|member| member.machine == machine);
         let nodes = self.map.members.iter().filter(|(_, it)| it.machine == machine || !is_named);
         let mut nodes: Vec<_> = nodes.map(|(&node, _)| node).filter(|&it| it != gateway).collect();
-        // Proof comes with the next answer, so each node is asked twice running.
+        // The proof comes with a node's next answer, so each node is asked twice in a row.
         let first =
             (self.turn.host.0 as usize + self.turn.period / 2) * INSPECTORS % nodes.len().max(1);
         nodes.rotate_left(first);

@@ -1,26 +1,28 @@
-//! Coming back. A replica cannot tell from its own disk whether that disk is old, so after every start
-//! it assumes that it has forgotten votes and entries.
+//! Rejoining after a start. A replica cannot tell from its own disk whether that disk is old, so
+//! after every start it assumes that it has forgotten votes and entries.
 //!
-//! Whatever it promised, it promised to another replica. So it asks them all, and takes no part until
-//! all have answered. Then:
+//! Every vote or acknowledgement that it gave went to another replica. So it asks them all for
+//! their terms and the ends of their logs, and takes no part until all have answered. Then:
 //!
-//! - it takes on the highest term it heard, as if it had already voted in it;
-//! - it backs no one whose log is behind the furthest end it heard, its **floor**;
-//! - once its own log reaches the floor, Raft's usual rule for votes says as much, and it is done.
+//! - it adopts the highest term that it heard, as if it had already voted in that term;
+//! - it votes for no candidate whose log is behind the furthest end that it heard, its **floor**;
+//! - once its own log reaches the floor, Raft's usual voting rule implies the same, and it has
+//!   rejoined.
 //!
-//! Those answers make its votes safe, but need not show all that it forgot. A leader goes on counting
-//! its earlier acknowledgements until the question arrives, and may meanwhile commit an entry with a
-//! follower that has already answered. If the leader then crashes before its own flush, no answer has
-//! that entry, and only one disk does. So once all have answered, the replica asks them all again, and
-//! it does not call itself caught up before it has those second answers.
+//! Those answers make its votes safe, but may not show every entry that it forgot. A leader keeps
+//! counting its earlier acknowledgements until the question arrives, and may meanwhile commit an
+//! entry with a follower that has already answered. If the leader then crashes before its own
+//! flush, no answer includes that entry, and only one disk has it. So once all have answered, the
+//! replica asks them all again. It does not count as caught up until it has those second answers.
 //!
-//! The floor may be an entry that was never flushed and is now lost, which no one can ever reach. So
-//! the replica keeps asking. A second or later answer covers all that it forgot, and it keeps each
-//! peer's lowest: the floor can fall, and never runs away under load.
+//! The floor may be an entry that was never flushed and is now lost, which no replica can ever
+//! reach. So the replica keeps asking. Any second or later answer covers all that it forgot, so it
+//! keeps each peer's lowest. The floor can therefore fall, and never rises under load.
 //!
-//! An old disk remembers old replicas too. So each answer says who they are now, and the replica waits
-//! for the newest [`KnownReplicas`] that it hears of. That is the true one: a newer configuration that mattered
-//! would be in the log of someone named in this one, who would have said so.
+//! An old disk also has an old configuration. So each answer says which replicas the host has now,
+//! and the replica waits for all those in the newest [`KnownReplicas`] that it hears of. That set
+//! is the true one. A newer configuration that mattered would be in the log of a replica in the
+//! set, which would have reported it.
 //!
 //! That fails for a replica that remembers being the only one, since it committed configurations by itself. It
 //! gets the newest map from its `witness`es, and also asks wherever that orders its host's replicas to be.
@@ -45,10 +47,10 @@ pub struct Rejoin {
     me: NodeId,
     /// It stands still once this replica has joined.
     known_replicas: KnownReplicas,
-    /// From all the company but this replica.
+    /// The answer of each known replica except this one.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
-    /// Nodes that may have replicas, whatever the company.
+    /// Nodes that may have replicas, even if no known configuration names them.
     suspects: BTreeSet<NodeId>,
     term: Term,
     /// Nodes that have written to this replica without a link.
@@ -65,9 +67,9 @@ enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Answer {
     Awaited,
-    /// By an operator.
+    /// An operator has said not to wait for this replica.
     Waived,
-    /// Given before all the others had answered.
+    /// An answer that was given before all the others had answered.
     First(Point),
     End(Point),
 }
@@ -107,7 +109,7 @@ impl Rejoin {
         }
     }
 
-    /// Takes effect with the next company that it hears of.
+    /// Takes effect with the next set of known replicas that this replica hears of.
     pub fn suspect(&mut self, nodes: &[NodeId]) {
         self.suspects = nodes.iter().copied().collect();
     }
@@ -116,7 +118,7 @@ impl Rejoin {
         self.phase != Phase::Asking
     }
 
-    /// Whether this replica may back one whose log ends at `end`, which may be itself.
+    /// Whether this replica may vote for a candidate, perhaps itself, whose log ends at `end`.
     pub fn may_back(&self, end: Point) -> bool {
         match self.phase {
             Phase::Asking => false,
@@ -135,7 +137,8 @@ impl Rejoin {
     }
 
     fn floor(&self) -> Point {
-        // The configuration itself may be among what only a waived replica had, or what a lone one has lost.
+        // The newest configuration may be one that only a waived replica had, or one that a lone
+        // replica has lost.
         let is_waived = |&answer: &Answer| answer == Answer::Waived;
         let may_be_lost = self.answers.is_empty() || self.answers.values().any(is_waived);
         self.furthest_end().max(if may_be_lost {
@@ -186,7 +189,8 @@ impl Replica {
         }
     }
 
-    /// `node` may be a leader that this replica has never heard of, and know an earlier incarnation of it.
+    /// Asks `node` too. It may be a leader that this replica has never heard of, and that knows an
+    /// earlier incarnation of it.
     pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
         if !self.peers.is_linked(node) {
             self.rejoin.callers.insert(node);
@@ -194,14 +198,14 @@ impl Replica {
         }
     }
 
-    /// Who the replicas are, by this one's log and its map.
+    /// The host's replicas, according to this replica's log and its map.
     pub(super) fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = self.raft.store().known_replicas();
         known_replicas.merge((&self.assignment.settled).into());
         known_replicas
     }
 
-    /// If `incarnation` is news, `node` may have restarted, and what it said before no longer counts.
+    /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
     pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.peers.meet(node, incarnation) {
             self.raft.msgs.retain(|message| message.to != codec::id(node));
@@ -237,7 +241,7 @@ impl Replica {
         self.try_to_join();
     }
 
-    /// Who must yet answer before this replica takes part.
+    /// The replicas that must still answer before this replica takes part.
     fn awaited(&self) -> BTreeSet<NodeId> {
         let replicas = self.rejoin.those(|answer| answer == Answer::Awaited);
         replicas.into_iter().chain(self.unheard_witnesses()).collect()

@@ -1,4 +1,4 @@
-//! The retry loop: one attempt after another, until one commits or is confirmed.
+//! The retry loop, which runs one attempt after another until one commits or is confirmed.
 //!
 //! - No result reaches the caller unless the state it came from is confirmed or committed.
 //! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
@@ -28,10 +28,10 @@ use crate::rules::Rule;
 /// The most asks that are sent with a park. A rerun that has more fetches them for itself.
 const HANDED_OVER: usize = 256;
 
-/// How a call to [`Worker::atomically`] went.
+/// The result of a call to [`Worker::atomically`].
 #[derive(Debug)]
 pub struct Outcome<T, E> {
-    /// What its last attempt came to.
+    /// The result of its last attempt.
     pub result: Result<T, Failure<E>>,
     /// How many times the body was started.
     pub attempts: u32,
@@ -42,7 +42,7 @@ pub struct Outcome<T, E> {
 /// What follows an attempt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finish {
-    /// The body's result stands, whether a value or an error.
+    /// The body's result is final, whether it is a value or an error.
     Done,
     /// Begin another attempt.
     Rerun,
@@ -50,25 +50,25 @@ pub enum Finish {
     InDoubt(InDoubt),
 }
 
-/// One transaction, stepped by hand: [`begin`](Self::begin), run the body,
-/// [`finish`](Self::finish), and again until it is done.
+/// One transaction that the caller drives by hand. Call [`begin`](Self::begin), run the body, call
+/// [`finish`](Self::finish), and repeat until it is done.
 pub struct Call {
     worker: Worker,
     kind: Kind,
     reason: Reason,
     attempts: u32,
     timestamp: Option<Timestamp>,
-    /// The attempt that has begun. It has the locks meanwhile.
+    /// The attempt that has begun. It owns the call's locks while it runs.
     tx: Option<Tx>,
     locks: Option<Locks>,
-    /// While it is parked, the locks of its rerun, for which the gateway may reserve an item.
+    /// While the call is parked, the locks of its rerun, for which the gateway may reserve an item.
     next: Option<Locks>,
     prefetch: Prefetch,
     /// Whether the last attempt's body retried.
     retried: bool,
-    /// What came with the wake.
+    /// The prefetched answers that came with the wakeup.
     handed: Option<(Asks, Vec<Answer>)>,
-    /// Kept here, so that it outlives a `finish` that is dropped.
+    /// The pending commit is kept here, so that it outlives a `finish` future that is dropped.
     commit: Option<Pending>,
 }
 
@@ -101,7 +101,7 @@ impl Worker {
         Outcome { result, attempts, timestamp }
     }
 
-    /// A transaction to step by hand.
+    /// Starts a transaction that the caller drives by hand.
     pub fn call(&self, kind: Kind) -> Call {
         Call {
             worker: self.clone(),
@@ -143,10 +143,11 @@ impl Call {
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
         let tx = self.tx.insert(tx);
         if self.attempts > 0 {
-            // The body may no longer need what failed. If it does, it will ask for itself.
+            // A failed prefetch is ignored. If the body still needs those keys, it will ask for
+            // them itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
-                // A body that retried is owed its rerun in time, however long the locks take.
+                // A body that retried must be rerun in time, however long its locks take.
                 (None, prefetch) if self.retried => tx.prefetch_at_first_read(prefetch),
                 (None, prefetch) => tx.prefetch(prefetch).await,
             };
@@ -177,7 +178,8 @@ impl Call {
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
-            // Only a commit checks what was presumed. Any other ending must be reached without it.
+            // Only a commit checks a presumed deduction. An attempt that would end in any other way
+            // reruns without presuming.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 return self.park(&attempt).await;
@@ -195,7 +197,7 @@ impl Call {
         Ok(finish)
     }
 
-    /// Ends the call at its deadline. Unless this returns a doubt, nothing is ever applied.
+    /// Ends the call at its deadline. Unless this returns an `InDoubt`, nothing is ever applied.
     pub fn give_up(mut self) -> Option<InDoubt> {
         self.commit.take()?.give_up()
     }
@@ -213,7 +215,7 @@ impl Call {
                 until(cancel.as_mut(), pin!(poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))))
                     .await?
             };
-            // A body that overran its deadline can still be stopped without any doubt.
+            // A body that overran its deadline can still be stopped before its commit is sent.
             if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
                 return Err(Error::Timeout.into());
             }
@@ -231,10 +233,11 @@ impl Call {
             self.prefetch = Prefetch::default();
             return;
         }
-        // One that presumed most likely met no rival, and locks would only hold up a busy count.
+        // An attempt that presumed a deduction probably met no conflicting call, and locks would
+        // only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
-            // Of one that was cut short, little is known. It gets one try.
+            // Little is known of an attempt that was cut short, so it gets one try at a batch.
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
             self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
@@ -365,7 +368,8 @@ impl Call {
         self.confirm_conditions(attempt, must_stand).await
     }
 
-    /// Makes safe the handles on these hosts' variables that came from no attempt, as in a pickle.
+    /// Protects the handles on these hosts' variables that came from outside any attempt, such as
+    /// from a pickle.
     async fn enrol_adopted(&mut self, hosts: impl Iterator<Item = HostId>) -> Result<(), Error> {
         let &mut Locks { priority, attempt, .. } = self.locks();
         for host in hosts.filter(|_| Rule::CallsEnrolAdoptions.kept()) {
@@ -446,7 +450,8 @@ impl Drop for Call {
     }
 }
 
-/// Runs `work`, unless `cancel` is ready while it waits. It comes pinned, to save copying it.
+/// Runs `work`, unless `cancel` becomes ready while it waits. `work` is passed pinned, to avoid
+/// copying it.
 async fn until<T>(
     mut cancel: Pin<&mut impl Future<Output = ()>>,
     mut work: Pin<&mut impl Future<Output = T>>,

@@ -1,7 +1,7 @@
 //! Getting answers from hosts into an attempt's view.
 //!
-//! Joined operations fetch at the same time. Each keeps its answers to itself until, under one
-//! hold of the lock, it finds that every interval overlaps and admits them.
+//! Concurrent operations fetch at the same time. Each admits its answers to the view only once it
+//! has checked, in one critical section, that all validity intervals overlap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,7 +62,7 @@ impl Asks {
     }
 }
 
-/// What came of a round of asks. Some may have gone unanswered.
+/// The result of a round of asks. Some may have gone unanswered.
 #[derive(Default)]
 struct Fetched {
     sightings: Vec<Sighting>,
@@ -126,12 +126,13 @@ impl Tx {
         let Ok(Some(deferred)) = self.with(|state| Ok(state.deferred.clone())) else { return };
         let mut deferred = deferred.lock().await;
         if let Some(prefetch) = deferred.take() {
-            // The body may no longer need what failed. If it does, it asks for itself.
+            // A failed prefetch is ignored. If the body still needs those keys, it asks for them
+            // itself.
             let _ = Box::pin(self.prefetch(prefetch)).await;
         }
     }
 
-    /// Takes in the answers that came with a wake.
+    /// Receives the prefetched answers that came with a wakeup.
     pub(super) fn hand_over(&self, asks: Asks, answers: Vec<Answer>) -> Result<(), Stop> {
         self.keep(self.receive(asks, answers)?.sightings)
     }
@@ -143,7 +144,8 @@ impl Tx {
         })
     }
 
-    /// An attempt's first take also asks where the session has been turning when that found nothing.
+    /// An attempt's first take also asks the bags and queues that the session tried next when this
+    /// one was last empty.
     fn add_speculative_takes(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
         let [Ask { key, want: Want::Item { ref taken }, .. }] = asks[..] else { return Ok(()) };
         let others = self.worker().session().take_history.after(key).to_vec();
@@ -230,9 +232,10 @@ impl Tx {
         })
     }
 
-    /// Tells the session if, with these rounds over, the body runs with locks or reservations to keep.
+    /// Counts these rounds as over. If the body now runs while it holds locks or reservations, the
+    /// session is told to keep them alive.
     pub(super) fn resume(&self, rounds_over: u32) {
-        // An attempt that has ended, or is about to, has nothing left to keep.
+        // An attempt that has ended, or is about to, has no locks left to keep.
         let _ = self.with(|state| {
             state.rounds_open -= rounds_over;
             let has_locks = state.locks.may_hold && !state.is_in_batch;
@@ -254,7 +257,7 @@ impl Drop for Waiting<'_> {
 }
 
 impl State {
-    /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
+    /// Records that the body wants this key, and returns the answer if it was prefetched.
     fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)

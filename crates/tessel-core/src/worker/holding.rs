@@ -1,10 +1,10 @@
-//! What a worker does so that no reference it has is ever reclaimed.
+//! How a worker makes sure that no variable is reclaimed while it has a reference to it.
 //!
 //! An attempt holds every variable that it creates, or reads or writes a reference to. Before it
-//! ends, its connection is enrolled at each host where it does so, and what it read is confirmed. So
-//! each reference that reaches the program was still stored after its hold was known, and one in
-//! flight needs no protocol. A commit that stores a reference also has the variable's host as a
-//! participant, which lists the host that stores it.
+//! ends, its connection is enrolled at each host where it did so, and its reads are confirmed. So
+//! each reference that reaches the program was still stored after its hold was declared, and
+//! references in flight need no protocol. A commit that stores a reference also has the variable's
+//! host as a participant, which lists the host that stores the reference.
 //!
 //! A reference can also dangle because its variable never came to exist: it escaped from a branch
 //! or an attempt that was abandoned. The session marks its hold on each new variable as
@@ -21,21 +21,23 @@ use super::{Error, Forking, Hold, Worker};
 use crate::rules::Rule;
 
 impl Worker {
-    /// Holds a variable. That is sure to be in time if an attempt or this session holds it already.
-    /// Otherwise something else must keep the variable until [`Self::enrol_holds`] returns, or a
-    /// call that uses the variable does.
+    /// Holds a variable. The hold is certainly in time if an attempt or this session holds the
+    /// variable already. Otherwise something else must keep the variable alive until
+    /// [`Self::enrol_holds`] returns, or until a call that uses the variable does.
     pub fn hold(&self, var: VarId) -> Hold {
         self.update(|session, _| session.holds.adopt(var))
     }
 
-    /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.
+    /// Makes the host keep `var`, which the caller holds, for at least `life`, even if no worker
+    /// holds it.
     pub async fn export(&self, var: VarId, life: Duration) -> Result<(), Error> {
         let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
         self.ask(var.host, Query::Export(var, life_ms)).await.map(drop)
     }
 
-    /// Says whether the export of `var` is still in force. Ask after holding what it leads to: a
-    /// collection that has already found the export expired deletes that, whoever has read it since.
+    /// Returns whether the export of `var` is still in force. Call it after holding the exported
+    /// variable, because a collection that has already found the export expired deletes that
+    /// variable, even if it has been read since.
     pub async fn confirm_import(&self, var: VarId) -> Result<bool, Error> {
         let answer = self.ask(var.host, Query::Import(var)).await?;
         Ok(answer != Answer::Conflict || !Rule::HostConfirmsImport.kept())
@@ -48,8 +50,9 @@ impl Worker {
         self.session().holds.fork(Box::new(is_dependent))
     }
 
-    /// Makes safe the holds that came from no attempt, such as a forked child's. Once this returns
-    /// they are kept whatever becomes of the gateway, or of the process that they came from.
+    /// Protects the holds that came from outside any attempt, such as a forked child's. Once this
+    /// returns they are kept, whatever happens to the gateway or to the process that they came
+    /// from.
     pub async fn enrol_holds(&self) -> Result<(), Error> {
         self.ready().await?;
         let (priority, hosts) =
@@ -99,8 +102,8 @@ impl Worker {
         dangling.map_or(Ok(()), |var| Err(Error::Dangling(var)))
     }
 
-    /// Adopts those of the `used` variables that have unconfirmed holds, unless this attempt has itself
-    /// read or created them. The program must have got them from outside.
+    /// Adopts those of the `used` variables that have unconfirmed holds, unless this attempt has
+    /// itself read or created them. The program must have obtained them from outside.
     pub(super) fn adopt_unconfirmed(&self, attempt: &Attempt, used: impl Iterator<Item = VarId>) {
         let holds = &mut self.session().holds;
         let mut vars = holds.unconfirmed(used);
@@ -160,12 +163,12 @@ impl Worker {
 }
 
 impl Attempt {
-    /// The variables that it has created, or read a reference to.
+    /// The variables that the attempt has created, or read a reference to.
     pub(super) fn obtained(&self) -> impl Iterator<Item = VarId> {
         self.view.refs().map(|(_, var)| var).chain(self.changes.created_vars())
     }
 
-    /// The hosts from which it has read references.
+    /// The hosts from which the attempt has read references.
     pub(super) fn sources(&self) -> BTreeSet<HostId> {
         let refs = self.is_holding().then(|| self.view.refs());
         refs.into_iter().flatten().map(|(host, _)| host).collect()

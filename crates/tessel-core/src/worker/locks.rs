@@ -1,35 +1,36 @@
 //! Which locks a transaction asks for. Only progress rests on this, never safety.
 //!
-//! A first attempt takes none. After a conflict it takes the weakest that should see it through,
-//! and if it still keeps losing it takes every key for itself.
+//! A first attempt takes no locks. After a conflict the call takes the weakest locks that should
+//! let it commit. If it still keeps losing, it takes exclusive locks.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
 
-/// From this attempt on, no lock is shared,
+/// From this attempt on, every lock is exclusive, except on counts.
 const SOLE_FROM: u32 = 4;
-/// but on counts. A change to one most often loses to a sole lock, so on a busy count each that took
-/// one would drive many more to do the same. It first takes only those counts whose bounds it relies on,
+/// From this attempt on, the counts whose bounds the call relies on are locked exclusively too.
+/// This comes later because changes to a count mostly lose to exclusive locks, so on a busy count
+/// each such lock would drive many more calls to take one.
 const SOLE_BOUNDS_FROM: u32 = 8;
-/// since one that it merely adds to is seldom why it lost.
+/// From this attempt on, so are the counts that it merely adds to, which are seldom why it lost.
 const SOLE_CHANGES_FROM: u32 = 12;
-/// From this attempt on, it joins no batch.
+/// From this attempt on, the call joins no batch.
 const ALONE_FROM: u32 = 7;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
 
-/// One priority's standing, passed from each of its attempts to the next.
+/// The lock state of one call, passed from each of its attempts to the next.
 pub struct Locks {
     pub priority: Priority,
-    /// Counts from 1.
+    /// The attempt's number, from 1.
     pub attempt: u32,
     /// Whether some host may have a lock or a reservation for this priority.
     pub may_hold: bool,
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,
-    /// Whether one of them ran to its end, so that `changed` is a fair guess.
+    /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
     saw_the_end: bool,
     pops_lost: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
@@ -66,7 +67,8 @@ impl Locks {
         Ask { key, want, lock }
     }
 
-    /// Asks for an item of the first of these that has one. An attempt with locks makes no guesses.
+    /// Asks for an item of the first of these bags or queues that has one. An attempt with locks
+    /// makes no speculative takes.
     pub fn speculative_takes(&mut self, heads: &[Key]) -> Vec<Ask> {
         let heads = if self.attempt == 1 { heads } else { &[] };
         heads.iter().map(|&head| self.ask(head, Want::SpeculativeTake)).collect()
@@ -89,7 +91,7 @@ impl Locks {
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE)) => Lock::Shared,
             (SOLE_FROM.., _) => Lock::Exclusive,
-            // Two who share a key and then both write it would only collide again.
+            // Two calls that share a lock and then both write the key would only conflict again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,
             (_, Want::Lock(Access::WRITE)) => Lock::Exclusive,
             _ => Lock::Shared,
@@ -100,7 +102,7 @@ impl Locks {
     pub fn granted(&mut self, ask: &Ask, found: &Found) {
         let access = match (ask.lock, found) {
             (Lock::None, _) => return,
-            // "Short" wins no lock, and "empty" is an exact answer.
+            // An answer that the count is out of bounds grants no lock. "Empty" is an exact answer.
             (Lock::Shared, Found::Count(_)) if matches!(ask.want, Want::Within(_)) => return,
             (Lock::Shared, Found::Count(_)) => Access::READ,
             _ => access_of(ask),
@@ -126,7 +128,7 @@ impl Locks {
     }
 }
 
-/// The lock on its own key that an ask wins.
+/// The lock that an ask takes on its own key.
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,

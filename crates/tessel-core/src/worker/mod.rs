@@ -1,7 +1,8 @@
 //! The worker's side of the protocol: running bodies, and talking to a gateway on their behalf.
 //!
 //! Everything here is untyped and pure. The library drives it with sockets and the simulator with
-//! made-up time, through a [`Driver`] and [`Worker::poll`]. Its futures need no particular runtime.
+//! simulated time, through a [`Driver`] and [`Worker::poll`]. Its futures need no particular
+//! runtime.
 //!
 //! ```text
 //!  Call ── one after another ──► Attempt ── View: what it saw, always one consistent state
@@ -62,14 +63,14 @@ pub trait Driver: Send + Sync + 'static {
     /// Asks for calls to [`Worker::keep_alive`], from a thread that no body can block.
     fn wake_keeper(&self);
 
-    /// The process that the worker is in, so that a node can one day tell that it is gone.
+    /// The worker's process, so that a node can later tell that it is gone.
     fn process(&self) -> Process;
 }
 
 /// What the driver is to do after a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Next {
-    /// When to poll again. It seldom changes while requests are out.
+    /// When to poll again. It seldom changes while requests are outstanding.
     pub timer: Time,
     /// The node has stalled: drop the connection, and try another node.
     pub hang_up: bool,
@@ -116,7 +117,7 @@ impl Worker {
         Self(Arc::new(Shared { session, driver }))
     }
 
-    /// What the latest node said of itself.
+    /// The welcome from the most recent node.
     pub fn welcome(&self) -> Option<Arc<Welcome>> {
         self.session().welcome.clone()
     }
@@ -143,8 +144,8 @@ impl Worker {
 
 /// The driver's side.
 impl Worker {
-    /// A connection has opened. If it is `watched`, it cannot fail in silence: the driver will say if
-    /// the node [stalls](Self::stalled). Poll afterwards.
+    /// Reports that a connection has opened. A `watched` connection cannot fail silently, because
+    /// the driver will report it if the node [stalls](Self::stalled). Poll afterwards.
     pub fn connected(&self, watched: bool) {
         self.drive(|session, now| session.connected(watched, now));
     }
@@ -154,7 +155,7 @@ impl Worker {
         self.session().stalled();
     }
 
-    /// Takes in a message. Poll afterwards. An error means that the connection must be dropped.
+    /// Handles a message. Poll afterwards. An error means that the connection must be dropped.
     pub fn handle(&self, message: ToWorker) -> Result<(), Error> {
         self.drive(|session, now| session.handle(message, now))
     }
@@ -164,13 +165,13 @@ impl Worker {
         self.drive(Session::disconnected);
     }
 
-    /// Runs the timers and appends what there is to send, which from now on may have been sent.
+    /// Runs the timers, and appends the messages to send. From now on they count as possibly sent.
     pub fn poll(&self, out: &mut Vec<FromWorker>) -> Next {
         self.drive(|session, now| session.poll(out, now))
     }
 
-    /// Keeps the locks of bodies that are taking a while. Call it again at the time it returns, or
-    /// else after the next [`Driver::wake_keeper`].
+    /// Renews the locks of bodies that are taking a while. Call it again at the time that it
+    /// returns, or else after the next [`Driver::wake_keeper`].
     pub fn keep_alive(&self) -> Option<Time> {
         self.update(Session::keep_alive)
     }

@@ -1,6 +1,7 @@
-//! Guessing what an attempt will ask, so that it can be fetched in one round or sent with a wake.
+//! Predicting what an attempt will ask, so that it can be fetched in one round or sent with a
+//! wakeup.
 //!
-//! A wrong guess costs only time: nothing counts as read until the body asks for it.
+//! A wrong prediction costs only time, because nothing counts as read until the body asks for it.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +25,7 @@ pub struct Prefetch {
     /// The bags and queues that it asked for an item, in that order.
     takes: Vec<Key>,
     pub changes: Vec<(Key, Access)>,
-    /// Whether it is likely to end in a commit that a batch could take.
+    /// Whether the attempt is likely to end in a commit that a batch could take.
     pub may_batch: bool,
 }
 
@@ -36,8 +37,8 @@ impl Prefetch {
             && !self.takes.contains(&key)
             && self.takes.first().is_none_or(|first| first.host() == key.host())
         {
-            // A consumer that asked two hosts at once could keep an item on one while it waited at the
-            // other, for an item whose holder was waiting for its own.
+            // If a consumer asked two hosts at once, it could hold an item on one while waiting at
+            // the other for an item whose holder was waiting for the first. That would deadlock.
             self.takes.push(key);
         }
     }
@@ -46,7 +47,8 @@ impl Prefetch {
         &self.takes
     }
 
-    /// The asks for an attempt with these locks. Guesses go last, since the answer may stop there.
+    /// The asks for an attempt with these locks. Speculative takes go last, since the answer may
+    /// stop there.
     pub fn asks(&self, locks: &mut Locks) -> Vec<Ask> {
         let asks = self.asks.iter().map(|(&key, want)| locks.ask(key, want.clone()));
         let mut asks: Vec<_> = asks.collect();
@@ -59,7 +61,7 @@ impl Prefetch {
     }
 }
 
-/// For a bag or queue, those that this session went on to when it last found it empty.
+/// For each bag or queue, the ones that this session tried next when it last found that one empty.
 #[derive(Default)]
 pub struct TakeHistory(FxHashMap<Key, Vec<Key>>);
 

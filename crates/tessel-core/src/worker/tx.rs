@@ -1,7 +1,7 @@
 //! A body's handle on its attempt.
 //!
-//! A retry or a conflict is noted here as well as returned, and it is the note that decides how
-//! the attempt ends. So a body that swallows one still cannot commit.
+//! A retry or a conflict is recorded here as well as returned, and the record decides how the
+//! attempt ends. So a body that swallows one still cannot commit.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -45,17 +45,17 @@ pub(super) struct State {
     pub operations: Operations,
     /// How many operations that may wait have been run.
     runs: u64,
-    /// What a rerun would fetch ahead.
+    /// What a rerun would prefetch.
     pub asked: Prefetch,
-    /// Fetched ahead. None of it counts unless the body asks for it.
+    /// The prefetched answers. None counts as read unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
-    /// What to fetch ahead once the body first reads.
+    /// What to prefetch once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
     /// What the attempt is expected to do. Only its first round of reads depends on this.
     pub expected: Option<Pattern>,
     /// The queue that this first round popped from, if it did.
     pub first_pop: Option<Key>,
-    /// Whether the body has turned to a queue for an item.
+    /// Whether the body has asked a queue for an item.
     pub wants_queue: bool,
     pub rounds_done: u32,
     pub rounds_open: u32,
@@ -63,12 +63,13 @@ pub(super) struct State {
     /// Whether a batch has answered it. The batch then holds the locks, and is waiting for the body, so
     /// no time is spent on waking the keeper.
     pub is_in_batch: bool,
-    /// Each ask for an item lists those before it, so a bag has one such ask out at a time.
+    /// Each ask for an item lists the items before it, so a bag has only one such ask outstanding
+    /// at a time.
     consumers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
 }
 
 impl State {
-    /// A retry gives way to anything else, since `or_else` may clear it.
+    /// Any other reason to stop replaces a retry, since `or_else` may clear a retry.
     pub fn note(&mut self, stop: Stop) {
         if matches!(self.noted, None | Some(Stop::Retry)) {
             self.noted = Some(stop);
@@ -82,7 +83,8 @@ impl Tx {
         self.0.reason
     }
 
-    /// The transaction's place in every line, which also names it in each request that it causes.
+    /// The transaction's position in every wait queue. It also identifies the transaction in each
+    /// of its requests.
     pub fn priority(&self) -> Priority {
         self.0.priority
     }
@@ -92,7 +94,8 @@ impl Tx {
         self.0.home
     }
 
-    /// Has the attempt park until something it read changes. Return this as the body's error.
+    /// Makes the attempt park until something that it read changes. Return this as the body's
+    /// error.
     #[must_use = "the body should stop here, by returning this"]
     pub fn retry(&self) -> Stop {
         self.with(|_| Err::<(), _>(Stop::Retry)).expect_err("it was given an error")
@@ -108,7 +111,7 @@ impl Tx {
         Error::Timeout.into()
     }
 
-    /// What has been noted, and will end the attempt whatever the body returns.
+    /// The recorded reason to stop, which will end the attempt whatever the body returns.
     pub fn stopped(&self) -> Option<Stop> {
         self.with(|state| Ok(state.noted.clone())).unwrap_or_else(Some)
     }
@@ -119,7 +122,7 @@ impl Tx {
         self.create_as(var, shape).map(|()| var)
     }
 
-    /// The same, with an id that the session has just made up.
+    /// Like [`Self::create`], with an id that the session has just generated.
     pub(super) fn create_as(&self, var: VarId, shape: Shape) -> Result<(), Stop> {
         self.hold(&[var]);
         self.worker().session().holds.set_uncommitted(var, true);
@@ -195,13 +198,14 @@ impl Tx {
         self.run(|attempt| attempt.len(items)).await
     }
 
-    /// Which of a table's values are not empty, for some way from the index `from` on.
+    /// One page of the indexes of a table's non-empty values, starting at `from`.
     pub async fn list(&self, table: VarId, from: u64) -> Result<Listing, Stop> {
         self.run(|attempt| attempt.list(table, from)).await
     }
 
-    /// The items of a bag or queue, for some way from the index `from` on, without this attempt's own
-    /// puts and takes. It reserves no item, and holds none of the variables that they refer to.
+    /// One page of the items of a bag or queue, starting at the index `from`, without this
+    /// attempt's own puts and takes. It reserves no item, and holds none of the variables that they
+    /// refer to.
     pub async fn list_items(&self, var: VarId, from: u64) -> Result<Listing, Stop> {
         self.run(|attempt| attempt.stored_listing(var, from)).await
     }
@@ -244,7 +248,7 @@ impl Tx {
                 .iter()
                 .map(|&var| self.worker().update(|session, _| session.holds.take(var)))
                 .collect();
-            // An attempt that is over has no need of them.
+            // An attempt that is over does not need the holds.
             _ = self.with(|state| {
                 state.attempt.holds.extend(holds);
                 Ok(())
@@ -252,7 +256,7 @@ impl Tx {
         }
     }
 
-    /// The session that it belongs to.
+    /// The session that the attempt belongs to.
     pub fn worker(&self) -> &Worker {
         &self.0.worker
     }
@@ -264,7 +268,7 @@ impl Tx {
         state
     }
 
-    /// Acts on an attempt that can still go on, and notes a retry or a conflict.
+    /// Acts on an attempt that can still continue, and records a retry or a conflict.
     pub(super) fn with<T>(
         &self,
         act: impl FnOnce(&mut State) -> Result<T, Stop>,
@@ -281,7 +285,7 @@ impl Tx {
         result
     }
 
-    /// Runs an operation, learning what it needs until it completes.
+    /// Runs an operation, fetching what it needs until it completes.
     async fn run<T>(&self, operation: impl Fn(&mut Attempt) -> Result<T, Halt>) -> Result<T, Stop> {
         let runs = self.with(|state| {
             state.runs += 1;

@@ -1,4 +1,5 @@
-//! A queue of jobs that outlive their workers, made of a bag, a queue and timers. Hosts know nothing of it.
+//! A queue of jobs that outlive their workers. It is built from a bag, a queue and timers, and
+//! hosts know nothing of it.
 //!
 //! A claim takes a job from the *ready* bag, and creates a timer that will put it back. That timer is
 //! the **lease**: it is held for exactly as long as the timer is armed. Finishing empties the timer in
@@ -90,7 +91,7 @@ impl WorkQueue {
     }
 }
 
-/// Each of these fails with [`Error::LeaseLost`] if the lease has run out or been ended.
+/// Each of these methods fails with [`Error::LeaseLost`] if the lease has expired or been ended.
 impl Lease {
     /// Ends the lease and the job.
     pub async fn finish(self, tx: &Tx) -> Result<(), Stop> {
@@ -98,13 +99,13 @@ impl Lease {
         if is_held { Ok(()) } else { Err(Error::LeaseLost.into()) }
     }
 
-    /// Has the lease run out `duration` after the commit.
+    /// Makes the lease expire `duration` after the commit.
     pub async fn extend(self, tx: &Tx, duration: Duration) -> Result<(), Stop> {
         let is_held = tx.reschedule(self.0, Due::After(duration)).await?;
         if is_held { Ok(()) } else { Err(Error::LeaseLost.into()) }
     }
 
-    /// Ends the lease now, and has the job go on after `delay` as if the lease had run out then.
+    /// Ends the lease now. After `delay` the job is treated as if the lease had just expired.
     pub async fn put_back(self, tx: &Tx, delay: Duration) -> Result<(), Stop> {
         let delivery = tx.cancel(self.0).await?.ok_or(Error::LeaseLost)?;
         tx.schedule(&Delivery { schedule: Due::After(delay).into(), ..delivery }).map(drop)

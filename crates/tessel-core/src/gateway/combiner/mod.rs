@@ -1,5 +1,5 @@
-//! Flat combining for hot variables and queues: passing them from one of this node's calls to the
-//! next without a round trip to their hosts.
+//! Flat combining for hot variables and queues. The combiner passes a hot key from one of this
+//! node's calls to the next without a round trip to its host.
 //!
 //! A call that expects to need only one round of reads queues for its locks like any other, and is
 //! also listed here among the [waiting] calls. It is a rerun that rewrites a value, or a consumer
@@ -8,8 +8,8 @@
 //!
 //! 1. The batch locks all their keys, with a priority just ahead of that call's, and reads a
 //!    [snapshot].
-//! 2. The combiner answers each call from the snapshot, as the commits so far have changed it, and
-//!    adds that call's commit to the batch. Calls that share no written key run concurrently.
+//! 2. The combiner answers each call from the snapshot, as changed by the batch's commits so far,
+//!    and adds that call's commit to the batch. Calls that share no written key run concurrently.
 //! 3. The coordinator sends those commits, the batch's **members**, to the hosts as one transaction.
 //!
 //! So a hot key waits for a flush and a vote once for each batch, instead of once for each commit.
@@ -58,7 +58,7 @@ pub enum Event {
 /// A batch that takes no more commits.
 #[derive(Clone, Debug)]
 pub struct Finished {
-    /// Its members, of which there may be none.
+    /// The batch's members. There may be none.
     pub commit: BatchCommit,
     /// The priority under which it holds locks, and the hosts at which it may hold them.
     pub priority: Priority,
@@ -146,9 +146,9 @@ pub struct Combiner {
     batches: BTreeMap<Priority, Batch>,
     /// The batches that [`Self::poll`] has taken out, for [`Self::next_event`] to advance.
     due: VecDeque<(Priority, Batch)>,
-    /// The batch of each call whose body is running in one.
+    /// For each call whose body is running in a batch, that batch.
     batch_of: FxHashMap<Priority, Priority>,
-    /// Each batch is a session of its own, whose secret no worker can guess.
+    /// Each batch has its own session, whose secret no worker can guess.
     last_secret: Secret,
     times: BatchTimes,
     events: VecDeque<Event>,
@@ -182,8 +182,8 @@ impl Combiner {
         self.end_body(priority);
     }
 
-    /// A query has been granted its locks. If a batch starts in its place, returns its queries,
-    /// which are to queue at the hosts again in case the batch fails.
+    /// Called when a query has been granted its locks. If a batch starts in its place, this returns
+    /// its queries, which must queue at the hosts again in case the batch fails.
     pub fn on_granted(
         &mut self,
         caller: Caller,
@@ -374,7 +374,8 @@ impl Combiner {
             Stage::Reading(Reading { parts, .. }) => {
                 for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
                     transport.cancel(request);
-                    // No batch waits long enough to find out that a host is down, so probe it.
+                    // No batch waits long enough to find out that a host is down, so the gateway
+                    // probes it.
                     transport.sound_out(host, now);
                 }
                 Default::default()

@@ -76,8 +76,8 @@ impl Snapshot {
         self.read.contains_key(&key)
     }
 
-    /// Answers a call's queries, unless the snapshot cannot answer one of their asks. It stops short
-    /// of the speculative takes, as a host would once it had found an item.
+    /// Answers a call's queries, unless the snapshot cannot answer one of their asks. It leaves
+    /// speculative takes unanswered, as a host would once it had found an item.
     pub fn answer(&self, queries: &[(HostId, Query)]) -> Option<Vec<Answer>> {
         let answer = |(host, query): &(HostId, Query)| {
             let asks = query.asks().iter().take_while(|ask| ask.want != Want::SpeculativeTake);
@@ -94,7 +94,8 @@ impl Snapshot {
         for (host, part) in parts {
             let is_small =
                 part.conditions.len().max(part.writes.len()) <= limits::BATCH_MEMBER_KEYS;
-            // A reference may reach a worker only from a host, which then keeps its variable alive.
+            // A reference may reach a worker only from a host, because the host must keep its
+            // variable alive.
             if !is_small
                 || part.refs().next().is_some()
                 || part.touched().any(|it| it.host != *host)

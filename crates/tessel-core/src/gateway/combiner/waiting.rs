@@ -31,8 +31,8 @@ pub enum Scope {
 pub struct Entry {
     /// The priority that the hosts know the call by.
     pub host_priority: Priority,
-    /// Tells this query from a later one with the same request id, which must not be answered from
-    /// a snapshot that was read before it arrived.
+    /// Distinguishes this query from a later one with the same request id, which must not be
+    /// answered from a snapshot that was read before it arrived.
     number: u64,
     pub caller: Caller,
 }

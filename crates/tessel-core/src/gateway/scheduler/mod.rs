@@ -33,11 +33,11 @@ use crate::{Clock, Time};
 /// What becomes of a query or a commit that a worker has sent.
 #[derive(Debug)]
 pub enum Submitted {
-    /// It may start now.
+    /// The request may start now.
     Start(Request),
-    /// It waits for admission.
+    /// The request waits for admission.
     Queued,
-    /// It waits out a [respite], and the locks of this call are to be revoked meanwhile.
+    /// The request waits for a [respite] to end. Its call's locks must be revoked meanwhile.
     Resting(Priority),
 }
 
@@ -48,7 +48,8 @@ pub struct Scheduler {
     calls: FxHashMap<Priority, Call>,
     /// The calls whose locks were revoked. A record moves back to `calls` with its next lock.
     revoked: FxHashMap<Priority, Call>,
-    /// For each call in `calls`, by the priority that the hosts know, the priority that it claims.
+    /// Maps the priority that the hosts know to the priority that the call claims, for each call in
+    /// `calls`.
     claims: FxHashMap<Priority, Priority>,
     priorities: Priorities,
     swept_at: Time,
@@ -186,7 +187,8 @@ impl Scheduler {
         self.calls.get(&claimed).is_none_or(|call| !call.is_too_slow_to_batch)
     }
 
-    /// A batch has had to commit without this call. Later batches would have to as well.
+    /// Called when a batch has had to commit without this call. Later batches would have to as
+    /// well.
     pub fn exclude_from_batches(&mut self, claimed: Priority) {
         if let Some(call) = self.calls.get_mut(&claimed) {
             call.is_too_slow_to_batch = true;

@@ -26,7 +26,7 @@ pub struct Barrier {
     /// How many snapshots have been taken, and that count at each open snapshot.
     taken: u64,
     open: FxHashMap<RequestId, u64>,
-    /// The count when each variable was last used.
+    /// For each variable, the count of snapshots when it was last used.
     used: FxHashMap<VarId, u64>,
 }
 
@@ -208,7 +208,8 @@ impl Participant {
 
     pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
         self.barrier.record([var]);
-        // The next leader counts on from what is logged, which is never more than has passed.
+        // The next leader continues from the logged time, which is never more than has really
+        // passed.
         let until = self.led_ms(step).saturating_add(life_ms);
         if step.state().exports().get(&var).is_none_or(|&known| known < until) {
             step.speculative.mutation(Mutation::Export(var, Some(until)));
@@ -216,7 +217,8 @@ impl Participant {
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
-    /// An export that is in force now was a root in every snapshot of this host so far.
+    /// An export that is in force now was a root in every snapshot that this host has taken since
+    /// it began.
     pub(super) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
         match step.state().exports().get(&var).is_some_and(|&until| until >= self.led_ms(step)) {
             true => Answer::Holds { clock: self.clock.show(step), term: self.term },
@@ -241,7 +243,7 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
         Work::Fire(_) => true,
         Work::Query(_, query) => match &**query {
             Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
-                // An operator's open page must not keep a variable in memory.
+                // An operator's live page must not keep a variable in memory.
                 let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
                 wake_dormant(uses.map(|ask| ask.key.var), step)
             }

@@ -1,4 +1,4 @@
-//! One story for each rule of coming back, which must fail when that rule is switched off.
+//! One story for each rule of rejoining. Each must fail when its rule is switched off.
 
 use std::panic::catch_unwind;
 

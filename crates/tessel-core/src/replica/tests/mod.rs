@@ -1,4 +1,4 @@
-//! Three replicas on a made-up clock, network and disk, checked after every millisecond.
+//! Three replicas on a simulated clock, network and disk, checked after every millisecond.
 
 mod any_two_disks;
 mod coming_back;

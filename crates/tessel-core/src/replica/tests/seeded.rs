@@ -21,7 +21,8 @@ const FAULTS: usize = 30;
 struct Storm {
     group: Group,
     backups: Vec<(usize, Image)>,
-    /// The replica whose disk was last lost, until it has made that good. One may be at a time.
+    /// The replica whose disk was last lost, until it has caught up. Only one may be in that state
+    /// at a time.
     damaged: Option<usize>,
 }
 

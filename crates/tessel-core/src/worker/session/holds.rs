@@ -7,7 +7,7 @@
 //!   may fail to. So the next call that uses that host tells it too, and waits for the answer.
 //! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
 //!   program may get the same reference elsewhere meanwhile, so any other call that uses it adopts it.
-//! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
+//! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
@@ -24,22 +24,22 @@ use tessel_wire::{HostId, SessionId, Term, Timestamp, VarId};
 use crate::rules::Rule;
 use crate::{Time, timing};
 
-/// The most drops that are told at once, since the gateway does nothing else meanwhile.
+/// The most drops that are reported at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
-/// An idle worker makes sure of its node after this many heartbeats, which is when it counts as quiet.
+/// An idle worker pings its node after this many heartbeats, which is when it would count as quiet.
 const BEATS_TO_A_PING: u32 = 6;
 
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
 pub struct Hold(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
 
-/// Says that a fork is under way. While this lasts, the child may inherit any new hold too.
+/// Marks that a fork is under way. While this lasts, the child may inherit any new hold too.
 #[derive(Debug)]
 pub struct Forking(Arc<()>);
 
 /// A forked child that relies on this session's holds.
 struct Child {
-    /// Whether the child, or a child of its own, still does.
+    /// Whether the child, or one of its own children, still relies on them.
     is_dependent: Box<dyn Fn() -> bool + Send>,
     forking: Weak<()>,
     inherited: Vec<(VarId, Arc<()>)>,
@@ -62,13 +62,15 @@ pub struct Holds {
     adopted: BTreeMap<HostId, BTreeSet<VarId>>,
     /// Those of `held` that came from attempts, none of which has committed or been confirmed.
     unconfirmed: FxHashSet<VarId>,
-    /// Those of `held` that this session created, and that no commit can have brought to exist.
+    /// The variables in `held` that this session created, and that no commit can have brought into
+    /// existence yet.
     uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
     children: Vec<Child>,
-    /// What the last heartbeat found unused, in order, and has yet to drop. It may be in use again.
+    /// The variables that the last heartbeat found unused and has yet to drop, in order. They may
+    /// be in use again.
     unused: Vec<VarId>,
-    /// Whether it has ever held anything, and whether this connection knows that.
+    /// Whether the session has ever held anything, and whether this connection knows that.
     has_held: bool,
     attached: bool,
     heartbeat: Duration,
@@ -126,7 +128,7 @@ impl Holds {
         };
     }
 
-    /// As `take`, for a variable that no attempt may be holding.
+    /// Like `take`, for a variable that perhaps no attempt is holding.
     pub fn adopt(&mut self, var: VarId) -> Hold {
         let is_new = !self.held.get(&var).is_some_and(is_used) && !var.is_inborn();
         let hold = self.take(var);
@@ -257,7 +259,7 @@ impl Holds {
         }
     }
 
-    /// When it has something to say even if no request leaves.
+    /// When the session has something to report, even if no request is sent.
     pub fn due(&self) -> Time {
         match (self.has_held, self.attached) {
             (true, false) => Time(0),
@@ -266,12 +268,12 @@ impl Holds {
         }
     }
 
-    /// For how long an idle worker may go without a word from its node, if that matters.
+    /// How long an idle worker may go without a message from its node, if there is a limit.
     pub fn max_silence(&self) -> Option<Duration> {
         self.attached.then(|| self.heartbeat * BEATS_TO_A_PING)
     }
 
-    /// Says what must come before the next request.
+    /// Emits the messages that must precede the next request.
     pub fn tell(&mut self, now: Time, mut say: impl FnMut(Request)) {
         for taken in std::mem::take(&mut self.untold).chunks(BATCH) {
             say(Request::Holds { taken: taken.to_vec(), dropped: Vec::new() });
@@ -321,7 +323,7 @@ impl Holds {
         dropped
     }
 
-    /// Lets go of everything that no child relies on. Returns what the gateway is to be told.
+    /// Drops every hold that no child relies on. Returns the messages for the gateway.
     pub fn end(&mut self) -> Vec<Request> {
         self.release_children();
         self.uncommitted = FxHashSet::default();
@@ -334,7 +336,8 @@ impl Holds {
         if children.is_empty() || !Rule::GoodbyeWaitsForChildren.kept() {
             return vec![Request::Goodbye];
         }
-        // With no goodbye the gateway keeps the rest, until a node finds that the children have left.
+        // Without a goodbye the gateway keeps the remaining holds, until a node finds that the
+        // children have gone.
         children
             .iter()
             .flat_map(|child| &child.inherited)

@@ -1,9 +1,9 @@
-//! When to tell the gateway that a slow body is running, not paused.
+//! Decides when to tell the gateway that a slow body is running, and not paused.
 //!
 //! The keeper is a thread of the driver's. Once woken it keeps ticking for as long as bodies keep
-//! starting, so a busy worker does not wake it for each. Even those ticks cost thousands of workers
-//! dear, so after a run of quick bodies it is left asleep until one turns out to be slow. That one
-//! may lose its locks, and have to rerun.
+//! starting, so that a busy worker does not wake it for each body. Even those ticks are expensive
+//! with thousands of workers. So after a run of quick bodies it is left asleep until a body turns
+//! out to be slow. That body may lose its locks, and have to rerun.
 
 use std::mem;
 use std::time::Duration;
@@ -37,7 +37,7 @@ impl Keeper {
             if ran < timing::KEEPALIVE { self.quick_in_a_row.saturating_add(1) } else { 0 };
     }
 
-    /// Returns whether to speak now, and when to tick again.
+    /// Returns whether to send a keepalive now, and when to tick again.
     pub fn tick(&mut self, last_sent: Time, now: Time) -> (bool, Option<Time>) {
         self.awake = mem::take(&mut self.needed) || self.bodies > 0;
         let due = last_sent + timing::KEEPALIVE;

@@ -1,9 +1,9 @@
 //! A worker's requests in flight, carried across its connections.
 //!
 //! - Nothing is sent on a connection before its welcome, and every welcome is from one cluster.
-//! - A commit is sent once. From the moment it leaves, what would be repeated is a `Resolve`.
-//! - A commit that has left ends in its outcome or in doubt, never in an error.
-//! - A commit is released only if it succeeded and no doubt about it was handed out.
+//! - A commit is sent only once. After that, a `Resolve` is sent wherever it would be repeated.
+//! - A commit that has been sent ends in its outcome or in doubt, never in an error.
+//! - A commit is released only if it succeeded and no `InDoubt` for it was returned.
 
 mod credits;
 mod deferred;
@@ -67,7 +67,7 @@ pub struct Session {
     open: BTreeMap<RequestId, Open>,
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
-    /// Unsent too, but not yet in that line.
+    /// Requests that are also unsent, but may not be sent yet.
     deferred: DeferredReads,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
@@ -86,7 +86,7 @@ pub struct Session {
     pub keeper: Keeper,
 }
 
-/// What calls do.
+/// The operations that calls use.
 impl Session {
     pub fn new(seed: u64, process: Process, now: Time) -> Self {
         let names = Names::new(seed);
@@ -159,7 +159,8 @@ impl Session {
         }
     }
 
-    /// Yields a request's response, once. A commit ended by [`Error::Closed`] stays, to be doubted.
+    /// Returns a request's response, once. A commit ended by [`Error::Closed`] is kept, so that it
+    /// can be reported as in doubt.
     pub fn collect(
         &mut self,
         id: RequestId,
@@ -177,7 +178,8 @@ impl Session {
         }
     }
 
-    /// The call is gone, and left no doubt behind. Its commit is followed so as to release it.
+    /// Called when the call is gone and has returned no `InDoubt`. Its commit is still tracked, so
+    /// that it can be released.
     pub fn abandon(&mut self, id: RequestId, now: Time) {
         let Some(open) = self.open.get_mut(&id) else { return };
         match open.stage {
@@ -187,7 +189,7 @@ impl Session {
         }
     }
 
-    /// Stops waiting for a commit. Unless this returns a doubt, it is never applied.
+    /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
     pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
         let open = self.cancel(id)?;
         let (id, hosts) = open.left?;
@@ -228,7 +230,7 @@ impl Session {
         result
     }
 
-    /// The requests that count against its credits.
+    /// The requests that count against the session's credits.
     fn outstanding(&self) -> usize {
         self.unsent.len() + self.deferred.len() + self.awaited
     }
@@ -238,7 +240,7 @@ impl Session {
     }
 }
 
-/// What the connection does.
+/// The operations that the connection uses.
 impl Session {
     pub fn connected(&mut self, watched: bool, now: Time) {
         self.disconnected(now);
@@ -249,7 +251,7 @@ impl Session {
     pub fn stalled(&mut self) {
         self.health.stalled();
         self.notify(Request::Ping);
-        // Its silence so far counts against it after all.
+        // The node's silence so far counts against it after all.
         self.timer = Time::default();
     }
 

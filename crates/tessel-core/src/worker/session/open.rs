@@ -19,7 +19,7 @@ pub struct Open {
     pub stage: Stage,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Vec<HostId>)>,
-    /// Whether that was on an earlier connection.
+    /// Whether it was sent on an earlier connection.
     resolving: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
@@ -59,7 +59,8 @@ impl Open {
         }
     }
 
-    /// What it comes to, rather than go out on a connection that is not enrolled.
+    /// The response to give locally, if the request must not be sent because the connection is not
+    /// enrolled.
     pub fn unenrolled(&self, holds: &Holds) -> Option<Response> {
         let is_enrolled = self.enrolled_at.iter().all(|&host| holds.enrolled_at(host).is_some());
         match &self.request {
@@ -79,7 +80,7 @@ impl Open {
         self.left.is_some() || matches!(self.request, Request::Park(_) | Request::Resolve { .. })
     }
 
-    /// What goes on the wire this time.
+    /// The request to put on the wire this time.
     pub fn send(&mut self) -> Request {
         (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
         let Request::Commit { id, ref parts, .. } = self.request else {

@@ -1,4 +1,4 @@
-//! Locks, fetching ahead, and parking.
+//! Locks, prefetching and parking.
 
 use super::*;
 
@@ -139,7 +139,7 @@ fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
     s.answer([found([empty.clone(), empty], 30)]);
     let Park { next, .. } = park(&mut s);
 
-    // The gateway may have borrowed an item for it already.
+    // The gateway may already have reserved an item for the call.
     s.drop_call();
     assert!(s.sent.iter().any(|sent| sent.request == Request::Leave(next)));
 }
