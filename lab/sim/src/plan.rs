@@ -58,6 +58,7 @@ impl Plan {
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
             costs: Costs::default(),
             retention: Retention(dice.pick(&[0, 0, 1, 10])),
+            direct_enrolments: None,
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -11,10 +11,10 @@ use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tessel_core::Time;
 use tessel_core::node::ConnId;
-use tessel_core::worker::{Driver, Next, Worker};
-use tessel_wire::NodeId;
+use tessel_core::worker::{Driver, Hold, Next, Worker};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, ToWorker};
+use tessel_wire::{NodeId, VarId};
 
 use super::agenda::{LocalClock, Schedule};
 use super::{Event, World};
@@ -112,6 +112,7 @@ impl World {
         let process = Process { machine, pid: number as u32, ..Process::default() };
         let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), process, ..Hooks::default() });
         let worker = Worker::new(self.dice.seed(), hooks.clone());
+        self.hardware.direct_enrolments.inspect(|&hosts| worker.limit_direct_enrolments(hosts));
         let share = Arc::new(());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),
@@ -161,8 +162,14 @@ impl World {
         self.run_worker_at(to, self.now());
     }
 
-    /// Ends a worker's process. If it `closes` its session first, its node receives its last
-    /// messages.
+    /// Has a worker hold any number of variables, for as long as the result lasts. No checker knows of them.
+    pub fn adopt(&mut self, worker: usize, vars: &[VarId]) -> Vec<Hold> {
+        let holds = vars.iter().map(|&var| self.clients[worker].context.worker.hold(var)).collect();
+        self.run_worker_at(worker, self.now());
+        holds
+    }
+
+    /// Ends a worker's process. If it `closes` its session first, its node reads its last words.
     pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
         let (now, client) = (self.now(), &mut self.clients[worker]);
         let was_alive = client.tasks.take().is_some();

@@ -35,6 +35,8 @@ pub struct Hardware {
     /// For how many periods a dead worker's outcomes are kept. With few, they are dropped during
     /// the faults.
     pub retention: Retention,
+    /// How many hosts a worker may need before it takes sponsors, if fewer than as shipped.
+    pub direct_enrolments: Option<usize>,
 }
 
 impl Hardware {
@@ -52,6 +54,7 @@ impl Hardware {
             pace: Pace::default(),
             costs: Costs::default(),
             retention: Retention::default(),
+            direct_enrolments: None,
         }
     }
 }

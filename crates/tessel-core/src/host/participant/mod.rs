@@ -19,6 +19,7 @@ mod access;
 mod batch;
 mod clock;
 mod commit;
+mod enrolment;
 mod escrow;
 mod firing;
 mod intents;
@@ -34,15 +35,15 @@ mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp, TxId, WallTime};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
+use self::enrolment::Enrolments;
 pub use self::firing::Unfired;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
@@ -50,7 +51,7 @@ pub use self::outcome::Resolved;
 pub use self::pause::Pause;
 use self::purge::Purger;
 pub use self::read::{ReadPolicy, passes_unvoted};
-use self::reclaim::{Barrier, Enrolment};
+use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -81,12 +82,14 @@ pub struct Participant {
     outbox: Outbox,
     pause: Pause,
     barrier: Barrier,
-    enrolments: FxHashMap<SessionId, Enrolment>,
+    enrolments: Enrolments,
     purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
     sweep_at: Time,
+    /// Until when no fence is swept, so that the watermark does not rise.
+    keep_fences_until: Time,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,
 }
@@ -105,10 +108,11 @@ impl Participant {
             outbox: Outbox::new(round),
             pause: Pause::default(),
             barrier: Barrier::default(),
-            enrolments: FxHashMap::default(),
+            enrolments: Enrolments::default(),
             purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
+            keep_fences_until: step.now,
             led_logged_at: step.now,
         };
         participant.inherit(step);

@@ -1,0 +1,119 @@
+//! Delivering the enrolments that no call is waiting for.
+//!
+//! All the enrolments that a gateway has for one host go in one request. Those that rely on sponsors are
+//! many, so they leave in rounds. A crowd of workers that start together then costs each host only a
+//! few messages from each node.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::reclaim::{Enrolment, Party, Request};
+use tessel_wire::{HostId, SessionId, limits};
+
+use super::exchange::{Exchange, Urgency};
+use super::{Outbox, Site};
+use crate::Time;
+
+/// A gateway's enrolments that are yet to be sent.
+#[derive(Clone, Debug, Default)]
+pub struct Unsent {
+    ready: Queue,
+    /// Those that wait for the next round, because they rely on sponsors or have failed.
+    waiting: Queue,
+}
+
+/// At most one enrolment for each host and session.
+#[derive(Clone, Debug, Default)]
+struct Queue(BTreeMap<(HostId, SessionId), Enrolment>);
+
+impl Unsent {
+    pub fn add(&mut self, host: HostId, new: Enrolment) {
+        if new.is_direct_at(host) { &mut self.ready } else { &mut self.waiting }.add(host, new);
+    }
+}
+
+impl Queue {
+    /// A later connection tells again all that an earlier one had not had acknowledged.
+    fn add(&mut self, host: HostId, new: Enrolment) {
+        let key = (host, new.holder.session);
+        if self.0.get(&key).is_none_or(|old| old.holder.connection < new.holder.connection) {
+            self.0.insert(key, new);
+        }
+    }
+
+    /// Takes one request's worth for the first host from `first` on, counting round.
+    fn take(&mut self, first: HostId) -> Option<(HostId, Vec<Enrolment>)> {
+        let (&(host, _), _) =
+            self.0.range((first, SessionId(0))..).next().or(self.0.first_key_value())?;
+        let mut size = 0;
+        let fits = |_: &_, it: &mut Enrolment| {
+            let had_room = size < limits::BATCH;
+            size += 1 + it.adopted.len();
+            had_room
+        };
+        let taken = self.0.extract_if((host, SessionId(0))..=(host, SessionId(u64::MAX)), fits);
+        Some((host, taken.map(|(_, enrolment)| enrolment).collect()))
+    }
+}
+
+pub struct Enrolling {
+    pub exchange: Exchange,
+    /// Hosts take turns, and each gateway starts at its own.
+    next_host: HostId,
+    /// The earliest start of the next round, and whether any enrolment waits for it.
+    next_round: Time,
+    is_round_wanted: bool,
+}
+
+impl Enrolling {
+    pub fn new(home: HostId) -> Self {
+        let exchange = Exchange::default();
+        Self { exchange, next_host: home, next_round: Time(0), is_round_wanted: false }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.exchange.next_timer().min(if self.is_round_wanted {
+            self.next_round
+        } else {
+            Time::NEVER
+        })
+    }
+
+    pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
+        let after_pause = site.now + site.pace().retry() / 2;
+        let Unsent { ready, waiting } = &mut site.gateway.holds_mut().unsent;
+        if self.next_round <= site.now && !waiting.0.is_empty() {
+            self.next_round = after_pause;
+            std::mem::take(waiting).0.into_iter().for_each(|((host, _), it)| ready.add(host, it));
+        }
+        loop {
+            self.ask(site);
+            self.exchange.poll(Urgency::Due, site, out);
+            let Some(response) = self.exchange.take() else { break };
+            let (Party::Host(host), Request::Enrol(all), reply) = response else { continue };
+            for enrolment in all {
+                if reply.is_some() {
+                    site.gateway.confirm_enrolment(&enrolment.holder, host, site.now);
+                } else {
+                    site.gateway.holds_mut().unsent.waiting.add(host, enrolment);
+                    if self.next_round <= site.now {
+                        self.next_round = after_pause;
+                    }
+                }
+            }
+        }
+        self.is_round_wanted = !site.gateway.holds().unsent.waiting.0.is_empty();
+    }
+
+    fn ask(&mut self, site: &mut Site) {
+        let holds = site.gateway.holds_mut();
+        while self.exchange.has_room()
+            && let Some((host, mut all)) = holds.unsent.ready.take(self.next_host)
+        {
+            self.next_host = HostId(host.0.saturating_add(1));
+            all.retain(|it| !holds.has_ended(it.holder.session));
+            if !all.is_empty() {
+                self.exchange.ask(Party::Host(host), Request::Enrol(all));
+            }
+        }
+    }
+}
