@@ -38,7 +38,7 @@ pub struct Detector {
     typical: Decaying,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
-    /// Until when this node tells its peers that calls wait long for its locks.
+    /// Until this time, the node tells its peers that calls wait long for its locks.
     contended_until: Time,
 }
 
@@ -187,7 +187,7 @@ impl Detector {
         self.contended_until = now + timing::CONTENTION_MEMORY;
     }
 
-    /// Whether a call has lately waited long for a lock on this node.
+    /// Whether a call has recently waited long for a lock on this node.
     pub fn is_contended(&self, now: Time) -> bool {
         now < self.contended_until
     }

@@ -56,10 +56,10 @@ pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 /// The queueing delay, in a round trip, at which a gateway stops admitting more work.
 pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
-/// The same for the work that it sends to one node. That node's own gateway gives way first, but only
-/// just, or its workers would get far less than their share.
+/// The target for the work that a gateway sends to one node. That node's own gateway backs off
+/// first, but only just, or its workers would get far less than their share.
 pub const TARGET_NODE_DELAY: Duration = part(TARGET_DELAY, 6, 5);
-/// What takes the place of `TARGET_DELAY` on the links of a contended node.
+/// The target that replaces `TARGET_DELAY` on the links of a contended node.
 pub const CONTENDED_TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
 /// A node is contended once a call has waited this long for a lock there.
 pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;

@@ -38,7 +38,7 @@ pub struct Timing {
     pub echo: Option<Echo>,
     /// The receiver is to echo this at once, and not wait until it has something else to send.
     pub is_ping: bool,
-    /// Calls have lately waited long for locks at the sender, so any delay there costs them dearly.
+    /// Calls have recently waited long for locks at the sender, so any delay there is multiplied.
     pub is_contended: bool,
 }
 

@@ -43,7 +43,7 @@ impl Sponsors {
     }
 }
 
-/// Tells a host that a connection may have references that it got there.
+/// Tells a host that a connection may have references that it obtained there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     pub holder: Holder,
@@ -171,10 +171,11 @@ pub struct Sponsored {
     pub others: Vec<Holder>,
 }
 
-/// Who may have got references at a host.
+/// The connections that may have obtained references at a host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Enrolled {
-    /// Each connection with its horizon. It has got no reference here to a variable that was born later.
+    /// Each connection with its horizon. A connection has obtained no reference here to a variable
+    /// that was born after its horizon.
     pub holders: Vec<(Holder, Timestamp)>,
     pub sponsors: Vec<Sponsors>,
     /// The horizons of those sponsored sessions that have been found silent, in order.
@@ -224,8 +225,8 @@ pub struct Counts {
 pub struct Roots {
     /// One for each connection that was asked about.
     pub statuses: Vec<Status>,
-    /// What those connections hold that have been heard lately, and what undecided commits store.
-    /// It includes what any sponsored connection holds, if that has been heard lately.
+    /// The holds of the connections that have been heard recently, including sponsored ones, and
+    /// the references that undecided commits store.
     pub live: Bitmaps,
     /// The holds of the other connections.
     pub possibly_live: Bitmaps,

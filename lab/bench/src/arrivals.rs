@@ -17,10 +17,10 @@ use crate::burst::Burst;
 use crate::clock::{Alarm, Micros, SECOND, now};
 use crate::record::Offered;
 
-/// A worker that has over a second's calls open, and at least [`MIN_BACKLOG`], makes its new ones in
-/// groups this far apart. They would only wait behind the others, and are still timed from when they
-/// were due. To wake the process for each would cost half as much CPU as to commit it, and on one
-/// machine that CPU would be taken from the cluster.
+/// A worker that has over a second's calls open, and at least [`MIN_BACKLOG`], makes its new calls
+/// in groups this far apart. They would only wait behind the others, and their latency still counts
+/// from when they were due. Waking the process for each call would cost half as much CPU as
+/// committing it, and on one machine that CPU would be taken from the cluster.
 const BACKLOG_GRAIN: Micros = SECOND / 4;
 const MIN_BACKLOG: f64 = 16.0;
 

@@ -31,7 +31,7 @@ impl World {
         Self::ready_on(Hardware::plain(nodes, workers), seed)
     }
 
-    /// The same on any machines.
+    /// Like [`Self::ready`], on the given machines.
     pub fn ready_on(hardware: Hardware, seed: u64) -> Verdict<Self> {
         let mut world = Self::new(hardware, seed);
         world.await_homes()?;

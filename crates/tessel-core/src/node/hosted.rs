@@ -54,7 +54,7 @@ impl HostedReplica {
     }
 
     /// The leader and its state, if it is here and takes mutations.
-    pub fn reign(&mut self, now: Time) -> Option<(&mut Leader, Step<'_>)> {
+    pub fn as_leader(&mut self, now: Time) -> Option<(&mut Leader, Step<'_>)> {
         let lead = self.replica.lead();
         let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
@@ -105,7 +105,7 @@ impl HostedReplica {
     /// requests that it has handed back. A follower continues to apply its log.
     pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
         let vars = self.replica.handle_fetched(fetched);
-        match self.reign(now).filter(|_| !vars.is_empty()) {
+        match self.as_leader(now).filter(|_| !vars.is_empty()) {
             Some((_, step)) => step.speculative.mutation(Mutation::Wake(vars)),
             None => self.replica.speculative_mut().spill_again(&vars),
         }

@@ -32,7 +32,7 @@ impl Unsent {
 }
 
 impl Queue {
-    /// A later connection tells again all that an earlier one had not had acknowledged.
+    /// A later connection repeats every adoption that was not acknowledged to an earlier one.
     fn add(&mut self, host: HostId, new: Enrolment) {
         let key = (host, new.holder.session);
         if self.0.get(&key).is_none_or(|old| old.holder.connection < new.holder.connection) {
@@ -40,7 +40,7 @@ impl Queue {
         }
     }
 
-    /// Takes one request's worth for the first host from `first` on, counting round.
+    /// Takes one request's worth of enrolments for the first host from `first` on, wrapping round.
     fn take(&mut self, first: HostId) -> Option<(HostId, Vec<Enrolment>)> {
         let (&(host, _), _) =
             self.0.range((first, SessionId(0))..).next().or(self.0.first_key_value())?;
@@ -57,7 +57,7 @@ impl Queue {
 
 pub struct Enrolling {
     pub exchange: Exchange,
-    /// Hosts take turns, and each gateway starts at its own.
+    /// Hosts are served round-robin, and each gateway starts at its own.
     next_host: HostId,
     /// The earliest start of the next round, and whether any enrolment waits for it.
     next_round: Time,

@@ -176,7 +176,7 @@ impl Site<'_> {
 
     /// A host's leader, if it is on this node and accepts mutations.
     fn leader(&mut self, host: HostId) -> Option<(&mut Leader, Step<'_>)> {
-        self.replicas.get_mut(&host)?.reign(self.now)
+        self.replicas.get_mut(&host)?.as_leader(self.now)
     }
 }
 

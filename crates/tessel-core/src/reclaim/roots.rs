@@ -2,8 +2,9 @@
 //!
 //! - A connection whose gateway does not answer, or no longer knows it, is *silent*.
 //! - Sponsors answer for their sessions, or name the connections whose gateways have to be asked.
-//! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's word.
-//!   So some nodes on the machine of each unheard connection are asked too, and they look for it.
+//! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's
+//!   declaration. So some nodes on the machine of each unheard connection are also asked, and they
+//!   look for its process.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,14 +44,16 @@ impl Union {
     }
 }
 
-/// Someone whose references are unknown.
+/// A host, a connection or a pair of sponsors whose references are unknown, because it did not
+/// answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Absentee {
     Host(HostId),
     Session(SessionId),
 }
 
-/// Who asks, and when. Each host starts at its own home, so that no node is asked by every host.
+/// Which host is asking, and in which period. Each host starts at its own home, so that no node is
+/// asked by every host.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     pub host: HostId,
@@ -65,7 +68,7 @@ pub struct RootSet {
     pub witnesses: BTreeSet<NodeId>,
     /// How many gateways and sponsors were asked.
     pub parties: usize,
-    /// The answer of each pair of sponsors that has given one, less its roots.
+    /// The answer of each pair of sponsors that has given one, without its roots.
     sponsored: BTreeMap<Sponsors, Sponsored>,
     /// The hosts whose variables are being asked about.
     hosts: Vec<HostId>,
@@ -178,7 +181,7 @@ impl RootSet {
         absentees
     }
 
-    /// The silent sessions of these sponsors, or nothing if neither sponsor answered.
+    /// The silent sessions of these sponsors, or `None` if neither sponsor answered.
     fn silent_of(&self, sponsors: Sponsors) -> Option<impl Iterator<Item = SessionId>> {
         let others = self.sponsored.get(&sponsors)?.others.iter();
         Some(others.filter(|it| self.status(it) == Some(Status::Unknown)).map(|it| it.session))

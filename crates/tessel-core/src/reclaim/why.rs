@@ -20,7 +20,7 @@ impl Site<'_> {
     pub fn why(&mut self, var: VarId) -> Why {
         let mut why = Why { state: self.residence(var), ..self.gateway.why(var, self.now) };
         for (&host, hosted) in self.replicas.iter_mut() {
-            let Some((_, step)) = hosted.reign(self.now) else { continue };
+            let Some((_, step)) = hosted.as_leader(self.now) else { continue };
             find_names(var, host, step.speculative.state(), &mut why);
             why.partial |= find_referrers(var, step.speculative.state(), &mut why).is_none();
         }

@@ -92,8 +92,8 @@ impl Worker {
         cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
         let mut cancel = pin!(cancel);
-        // A backlog of millions may wait here, so the state of a running call is allocated only later.
-        // To touch that much new memory would take the CPU that the running calls need.
+        // A backlog of millions may wait here, so the state of a running call is allocated only
+        // later. Touching that much new memory would take the CPU that the running calls need.
         if let Err(error) = until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
             return Outcome { result: Err(error.into()), attempts: 0, timestamp: None };
         }
@@ -376,8 +376,9 @@ impl Call {
         self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
         self.enrol_adopted(attempt.view.hosts()).await?;
         self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await?;
-        // One answer came from one state, so only that state's durability is open to question,
-        // unless a reference in it may have been reclaimed on its way here.
+        // A single answer came from a single state. So only that state's durability needs
+        // confirming, unless a reference in it may have been reclaimed while the answer was in
+        // flight.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
         let must_stand = has_refs || !attempt.view.is_one_answer();
         if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {

@@ -169,7 +169,8 @@ impl World {
         holds
     }
 
-    /// Ends a worker's process. If it `closes` its session first, its node reads its last words.
+    /// Ends a worker's process. If it `closes` its session first, its node receives its last
+    /// messages.
     pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
         let (now, client) = (self.now(), &mut self.clients[worker]);
         let was_alive = client.tasks.take().is_some();

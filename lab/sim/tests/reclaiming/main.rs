@@ -1,4 +1,5 @@
-//! P5 at the shipped pace: each rule of reclaiming, and what is owed while someone stays away.
+//! Tests P5 at the default collection period: each rule of reclaiming, and what is promised while a
+//! node or a worker stays away.
 //!
 //! Worker `i` starts on node `i + 1`, and hosts are led by their homes. With two nodes
 //! each host has one replica, so a host is away whenever its node is.

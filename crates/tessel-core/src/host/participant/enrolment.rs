@@ -1,8 +1,9 @@
-//! Who may have got references at a host, for [garbage collection](crate::reclaim).
+//! The connections that may have obtained references at a host, for [garbage
+//! collection](crate::reclaim).
 //!
 //! - A connection is enrolled *directly*, or the host lists its *sponsors*. The host keeps nothing for a
 //!   sponsored connection unless a collection finds it silent.
-//! - A registration is accepted only if this leader issued it, under the direct enrolment that now stands,
+//! - A registration is accepted only if this leader issued it, under the current direct enrolment,
 //!   and only if every collection that has been validated since then heard from its gateway.
 
 use std::collections::BTreeMap;
@@ -23,7 +24,8 @@ pub struct Enrolments {
     direct: FxHashMap<SessionId, Direct>,
     /// How many snapshots had been taken when a session of these sponsors last enrolled.
     sponsors: BTreeMap<Sponsors, u64>,
-    /// The horizons of the sponsored sessions that are silent. Any other may have got anything.
+    /// The horizons of the sponsored sessions that are silent. Any other sponsored session may have
+    /// obtained any reference.
     silent: BTreeMap<SessionId, Timestamp>,
 }
 
@@ -33,12 +35,13 @@ struct Direct {
     snapshots_before: u64,
     /// A registration from before this timestamp has been revoked, or is of an earlier enrolment.
     since: Timestamp,
-    /// The connection has got no reference here to a variable that was born later.
+    /// The connection has obtained no reference here to a variable that was born later than this.
     horizon: Timestamp,
 }
 
 impl Participant {
-    /// The answer has the clock to register with, if the connection is now enrolled directly.
+    /// Enrols a connection. If it is now enrolled directly, the answer has the clock to register
+    /// with.
     pub fn enrol(&mut self, enrolment: &Enrolment, step: &mut Step) -> Answer {
         let &Enrolment { ref holder, ref adopted, sponsors } = enrolment;
         let is_direct = enrolment.is_direct_at(self.host);
@@ -51,7 +54,7 @@ impl Participant {
         }
         let clock = self.clock.show(step);
         self.note_contact(holder.session);
-        // An old connection's enrolment may arrive after a later one's, and is good for nothing.
+        // An old connection's enrolment may arrive after a later one's. It then has no effect.
         let stands =
             is_direct && step.state().holders()[&holder.session].connection == holder.connection;
         Answer::Holds { clock: if stands { clock } else { Timestamp::NEVER }, term: self.term }
@@ -148,7 +151,7 @@ impl Participant {
         since
     }
 
-    /// Whether the proposal has no registration, or one that is still good.
+    /// Whether the proposal has no registration, or one that is still valid.
     pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
         part.registration.as_ref().is_none_or(|registration| {
             step.state().holders().contains_key(&id.session)

@@ -88,7 +88,7 @@ pub struct Participant {
     recover_at: Time,
     /// When to look for old fences and batch records.
     sweep_at: Time,
-    /// Until when no fence is swept, so that the watermark does not rise.
+    /// No fence is swept before this time, so that the watermark does not rise.
     keep_fences_until: Time,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,

@@ -148,8 +148,9 @@ impl Participant {
         self.outbox.after_read_index(asker, Reply::Done, step.speculative.head());
     }
 
-    /// If the watermark refuses this transaction, it stays where it is for twice the transaction's age.
-    /// A large commit may wait that long for a slow link, and its rerun would otherwise be too old again.
+    /// If the watermark refuses this transaction, the watermark is held still for twice the
+    /// transaction's age. A large commit may wait that long for a slow link, and its rerun would
+    /// otherwise be too old again.
     pub(super) fn allow_for_rerun(&mut self, id: TxId, step: &Step) {
         if id.born < step.state().watermark() {
             let age = self.clock.cluster_time(step.now).0.saturating_sub(id.born.0);

@@ -75,7 +75,8 @@ impl Participant {
             | Query::ConfirmedRead(_)
             | Query::Import(_)
             | Query::Recollect(_) => self.confirm(asker, reply, step),
-            // A deposed leader would miss what the true one's barrier has to record, or has unlisted.
+            // A deposed leader would miss what the true leader's barrier must record, or what the
+            // true leader has unlisted.
             Query::Enrol(it)
                 if (!it.adopted.is_empty() || it.sponsors.is_some())
                     && Rule::AdoptionProvesLead.kept() =>

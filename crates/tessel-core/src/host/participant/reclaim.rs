@@ -33,7 +33,7 @@ impl Barrier {
         self.taken
     }
 
-    /// That count when an open snapshot was taken, itself included.
+    /// The count of snapshots when this open snapshot was taken, including itself.
     pub(super) fn taken_at(&self, snapshot: RequestId) -> u64 {
         self.open.get(&snapshot).copied().unwrap_or_default()
     }

@@ -26,7 +26,7 @@ const DIRECT_HOSTS: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Use {
     Get,
-    /// This takes a registration, which only a direct enrolment gives.
+    /// Storing needs a registration, which only a direct enrolment gives.
     Store,
 }
 
@@ -39,7 +39,7 @@ pub struct Application {
 }
 
 pub struct Enrolments {
-    /// Who the worker is on its latest connection.
+    /// The worker's identity on its latest connection.
     pub holder: Holder,
     /// The clock in the first answer to a direct enrolment. The session's commits are born after it.
     pub first_enrolled_at: Option<Timestamp>,
@@ -55,10 +55,10 @@ pub struct Enrolments {
     patient_until: Option<Time>,
     /// The hosts that have told this connection that they list its sponsors, each with its term.
     listing: BTreeMap<HostId, Term>,
-    /// The unacknowledged adoptions, each with its place in the count.
+    /// The unacknowledged adoptions, each with its number in the count of adoptions.
     adopted: BTreeMap<VarId, u64>,
     adoptions: u64,
-    /// The hosts that the gateway is yet to be asked to tell, and when to look at those again.
+    /// The hosts that the gateway has yet to be asked to inform, and when to check them again.
     untold: BTreeSet<HostId>,
     due: Time,
     with_gateway: BTreeMap<HostId, Application>,
@@ -167,7 +167,7 @@ impl Enrolments {
         Application { host, enrolment, adoptions: self.adoptions }
     }
 
-    /// Takes in a host's answer to a call's application.
+    /// Records a host's answer to a call's application.
     pub fn note_answer(&mut self, application: Application, term: Term, clock: Timestamp) {
         let (host, enrolment) = (application.host, &application.enrolment);
         let is_direct = enrolment.is_direct_at(host);
@@ -183,7 +183,7 @@ impl Enrolments {
         }
     }
 
-    /// Takes in the gateway's word that `host` has accepted an application.
+    /// Records the gateway's report that `host` has accepted an application.
     pub fn note_enrolled(&mut self, host: HostId) {
         if let Some(application) = self.with_gateway.remove(&host) {
             self.note_accepted(application);

@@ -117,7 +117,7 @@ impl Holds {
         hold
     }
 
-    /// Has the variable's host told of this hold.
+    /// Arranges for the variable's host to be told of this hold.
     pub fn adopt_held(&mut self, var: VarId) {
         self.unconfirmed.remove(&var);
         self.enrolments.adopt(var);

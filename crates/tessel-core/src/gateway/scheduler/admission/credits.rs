@@ -16,8 +16,8 @@ const BURST: usize = 16;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
 
-/// How many unused turns in the fair queue a session may save up. A light session then goes first,
-/// even through a moment in which its share falls below what it needs.
+/// How many unused slots in the fair queue a session may save up. A light session then goes first,
+/// even while its share briefly falls below what it needs.
 const SAVED_TURNS: u64 = 32;
 
 /// What an unanswered request costs its session.

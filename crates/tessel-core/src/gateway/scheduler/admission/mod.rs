@@ -45,7 +45,7 @@ const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initia
 /// long queue, and sending fewer would not help a machine that is slow for some other reason.
 const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
-/// A node is **contended** once this many reruns from the whole cluster wait there. Each gateway
+/// A node is **crowded** once this many reruns from the whole cluster wait there. Each gateway
 /// estimates that from its own share. The share has limits, and a node's own gateway has the
 /// largest.
 const CROWDED_RERUNS: usize = 1152;
