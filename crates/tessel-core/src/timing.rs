@@ -124,8 +124,8 @@ pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
 pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
 /// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
 pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
-/// How long a query with speculative takes waits for a free item.
-pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
+/// How long a consumer that takes no other locks waits for a free item.
+pub const FREE_ITEM_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.
 pub const MAX_PUSH_DELAY: Duration = times(HEARTBEAT, 3);
 /// The delay for each of those consumers.
@@ -281,7 +281,7 @@ const _: () = {
     // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.
     assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
     assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
-    assert!(fits(&[SPECULATIVE_TAKE_TIMEOUT], WAVE_TIMEOUT));
+    assert!(fits(&[FREE_ITEM_TIMEOUT], WAVE_TIMEOUT));
     // A wakeup is in time though its host's leader dies. An election takes about two more
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);

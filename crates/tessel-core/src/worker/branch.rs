@@ -18,6 +18,8 @@ pub struct Branch {
     /// Whether something outside the branch has retried. The branch must not clear that retry.
     outer_retry: bool,
     paused: Option<Pause>,
+    /// How many reads the attempt's locks had noted when the branch began.
+    earlier_reads: usize,
     /// The operations that it started are those from `operations_from` on, and those in
     /// `earlier_operations`. The gaps belong to futures that are joined with it.
     operations_from: OperationId,
@@ -98,6 +100,7 @@ impl Tx {
             start: now.as_ref().map(|now| now.savepoint),
             outer_retry,
             paused: None,
+            earlier_reads: self.with(|state| Ok(state.locks.read_count())).unwrap_or_default(),
             operations_from: now.map(|now| now.next_operation).unwrap_or_default(),
             earlier_operations: Vec::new(),
         }
@@ -123,6 +126,9 @@ impl Tx {
             let own_retry = retried(state) && !branch.outer_retry;
             if own_retry {
                 state.noted = None;
+                for key in state.locks.give_up_branch(branch.earlier_reads) {
+                    self.worker().notify(Request::Return(state.locks.priority, key));
+                }
             }
             Ok(own_retry && self.abandon(branch, state))
         });

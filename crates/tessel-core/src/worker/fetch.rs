@@ -260,6 +260,7 @@ impl State {
     /// Records that the body wants this key, and returns the answer if it was prefetched.
     fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
+        self.locks.note_read(key);
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
     }
 

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
 
-/// From this attempt on, every lock is exclusive, except on counts.
+/// From this attempt on, every lock on a key that the call writes is exclusive, except on counts.
 const SOLE_FROM: u32 = 4;
-/// From this attempt on, the counts whose bounds the call relies on are locked exclusively too.
-/// This comes later because changes to a count mostly lose to exclusive locks, so on a busy count
-/// each such lock would drive many more calls to take one.
+/// From this attempt on, so are the locks on the keys that it only reads, and on the counts whose
+/// bounds it relies on. This comes later because shared users of a key mostly lose to exclusive
+/// locks, so on a busy key each such lock would drive many more calls to take one.
 const SOLE_BOUNDS_FROM: u32 = 8;
-/// From this attempt on, so are the counts that it merely adds to, which are seldom why it lost.
+/// From this attempt on, so are the locks on the counts that it merely adds to, and on the bags and
+/// queues that it takes from. Those are seldom why it lost.
 const SOLE_CHANGES_FROM: u32 = 12;
 /// From this attempt on, the call joins no batch.
 const ALONE_FROM: u32 = 7;
@@ -35,12 +36,23 @@ pub struct Locks {
     pops_lost: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
+    /// The keys that the body has read in this attempt, in order, if it takes locks.
+    reads: Vec<Key>,
 }
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, pops_lost, held) = Default::default();
-        Self { priority, attempt: 1, may_hold: false, changed, saw_the_end: false, pops_lost, held }
+        let (changed, pops_lost, held, reads) = Default::default();
+        Self {
+            priority,
+            attempt: 1,
+            may_hold: false,
+            changed,
+            saw_the_end: false,
+            pops_lost,
+            held,
+            reads,
+        }
     }
 
     /// Moves on to the next attempt, after a conflict.
@@ -49,6 +61,7 @@ impl Locks {
         self.changed.extend(changes.iter().map(|&(key, _)| key));
         self.saw_the_end |= saw_the_end;
         self.held.clear();
+        self.reads.clear();
     }
 
     /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
@@ -57,6 +70,33 @@ impl Locks {
     pub fn try_pop_again(&mut self) -> bool {
         self.pops_lost += 1;
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
+    }
+
+    /// Notes that the body has turned to `key`.
+    pub fn note_read(&mut self, key: Key) {
+        if self.attempt > 1 {
+            self.reads.push(key);
+        }
+    }
+
+    /// How many reads have been noted in this attempt.
+    pub fn read_count(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// A branch that began after `earlier` reads has retried, so the call will not write what the
+    /// branch read. Gives up the exclusive locks on those keys, and returns them. Otherwise all the
+    /// calls that lost the last job of an urgent queue would each keep it locked while they took
+    /// another.
+    pub fn give_up_branch(&mut self, earlier: usize) -> Vec<Key> {
+        let mut keys = self.reads.split_off(earlier.min(self.reads.len()));
+        keys.retain(|key| {
+            self.attempt < ALONE_FROM
+                && self.held.get(key).is_some_and(|held| held.contains(Access::WRITE))
+                && self.held.remove(key).is_some()
+        });
+        keys.iter().for_each(|key| _ = self.changed.remove(key));
+        keys
     }
 
     /// Makes an ask that is about to be sent.
@@ -89,7 +129,12 @@ impl Locks {
             // Consumers often lose an item to one another. A lock on "empty" would hold up every put.
             (2, Want::Item { .. }) => Lock::None,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
-            (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE)) => Lock::Shared,
+            (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
+            (..SOLE_BOUNDS_FROM, Want::Exact)
+                if self.saw_the_end && !self.changed.contains(&key) =>
+            {
+                Lock::Shared
+            }
             (SOLE_FROM.., _) => Lock::Exclusive,
             // Two calls that share a lock and then both write the key would only conflict again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,

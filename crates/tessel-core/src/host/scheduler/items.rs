@@ -59,16 +59,17 @@ impl Reservations {
     }
 }
 
-/// The deadline until which a query with speculative takes waits for a free item, rather than wound
-/// a holder or leave a take unanswered. The query is a first attempt that holds nothing, so no call
-/// is waiting for it. It is attempted again as a whole, so the consumer takes from an earlier
-/// branch if that has gained an item meanwhile.
-pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
-    query
-        .asks()
-        .last()
-        .filter(|ask| ask.want == Want::SpeculativeTake)
-        .map(|_| arrived + timing::SPECULATIVE_TAKE_TIMEOUT)
+/// Until when a consumer that takes no other locks waits for a free item, rather than wound a holder
+/// or leave a take unanswered. The holder is most likely about to commit. The query is attempted again
+/// as a whole, so the consumer takes from an earlier branch if that has gained an item meanwhile.
+pub fn free_item_deadline(query: &Query, arrived: Time) -> Option<Time> {
+    let is_patient = |ask: &&Ask| {
+        matches!(
+            (&ask.want, ask.lock),
+            (Want::SpeculativeTake, _) | (Want::Item { .. }, Lock::None)
+        )
+    };
+    query.asks().last().filter(is_patient).map(|_| arrived + timing::FREE_ITEM_TIMEOUT)
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no other request there.

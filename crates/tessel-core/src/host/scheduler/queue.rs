@@ -283,10 +283,10 @@ fn priority_of(work: &Work) -> Priority {
     }
 }
 
-/// When a commit stops waiting, or a query stops waiting for its speculative takes.
+/// When a commit stops waiting, or a query stops waiting for a free item.
 fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
     match work {
-        Work::Query(_, query) => items::speculative_take_deadline(query, arrived),
+        Work::Query(_, query) => items::free_item_deadline(query, arrived),
         Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
         Work::Fire(_) => None,
     }

@@ -35,8 +35,7 @@ impl Scheduler {
             self.reopen_barrier(reader);
             return Err(wait);
         }
-        let waits_for_item =
-            items::speculative_take_deadline(query, arrived).is_some_and(|end| now < end);
+        let waits_for_item = items::free_item_deadline(query, arrived).is_some_and(|end| now < end);
         Ok(ReadAttempt { scheduler: self, priority, waits_for_item })
     }
 
