@@ -61,6 +61,9 @@ pub enum Mutation {
     Sponsored(SessionId, Option<Sponsors>),
     /// Lists or unlists sponsors whose sessions may have got references here.
     Sponsors(Sponsors, bool),
+    /// Sets or drops a pin: the call with this priority is parked on an empty value of a table, which
+    /// had last changed no later than this version when the pin was set.
+    Pin(Key, Priority, Option<Timestamp>),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

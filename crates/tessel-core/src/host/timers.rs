@@ -191,6 +191,8 @@ impl Timers {
         now: WallTime,
         state: &State,
     ) -> Option<Asker> {
+        // A delay may just have started at this time, which the next reading could show to be wrong.
+        self.latest = self.latest.max(now);
         let void = self.forget(key.var);
         match state.timers().get(key.var) {
             // Take this timer directly. Moving the cursor back to it would read the whole backlog

@@ -140,6 +140,26 @@ impl Worker {
         Ok(())
     }
 
+    /// Enrols the connection at the hosts where a park is about to have pins. It does so directly, as
+    /// if to store a reference, since a host does not learn when a sponsored session ends.
+    pub(super) async fn enrol_for_pins(
+        &self,
+        hosts: BTreeSet<HostId>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        if hosts.is_empty() {
+            return Ok(());
+        }
+        self.session().holds.note_pin();
+        self.enrol(
+            &Vec::from_iter(hosts.into_iter().map(|host| (host, Use::Store))),
+            priority,
+            attempt,
+        )
+        .await
+    }
+
     /// One round of enrolments, which also tell of some of the first `adoptions`.
     async fn enrol_once(
         &self,

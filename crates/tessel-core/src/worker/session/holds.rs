@@ -167,6 +167,11 @@ impl Holds {
             self.enrolments.first_enrolled_at.is_none() && Rule::CommittersEnrol.kept();
     }
 
+    /// Hosts keep a session's pins only while it is enrolled, so a pin counts as a hold.
+    pub fn note_pin(&mut self) {
+        self.has_held = true;
+    }
+
     /// Whether it has holds that came of no attempt, and no host has yet heard of it.
     pub fn are_unlogged(&self) -> bool {
         self.has_held && self.enrolments.first_enrolled_at.is_none()
