@@ -141,6 +141,25 @@ rules! {
     /// A replica acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
 
+    // Coming back after a clean stop.
+
+    /// A replica that is handed its stop note backs no one whose log ends before the note's.
+    NoteSetsFloor,
+    /// A replica that has not caught up leaves no stop note.
+    NoteNeedsCaughtUpWriter,
+    /// A replica takes no part once it has chosen the keeper of its stop note.
+    SilentAfterNote,
+    /// It leaves the note with no one else.
+    NoteHasOneKeeper,
+    /// The keeper hands the note only to the first incarnation that it meets after the writer.
+    NoteIsGivenOnce,
+    /// And only if the keeper has caught up, since it may otherwise have forgotten a configuration.
+    NoteNeedsCaughtUpKeeper,
+    /// And only if no majority of the voters can do without both the keeper and the writer.
+    NoteNeedsFewVoters,
+    /// And only if the writer's last configuration is one of the keeper's last two.
+    NoteNeedsSameConfiguration,
+
     // Moving replicas.
 
     /// A restarted replica asks the replicas that there are now, not those that its disk remembers.

@@ -188,6 +188,12 @@ pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
 /// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
+/// The longest that a stopping node spends on handing over its leads.
+pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
+/// And then on finishing commits, since its workers wait meanwhile. They resolve the rest elsewhere.
+pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
+/// And then on leaving its replicas' stop notes, which takes two round trips and a flush.
+pub const STOP_NOTE_LIMIT: Duration = times(WAKE_DEADLINE, 2);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// How much unused time workers may save up for advancing a gateway's clock.

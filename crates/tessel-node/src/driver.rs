@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
@@ -22,11 +22,6 @@ use crate::reactor::Reactor;
 use crate::stalls::Stalls;
 use crate::{NodeError, Pace, Retention, system};
 
-/// The longest that a node spends on handing over before it stops anyway.
-const RETIRING: Duration = Duration::from_secs(5);
-/// And on finishing commits, since its workers wait meanwhile. They resolve the rest elsewhere.
-const CLOSING: Duration = Duration::from_millis(250);
-
 pub struct Driver {
     /// First to be dropped, so that peers learn of a stop without waiting for the rest.
     network: Network,
@@ -34,8 +29,6 @@ pub struct Driver {
     core: Core,
     process_checker: ProcessChecker,
     id: NodeId,
-    /// When to stop, once the node has begun to hand over.
-    deadline: Option<Instant>,
     /// The core's time zero.
     started: Instant,
     effects: Vec<Effect>,
@@ -69,7 +62,6 @@ impl Driver {
             network: Network::new(id, map, reactor, acceptor)?,
             store,
             id,
-            deadline: None,
             started: Instant::now(),
             effects: Vec::new(),
         })
@@ -95,25 +87,18 @@ impl Driver {
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
-            let deadline = self.check_ending(now)?;
-            wake_at = timer.into_iter().chain(deadline).chain(stalls.next_timer()).min();
+            self.check_ending()?;
+            wake_at = timer.into_iter().chain(stalls.next_timer()).min();
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
         }
     }
 
-    /// Returns when the node must stop, if it is handing over, or why it stops now.
-    fn check_ending(&mut self, now: Instant) -> Result<Option<Instant>, NodeError> {
-        if !self.core.is_retiring() {
-            return Ok(None);
-        }
-        let limit = now + if self.core.is_closed() { CLOSING } else { RETIRING };
-        let deadline =
-            *self.deadline.insert(self.deadline.map_or(limit, |earlier| earlier.min(limit)));
-        match (now < deadline && !self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
-            (true, _) => Ok(Some(deadline)),
-            (false, true) => Err(NodeError::Dismissed(self.id)),
-            (false, false) => Err(NodeError::Stopped),
+    fn check_ending(&self) -> Result<(), NodeError> {
+        match (self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
+            (false, _) => Ok(()),
+            (true, true) => Err(NodeError::Dismissed(self.id)),
+            (true, false) => Err(NodeError::Stopped),
         }
     }
 

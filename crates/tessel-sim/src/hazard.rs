@@ -19,6 +19,10 @@ pub enum Hazard {
     DiskLoss,
     /// A replica forgets what only it and the leader had, just as the leader goes away.
     Amnesia,
+    /// A node is stopped cleanly, often with another one away, and comes back with any disk.
+    CleanStop,
+    /// A replica comes back from a clean stop, and later from a copy of its disk as it was at that stop.
+    Relapse,
     Pause,
     Isolation,
     /// A leader is cut off, with a clock so slow that it does not notice.
@@ -61,6 +65,7 @@ impl Hazard {
             Kill, PowerOff, Blackout, Brownout, DiskLoss, Amnesia, Pause, Isolation, Zombie,
             Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, Divergence, Rumour,
             WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall, SlowMachine,
+            CleanStop, Relapse,
         ]
     };
     /// Those that make someone silent.
@@ -103,6 +108,8 @@ impl Strike<'_> {
                 self.lose_disk(node, dies, dies + lasts);
             }
             Hazard::Amnesia => self.amnesia(),
+            Hazard::CleanStop => self.clean_stop(other),
+            Hazard::Relapse => self.relapse(),
             Hazard::Pause => self.spell(Fault::Pause(node), Fault::Resume(node)),
             Hazard::Isolation => self.spell(Fault::Isolate(node), Fault::Heal),
             Hazard::Zombie => {
@@ -232,13 +239,7 @@ impl Strike<'_> {
     }
 
     fn amnesia(&mut self) {
-        let host = placement::home_host(self.node);
-        let [leader, mut forgetful, mut lagging] = self.world.map().hosts[&host][..] else {
-            return;
-        };
-        if self.dice.chance(0.5) {
-            std::mem::swap(&mut forgetful, &mut lagging);
-        }
+        let Some([leader, forgetful, lagging]) = self.cast() else { return };
         let dies = self.dice.span(ms(5), ms(300));
         let (back, leaves) =
             (dies + self.dice.span(us(100), ms(20)), dies + self.dice.span(us(100), ms(100)));
@@ -246,6 +247,60 @@ impl Strike<'_> {
         self.lose_disk(forgetful, dies, back);
         self.world.inflict_after(leaves, Fault::Isolate(leader));
         self.world.inflict_after(leaves + ms(400) + self.lasts, Fault::Heal);
+    }
+
+    /// The disk is copied before the stop, during it, just after it, or not at all.
+    fn clean_stop(&mut self, other: NodeId) {
+        let (node, stops) = (self.node, self.dice.span(us(100), ms(500)));
+        let back = stops + self.dice.span(ms(20), ms(600));
+        self.lasts += back;
+        match self.dice.below(4) {
+            0 => self.spell(Fault::Isolate(other), Fault::Heal),
+            1 | 2 => self.spell(Fault::Kill(other), Fault::Restart(other, Comeback::Intact)),
+            _ => {}
+        }
+        if self.dice.chance(0.8) {
+            let copied = self.dice.pick(&[us(0), stops + ms(1), back - us(1)]);
+            self.world.inflict_after(copied, Fault::BackUp(node));
+        }
+        use Comeback::*;
+        let comeback = self.dice.pick(&[Intact, Intact, Intact, Old, Old, Empty, Damaged]);
+        self.world.inflict_after(stops, Fault::Retire(node));
+        self.world.inflict_after(back, Fault::Restart(node, comeback));
+    }
+
+    /// As in `amnesia`, only the leader and the forgetful replica have the latest commits. The third
+    /// replica may be the keeper of the stop note. The forgetful one crashes, or stops cleanly again.
+    fn relapse(&mut self) {
+        let Some([leader, forgetful, lagging]) = self.cast() else { return };
+        let back = self.dice.span(ms(30), ms(200));
+        let dies = back + self.dice.span(ms(20), ms(300));
+        let is_clean = self.dice.chance(0.4);
+        let leaves = dies + if is_clean { self.dice.span(ms(10), ms(60)) } else { us(50) };
+        let ending = if is_clean { Fault::Retire(forgetful) } else { Fault::Kill(forgetful) };
+        let comeback = self.dice.pick(&[Comeback::Old, Comeback::Old, Comeback::Empty]);
+        self.world.inflict(Fault::Retire(forgetful));
+        for (wait, fault) in [
+            (back - us(1), Fault::BackUp(forgetful)),
+            (back, Fault::Restart(forgetful, Comeback::Intact)),
+            (back, Fault::Cut(vec![leader], vec![lagging])),
+            (dies, ending),
+            (leaves, Fault::Isolate(leader)),
+            (leaves + us(50), Fault::Restart(forgetful, comeback)),
+            (leaves + ms(500) + self.lasts, Fault::Heal),
+        ] {
+            self.world.inflict_after(wait, fault);
+        }
+    }
+
+    /// The replicas of this node's own host: its usual leader, and then its followers in either order.
+    fn cast(&mut self) -> Option<[NodeId; 3]> {
+        let host = placement::home_host(self.node);
+        let mut replicas: [NodeId; 3] = self.world.map().hosts[&host][..].try_into().ok()?;
+        if self.dice.chance(0.5) {
+            replicas.swap(1, 2);
+        }
+        Some(replicas)
     }
 
     fn storm(&mut self, only: Option<&'static str>, odds: &[f64]) {

@@ -430,6 +430,16 @@ fn back_no_one_behind() {
 }
 
 #[test]
+fn note_sets_floor() {
+    seeds_need(Rule::NoteSetsFloor);
+}
+
+#[test]
+fn note_is_given_once() {
+    seeds_need(Rule::NoteIsGivenOnce);
+}
+
+#[test]
 fn the_documents_name_a_test_for_every_rule() {
     let table = include_str!("../../../docs/testing.md");
     for rule in Rule::ALL {

@@ -32,6 +32,7 @@ const RARE_PATHS: &[&str] = &[
     "sent: deposed, unknown",
     "sent: new leader",
     "sent: not enrolled",
+    "sent: stop note handed over",
     "snapshot saved",
     "worker forked",
     "worker hung up on a stalled node",

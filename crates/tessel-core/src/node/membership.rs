@@ -14,7 +14,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Incarnation, Message};
 use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame};
 
-use super::{HostedReplica, Node, controller};
+use super::{HostedReplica, Node, Retirement, controller};
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::replica::{Assignment, Lead, Replica};
 use crate::{Time, timing};
@@ -23,29 +23,6 @@ use crate::{Time, timing};
 const FAN_OUT: usize = 4;
 
 impl Node {
-    /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
-    /// Then the gateway takes no new commits, which workers bring to their next node.
-    pub(super) fn retire(&mut self) {
-        self.retiring = true;
-        self.replicas.values_mut().for_each(|hosted| hosted.replica.retire());
-    }
-
-    /// Whether it was told to retire, or has learnt that it is no longer a member.
-    pub fn is_retiring(&self) -> bool {
-        self.retiring
-    }
-
-    /// Whether [`Input::Retire`](super::Input::Retire) has run its course. No one would listen to a
-    /// dismissed node, so one need not wait.
-    pub fn has_retired(&self) -> bool {
-        self.map().has_dismissed(self.id) || (self.is_closed() && self.gateway.is_quiet())
-    }
-
-    /// Whether it has handed over its leads, and is leaving its workers' new commits unanswered.
-    pub fn is_closed(&self) -> bool {
-        self.retiring && !self.replicas.values().any(|hosted| hosted.replica.has_lead_to_give())
-    }
-
     /// Tries to change the map, if this node leads the directory. Only the map shows whether it did.
     pub fn amend_map(&mut self, next: &ClusterMap, now: Time) {
         if let Some(directory) = self.state(HostId::DIRECTORY) {
@@ -148,9 +125,16 @@ impl Node {
             let known_replicas =
                 Assignment::of(self.map(), host, self.id, &self.seeds).known_replicas();
             let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
-            let saved_epoch = self.saved_epoch;
-            let answer =
-                Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch };
+            let (saved_epoch, stop_note) = (self.saved_epoch, None);
+            let answer = Message::Answer {
+                incarnation,
+                question,
+                term,
+                end,
+                known_replicas,
+                saved_epoch,
+                stop_note,
+            };
             self.outbox.send(from, PeerMessage::Replica(host, answer));
         }
     }
@@ -189,7 +173,10 @@ impl Node {
             }
         }
         self.spread_map();
-        self.retiring |= map.has_dismissed(self.id);
+        if map.has_dismissed(self.id) {
+            // No one would listen to a dismissed node, so it has nothing to hand over.
+            self.retirement = Retirement::Over;
+        }
         self.match_replicas(now);
     }
 
@@ -260,7 +247,7 @@ impl Node {
         let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
         replica.handle_disk(DiskEvent::MapSaved(self.saved_epoch), now);
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
-        if self.retiring {
+        if self.is_retiring() {
             replica.retire();
         }
         self.replicas.insert(host, HostedReplica::new(host, self.id, replica));

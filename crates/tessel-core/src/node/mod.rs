@@ -11,6 +11,7 @@ mod heat;
 mod hosted;
 mod membership;
 mod outbox;
+mod retirement;
 mod shrink;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use self::controller::PlacementController;
 use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
 use self::outbox::Outbox;
+use self::retirement::Retirement;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
@@ -56,7 +58,7 @@ pub struct Node {
     discarding: BTreeSet<HostId>,
     /// While this node leads the directory.
     controller: Option<PlacementController>,
-    retiring: bool,
+    retirement: Retirement,
     /// Of the map on this node's disk.
     saved_epoch: u64,
     /// When to ask again whether it has been dropped, once it holds nothing.
@@ -101,7 +103,7 @@ impl Node {
             reclaimer,
             discarding: BTreeSet::new(),
             controller: None,
-            retiring: false,
+            retirement: Retirement::NotBegun,
             saved_epoch,
             next_departure_check: now,
             outbox,
@@ -156,7 +158,7 @@ impl Node {
                     .values_mut()
                     .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
             }
-            Input::Retire => self.retire(),
+            Input::Retire => self.retire(now),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) if map == *self.map() => self.spread_map(),
             Input::Map(map) => self.adopt(map, now),
@@ -185,6 +187,7 @@ impl Node {
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
+        self.poll_retirement(now);
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the mutations are cut into an entry.
@@ -223,6 +226,7 @@ impl Node {
             self.reclaimer.next_timer(),
             self.controller_timer(),
             self.departure_check_timer(),
+            self.retirement_timer(),
         ]);
         replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }

@@ -150,6 +150,7 @@ impl Replica {
     /// own: it may hold the end of the log, and then a restarted replica will back no one else.
     pub(super) fn may_campaign(&self) -> bool {
         self.rejoin.may_back(self.end())
+            && !self.is_silent()
             && self.configuration().names(self.me)
             && !self.raft.store().is_blank()
             && !self.is_installing()

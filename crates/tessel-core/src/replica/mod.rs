@@ -4,7 +4,8 @@
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
-//! - `witness` does the same for one that was its host's only replica;
+//! - `clean_stop` spares it most of that wait, if it was stopped on purpose;
+//! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
 //! - `slowness` has it give the lead to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
@@ -19,6 +20,7 @@
 //! Between calls, the speculative state's settled part is the log up to the applied entry, and that
 //! entry is both committed and flushed here. Only a leader that has applied its own first entry has more.
 
+mod clean_stop;
 mod codec;
 mod configuration;
 mod consistency;
@@ -99,6 +101,7 @@ pub struct Replica {
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
     retiring: bool,
+    stop_stage: clean_stop::Stage,
     sizes: Sizes,
     raft: Raft<Log>,
     speculative: SpeculativeState,
@@ -182,6 +185,7 @@ impl Replica {
             assignment: assignment.clone(),
             applied_configuration: None,
             retiring: false,
+            stop_stage: clean_stop::Stage::default(),
         };
         replica.checker.note_restart(me);
         replica.apply_configuration();
@@ -196,13 +200,22 @@ impl Replica {
         }
         match message {
             Message::Ask { incarnation, question } => self.handle_ask(from, incarnation, question),
-            Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch } => {
+            Message::Answer {
+                incarnation,
+                question,
+                term,
+                end,
+                known_replicas,
+                saved_epoch,
+                stop_note,
+            } => {
                 self.meet(from, incarnation);
                 if codec::is_sane(term.max(known_replicas.since.term).0)
                     && self.peers.confirm(from, question)
                 {
                     self.note_witness_epoch(from, saved_epoch);
                     self.handle_answer(from, term, end, known_replicas);
+                    stop_note.inspect(|note| self.join_by_note(note));
                 }
             }
             Message::Linked { link, term, body } => {
@@ -242,6 +255,7 @@ impl Replica {
     /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
     pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
         self.doubt(node);
+        self.stop_waiting_for_keeper(node);
     }
 
     /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.
@@ -269,6 +283,7 @@ impl Replica {
         self.fan_out(ticks, now);
         self.hand_over_if_drained();
         self.write();
+        self.send_note_if_flushed();
         self.watch_for_stall(now);
         self.dispatch();
         effects.append(&mut self.outbox);
@@ -367,6 +382,7 @@ impl Replica {
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
         self.ask_around();
+        self.repeat_clean_stop();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
         if self.leader_state.is_some() {
@@ -380,15 +396,26 @@ impl Replica {
         self.meet(from, incarnation);
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        let stop_note = self.note_for(from).map(Box::new);
         self.send(
             from,
-            Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch },
+            Message::Answer {
+                incarnation,
+                question,
+                term,
+                end,
+                known_replicas,
+                saved_epoch,
+                stop_note,
+            },
         );
     }
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
         let current = term == self.term();
         match body {
+            Body::CleanStop(message) => self.handle_clean_stop(from, message),
+            _ if self.is_silent() => {}
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Slowness { delays, probation_ticks } if current => {

@@ -8,12 +8,14 @@
 //! Lives are random and have no order, and a question can be as stale as anything else. Hearing of a
 //! different incarnation therefore only takes the link down. It comes up when that incarnation answers a question
 //! drawn afterwards, which no earlier incarnation can do.
+//!
+//! A peer's stop note (`clean_stop`) is kept here, because it lasts for exactly one change of incarnation.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use tessel_wire::replica::{Body, Incarnation, Message};
+use tessel_wire::replica::{Body, Incarnation, Message, StopNote};
 use tessel_wire::{NodeId, Term};
 
 use crate::rules::Rule;
@@ -31,6 +33,9 @@ struct Peer {
     question: u64,
     /// Whether that incarnation has answered that question.
     linked: bool,
+    /// The stop note that this incarnation has left, and the one that the incarnation before it left.
+    left_note: Option<StopNote>,
+    claimed_note: Option<StopNote>,
 }
 
 impl Peers {
@@ -57,8 +62,22 @@ impl Peers {
             Some(peer) => peer.question.wrapping_add(1),
             None => self.incarnation.0,
         };
-        self.peers.insert(node, Peer { incarnation, question, linked: false });
+        let claimed_note = self.peers.get(&node).and_then(|peer| {
+            peer.left_note.or(peer.claimed_note.filter(|_| !Rule::NoteIsGivenOnce.kept()))
+        });
+        let peer = Peer { incarnation, question, linked: false, left_note: None, claimed_note };
+        self.peers.insert(node, peer);
         true
+    }
+
+    /// Keeps `note` for the next incarnation of `node` that this replica meets.
+    pub fn keep_note(&mut self, node: NodeId, note: StopNote) {
+        self.peers.entry(node).and_modify(|peer| peer.left_note = Some(note));
+    }
+
+    /// The note that was kept for the incarnation of `node` that was last heard of.
+    pub fn claimed_note(&self, node: NodeId) -> Option<StopNote> {
+        self.peers.get(&node)?.claimed_note
     }
 
     pub fn question(&self, node: NodeId) -> Message {

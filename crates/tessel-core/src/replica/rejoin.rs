@@ -24,11 +24,15 @@
 //!
 //! That fails for a replica that remembers being the only one, since it committed configurations by itself. It
 //! gets the newest map from its `witness`es, and also asks wherever that orders its host's replicas to be.
+//!
+//! There is one short cut. A **stop note** (`clean_stop`) has the term and the floor, so the replica that is
+//! handed one takes part at once. It goes on asking until it has caught up, since the note's end may be
+//! an entry that only its own lost disk had. It backs whoever either floor allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Incarnation, KnownReplicas};
+use tessel_wire::replica::{Incarnation, KnownReplicas, StopNote};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
@@ -43,7 +47,7 @@ const FIRST: Point = Point { term: Term(1), index: 1 };
 pub struct Rejoin {
     phase: Phase,
     me: NodeId,
-    /// It stands still once this replica has joined.
+    /// It stands still once all have answered.
     known_replicas: KnownReplicas,
     /// From all the company but this replica.
     answers: BTreeMap<NodeId, Answer>,
@@ -51,6 +55,8 @@ pub struct Rejoin {
     /// Nodes that may have replicas, whatever the company.
     suspects: BTreeSet<NodeId>,
     term: Term,
+    /// The end of the log by this replica's stop note, if it was handed one.
+    noted_end: Option<Point>,
     /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
 }
@@ -90,12 +96,13 @@ impl Rejoin {
             waived: BTreeSet::new(),
             suspects: BTreeSet::new(),
             term: Term(1),
+            noted_end: None,
             callers: BTreeSet::new(),
         }
     }
 
     pub fn hear_of(&mut self, known_replicas: KnownReplicas) {
-        if self.has_joined() || !Rule::AskCurrentReplicas.kept() {
+        if !self.is_asking() || !Rule::AskCurrentReplicas.kept() {
             return;
         }
         self.known_replicas.merge(known_replicas);
@@ -112,14 +119,28 @@ impl Rejoin {
         self.suspects = nodes.iter().copied().collect();
     }
 
+    /// Whether some replica or witness has yet to answer, and this replica still wants it to.
+    pub fn is_asking(&self) -> bool {
+        self.phase == Phase::Asking
+    }
+
     pub fn has_joined(&self) -> bool {
-        self.phase != Phase::Asking
+        !self.is_asking() || self.noted_end.is_some()
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.phase == Phase::CaughtUp
+    }
+
+    fn reaches_note(&self, end: Point) -> bool {
+        self.noted_end.is_some_and(|noted| end >= noted.max(self.known_replicas.since))
     }
 
     /// Whether this replica may back one whose log ends at `end`, which may be itself.
     pub fn may_back(&self, end: Point) -> bool {
         match self.phase {
-            Phase::Asking => false,
+            _ if self.reaches_note(end) => true,
+            Phase::Asking => self.has_joined() && !Rule::NoteSetsFloor.kept(),
             Phase::Behind => end >= self.floor() || !Rule::BackNoOneBehind.kept(),
             Phase::CaughtUp => true,
         }
@@ -157,6 +178,9 @@ impl Rejoin {
 impl Replica {
     /// Notes whether this replica's own log has caught up.
     pub(super) fn observe_own_log(&mut self) {
+        if self.rejoin.reaches_note(self.end()) {
+            self.rejoin.phase = Phase::CaughtUp;
+        }
         if self.rejoin.phase != Phase::Behind {
             return;
         }
@@ -225,7 +249,7 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.hear_of(known_replicas);
-        let is_first = !self.rejoin.has_joined() && Rule::AskAgainOnceAllHaveAnswered.kept();
+        let is_first = self.rejoin.is_asking() && Rule::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = match *answer {
             _ if is_first => Answer::First(end),
@@ -245,16 +269,11 @@ impl Replica {
 
     pub(super) fn try_to_join(&mut self) {
         let has_heard_all = || self.awaited().is_empty() && self.unheard_seeds().is_empty();
-        if self.rejoin.has_joined() || (!has_heard_all() && Rule::AskBeforeVoting.kept()) {
+        if !self.rejoin.is_asking() || (!has_heard_all() && Rule::AskBeforeVoting.kept()) {
             return;
         }
-        if Rule::NoVoteInLearntTerm.kept() {
-            self.raft.become_follower(
-                self.rejoin.term.max(self.rejoin.known_replicas.since.term).max(self.term()).0,
-                raft::INVALID_ID,
-            );
-            // A vote for itself, in a race that it is not running, can elect no one.
-            self.raft.vote = self.raft.id;
+        if !self.rejoin.has_joined() {
+            self.start_after(self.rejoin.term);
         }
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
@@ -262,6 +281,27 @@ impl Replica {
             self.send(node, self.peers.question(node));
         }
         self.observe_own_log();
+    }
+
+    pub(super) fn join_by_note(&mut self, note: &StopNote) {
+        if !codec::is_sane(note.term.0) {
+            return;
+        }
+        if !self.rejoin.has_joined() {
+            tracing::info!(host = %self.host, "a peer has this replica's stop note");
+            self.start_after(note.term);
+        }
+        self.rejoin.noted_end = Some(note.end);
+    }
+
+    /// Begins to take part, in terms after the last in which this replica may have voted.
+    fn start_after(&mut self, term: Term) {
+        if Rule::NoVoteInLearntTerm.kept() {
+            let term = term.max(self.rejoin.known_replicas.since.term).max(self.term());
+            self.raft.become_follower(term.0, raft::INVALID_ID);
+            // A vote for itself, in a race that it is not running, can elect no one.
+            self.raft.vote = self.raft.id;
+        }
         if self.me == self.configuration().voters[0] {
             self.expire_election_timer();
         }
@@ -270,6 +310,7 @@ impl Replica {
     pub(super) fn role_as_non_leader(&self) -> Role {
         let end = self.end();
         match self.rejoin.phase {
+            Phase::Asking if self.leader().is_some() => Role::CatchingUp,
             Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
             Phase::CaughtUp if self.raft.promotable() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,

@@ -94,7 +94,7 @@ impl Replica {
     }
 
     fn needs_witnesses(&self) -> bool {
-        !self.rejoin.has_joined() && self.is_alone() && Rule::LoneReplicaAsksWitnesses.kept()
+        self.rejoin.is_asking() && self.is_alone() && Rule::LoneReplicaAsksWitnesses.kept()
     }
 
     /// What keeps this replica from starting on the map's order, if it is the only one.

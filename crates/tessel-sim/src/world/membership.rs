@@ -142,7 +142,7 @@ impl World {
     }
 
     pub(super) fn stop_if_retired(&mut self, id: NodeId) {
-        if self.node(id).is_some_and(|node| node.is_retiring() && node.has_retired()) {
+        if self.node(id).is_some_and(|node| node.has_retired()) {
             self.probes.hit(if self.map.has_dismissed(id) {
                 "node removed"
             } else {

@@ -311,3 +311,27 @@ fn a_node_that_is_cut_off_from_many_hosts_says_little_and_is_soon_back() -> Verd
     assert!(matches!(the_call(&world, call).end, Some((_, End::Done))));
     Ok(())
 }
+
+#[test]
+fn with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {
+    for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
+        tell(|world| {
+            world.inflict(Fault::Kill(NodeId(3)));
+            for node in [NodeId(2), ONE, ONE] {
+                world.inflict(Fault::BackUp(node));
+                world.complete(0, [Append(A), Append(B), Append(C)])?;
+                // A commit that only the stopped node and the dead one had would be reason to wait.
+                world.run_for(ms(200));
+                world.inflict(Fault::Retire(node));
+                world.run_until("the node to exit", |world| world.node(node).is_none())?;
+                world.inflict(Fault::Restart(node, comeback));
+                let is_led = |world: &World| {
+                    world.map().hosts.keys().all(|&host| world.leader(host).is_some())
+                };
+                world.run_for(ms(1000));
+                world.run_until("every host to be led", is_led)?;
+            }
+            world.complete(0, [Append(A), Append(B), Append(C)]).map(drop)
+        });
+    }
+}

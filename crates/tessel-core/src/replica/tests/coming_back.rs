@@ -23,7 +23,7 @@ pub fn settle(group: &mut Group, leader: usize) {
 }
 
 /// A write that B never got, and that C has forgotten. Only A has it.
-fn only_on_a(blocks: fn(&Packet) -> bool) -> Group {
+pub fn only_on_a(blocks: fn(&Packet) -> bool) -> Group {
     let mut group = Group::running(1);
     let old = group.image(C);
     group.block(|packet| packet.touches(A) && packet.touches(B));

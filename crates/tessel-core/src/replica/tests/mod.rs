@@ -12,6 +12,7 @@ mod leading;
 mod moving;
 mod seeded;
 mod slow_machines;
+mod stopping;
 
 /// The home, and its two followers.
 const A: usize = 0;

@@ -14,8 +14,8 @@ use crate::rules::Rule;
 use crate::{Time, placement};
 
 /// Two more machines, which start blank.
-const D: usize = 3;
-const E: usize = 4;
+pub const D: usize = 3;
+pub const E: usize = 4;
 
 fn nodes(replicas: &[usize]) -> Vec<NodeId> {
     replicas.iter().map(|&member| node(member)).collect()
@@ -40,7 +40,7 @@ fn tell(group: &mut Group, member: usize, map: &ClusterMap) {
 }
 
 /// Tells the replicas that are to have the host, and those that have it, of a new order.
-fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
+pub fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
     let mut map = group.machines[A].map.clone();
     map.epoch += 1;
     let visited = BTreeSet::from_iter(nodes(to));
@@ -51,7 +51,7 @@ fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
     map
 }
 
-fn finish(group: &mut Group, mut map: ClusterMap, member: usize) -> ClusterMap {
+pub fn finish(group: &mut Group, mut map: ClusterMap, member: usize) -> ClusterMap {
     let arrival = |group: &Group| group.machines[member].replica.as_ref()?.arrival().cloned();
     group.run_until(|group| arrival(group).is_some());
     placement::arrive(&mut map, HOST, &arrival(group).unwrap());
@@ -59,7 +59,7 @@ fn finish(group: &mut Group, mut map: ClusterMap, member: usize) -> ClusterMap {
     map
 }
 
-fn move_to(group: &mut Group, to: &[usize]) {
+pub fn move_to(group: &mut Group, to: &[usize]) {
     let map = order(group, to);
     let map = finish(group, map, to[0]);
     (0..group.machines.len()).for_each(|member| tell(group, member, &map));

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 
 use fastrand::Rng;
 use tessel_wire::log::{Entry, Point};
-use tessel_wire::replica::{Body, Chunk, ElectionKind, Message};
+use tessel_wire::replica::{Body, Chunk, CleanStop, ElectionKind, Message, StopNote};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
@@ -14,6 +14,7 @@ use super::{A, B, C};
 use crate::Time;
 use crate::disk::{DiskEvent, DiskJob};
 use crate::io::Effect;
+use crate::replica::clean_stop::Stage;
 use crate::rules::Rule;
 
 const FAULTS: usize = 30;
@@ -55,7 +56,7 @@ impl Storm {
     fn revive(&mut self, member: usize) {
         let machine = &mut self.group.machines[member];
         (machine.paused, machine.disk.stalled) = (false, false);
-        if machine.replica.is_none() {
+        if machine.replica.as_ref().is_none_or(|replica| replica.stop_stage != Stage::Running) {
             self.group.restart(member);
         }
     }
@@ -64,7 +65,7 @@ impl Storm {
         let (member, other, lucky) =
             (self.pick([A, A, B, C]), self.pick([A, B, C]), self.pick([0, 1, 3]));
         self.group.load = self.pick([0.0, 0.02, 0.3, 1.0]);
-        match self.group.rng.u8(..22) {
+        match self.group.rng.u8(..27) {
             0 => self.group.crash(member, lucky),
             1 => self.group.report_lost(member),
             2 | 3 => {
@@ -85,10 +86,32 @@ impl Storm {
             14 | 15 => self.damage(member),
             16 => self.want_snapshots(),
             17 => self.deliver_late(),
+            18..=22 => self.stop(member),
             _ => {
                 self.group.block(|_| false);
                 (0..3).for_each(|member| self.revive(member));
             }
+        }
+    }
+
+    /// A clean stop, which may be cut short. The replica then lingers, stays down, or comes back
+    /// with any disk. Its disk may be copied just after the stop.
+    fn stop(&mut self, member: usize) {
+        let Some(replica) = &mut self.group.machines[member].replica else { return };
+        replica.begin_clean_stop();
+        let millis = self.pick([2, 10, 150, 150]);
+        self.group.run(millis);
+        let next = self.group.rng.u8(..6);
+        if next > 0 {
+            self.group.crash(member, 0);
+        }
+        if self.group.rng.bool() {
+            self.backups.push((member, self.group.image(member)));
+        }
+        match next {
+            0 | 1 => {}
+            2 | 3 => self.group.restart(member),
+            _ => self.damage(member),
         }
     }
 
@@ -142,7 +165,8 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn the_faults_are_harsh_enough_to_expose_a_broken_rule() {
-    for rule in [Rule::AskBeforeVoting, Rule::BackNoOneBehind, Rule::AckWaitsForDisk] {
+    let rules = [Rule::AskBeforeVoting, Rule::BackNoOneBehind, Rule::AckWaitsForDisk];
+    for rule in rules.into_iter().chain([Rule::NoteSetsFloor, Rule::NoteIsGivenOnce]) {
         let fails = |seed| catch_unwind(|| rule.broken_in(|| Storm::run(seed))).is_err();
         assert!((0..3000).any(fails), "{rule:?}");
     }
@@ -150,7 +174,7 @@ fn the_faults_are_harsh_enough_to_expose_a_broken_rule() {
 
 /// Numbers near those in use, and at the edges.
 fn nonsense(rng: &mut Rng, near: u64) -> Body {
-    let (flag, other_flag, kind) = (rng.bool(), rng.bool(), rng.u8(..13));
+    let (flag, other_flag, kind) = (rng.bool(), rng.bool(), rng.u8(..14));
     let data = bytes::Bytes::from(vec![rng.u8(..2); rng.usize(..3)]);
     let mut number = || [0, 1, 2, 3, near, near + 1, near + 2, 1 << 61, u64::MAX][rng.usize(..9)];
     let (index, round) = (number(), number());
@@ -174,6 +198,11 @@ fn nonsense(rng: &mut Rng, near: u64) -> Body {
         9 => Body::Checked { round },
         10 => Body::Chunk(Chunk { stream: round, point, number: index % 2, last: flag, data }),
         11 => Body::Received { stream: round, chunks: index },
+        12 => {
+            let note = StopNote { term: next.term, end: point, configuration: next };
+            use CleanStop::*;
+            Body::CleanStop([Seek, Offer, Decline, Leave(note), Kept][index as usize % 5])
+        }
         _ => Body::Alive,
     }
 }

@@ -1,0 +1,68 @@
+//! Stopping a node so that no one notices, in three stages. Each ends when its work is done, or
+//! else when its time is up.
+//!
+//! 1. The replicas hand their leads over.
+//! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next node.
+//! 3. Each replica leaves a stop note with a peer, so that it can come back though another peer is down.
+
+use super::Node;
+use crate::{Time, timing};
+
+/// The stage that a node is in, and when that stage must end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retirement {
+    NotBegun,
+    HandingOver(Time),
+    Closing(Time),
+    LeavingNotes(Time),
+    Over,
+}
+
+impl Node {
+    /// Whether it was told to retire, or has learnt that it is no longer a member.
+    pub fn is_retiring(&self) -> bool {
+        self.retirement != Retirement::NotBegun
+    }
+
+    /// Whether the node should now exit.
+    pub fn has_retired(&self) -> bool {
+        self.retirement == Retirement::Over
+    }
+
+    /// Whether it is leaving its workers' new commits unanswered.
+    pub(super) fn is_closed(&self) -> bool {
+        !matches!(self.retirement, Retirement::NotBegun | Retirement::HandingOver(_))
+    }
+
+    pub(super) fn retire(&mut self, now: Time) {
+        if !self.is_retiring() {
+            self.retirement = Retirement::HandingOver(now + timing::HAND_OVER_LIMIT);
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.retire());
+        }
+    }
+
+    pub(super) fn poll_retirement(&mut self, now: Time) {
+        while self.retirement_timer() <= now {
+            self.retirement = match self.retirement {
+                Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
+                Retirement::Closing(_) => Retirement::LeavingNotes(now + timing::STOP_NOTE_LIMIT),
+                _ => Retirement::Over,
+            };
+        }
+        if let Retirement::LeavingNotes(_) = self.retirement {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.begin_clean_stop());
+        }
+    }
+
+    /// When the current stage ends. That is in the past if its work is done.
+    pub(super) fn retirement_timer(&self) -> Time {
+        let mut replicas = self.replicas.values().map(|hosted| &hosted.replica);
+        let (is_done, limit) = match self.retirement {
+            Retirement::NotBegun | Retirement::Over => return Time::NEVER,
+            Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
+            Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
+            Retirement::LeavingNotes(limit) => (replicas.all(|it| it.has_stopped()), limit),
+        };
+        if is_done { Time(0) } else { limit }
+    }
+}
