@@ -103,10 +103,13 @@ fn start(
     }
     let listen = settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS);
     let mut listener = Listener::bind_with(listen, settings.insecure)?;
+    let may_move = settings.may_move();
     if let Some(address) = settings.advertise {
         listener = listener.advertise(address);
     }
-    check_address(&folder, listener.address())?;
+    if !may_move {
+        check_address(&folder, listener.address())?;
+    }
     let address = listener.local_addr().to_string();
     let serve = |http: String| Console::start(&http, settings.insecure, address, dir);
     let console = settings.http.map(serve).transpose()?;
@@ -139,14 +142,15 @@ fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {
     Ok(runtime.block_on(options.enrol())?)
 }
 
-/// At any other address than the map's, the node would run and no one would find it.
+/// The folder may have been mistaken for another, or `--listen` forgotten.
 fn check_address(folder: &Folder, address: &str) -> Result<()> {
     let Some((identity, map)) = folder.membership() else { return Ok(()) };
     let known = map.members.get(&identity.node).map_or("", |member| &member.address);
     ensure!(
         known.is_empty() || known == address,
         "{} belongs to node {} of cluster {}, whose address is {known} and not {address}; \
-         listen on or advertise that address, or choose this node's own folder",
+         listen on or advertise that address, choose this node's own folder, or give \
+         --new-address to move the node",
         folder.path().display(),
         identity.node,
         map.cluster,

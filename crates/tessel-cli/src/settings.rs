@@ -27,6 +27,10 @@ pub struct Settings {
     /// The address at which others reach this node, if it is not the one it listens on
     #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Take this address though the folder has another. A node with --peers does so anyway, since
+    /// they show whether the folder is from their cluster
+    #[arg(long, env = "TESSEL_NEW_ADDRESS")]
+    pub new_address: bool,
     /// Run several nodes, to use a large machine whole: a number, or `auto` for one to every four
     /// cores. Workers are spread over them at --listen, and their own ports follow that one
     #[arg(long, env = "TESSEL_NODES", value_name = "N|auto")]
@@ -110,6 +114,7 @@ impl Settings {
             dir: self.dir.or(fallback.dir),
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
+            new_address: self.new_address || fallback.new_address,
             nodes: self.nodes.or(fallback.nodes),
             peers: self.peers.or(fallback.peers),
             join: self.join.or(fallback.join),
@@ -128,6 +133,12 @@ impl Settings {
 
     pub fn dir(&self) -> Result<&Path> {
         self.dir.as_deref().context("a node needs a data folder; name one with --dir")
+    }
+
+    /// Whether an address that is not the folder's was meant as the node's new one.
+    pub fn may_move(&self) -> bool {
+        let is_named = self.listen.is_some() || self.advertise.is_some();
+        self.new_address || (is_named && (self.peers.is_some() || self.join.is_some()))
     }
 
     /// Catches a mistyped address now, rather than when the node first needs it.

@@ -73,8 +73,8 @@ pub enum DiskEvent {
     Digested(HostId, CheckId, Digest),
     /// The replica is deleted, and there will be no more news of it.
     Discarded(HostId),
-    /// The map of this epoch is durable.
-    MapSaved(u64),
+    /// This map is durable.
+    MapSaved(Arc<ClusterMap>),
 }
 
 /// A host's committed state as of a point in its log.

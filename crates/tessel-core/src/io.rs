@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::worker::{FromWorker, ToWorker};
-use tessel_wire::{ClusterMap, NodeId, Role, SessionId};
+use tessel_wire::{AddressClaim, ClusterMap, NodeId, Role, SessionId};
 
 use crate::disk::{DiskEvent, DiskJob};
 
@@ -35,6 +35,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
+    /// A peer has called from an address that is later than the one in the map.
+    Relocated(NodeId, AddressClaim),
     /// The map that one of the [`Seeds`](crate::node::Seeds) had, when it was asked after this node started.
     Seeded(String, Arc<ClusterMap>),
     /// The process of an [`Effect::Suspect`] is certain not to exist any more.

@@ -124,6 +124,17 @@ impl Node {
         self.command.extend(flags.iter().map(ToString::to_string));
     }
 
+    /// Gives `flag` this value from its next start. A new `--listen` is its address from now on.
+    pub fn set_flag(&mut self, flag: &str, value: &str) {
+        match self.command.iter().position(|word| word == flag) {
+            Some(at) => self.command[at + 1] = value.to_owned(),
+            None => self.add_flags(&[flag, value]),
+        }
+        if flag == "--listen" {
+            self.address = value.to_owned();
+        }
+    }
+
     /// Nothing before it is started, or once it is known to have ended.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)

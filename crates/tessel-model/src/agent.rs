@@ -101,7 +101,7 @@ impl Agent {
             _ => None,
         });
         let tells = self.gateway.take_responses().filter_map(|(conn, it)| match it.response {
-            Response::Welcome(_) | Response::Credits => None,
+            Response::Welcome(_) | Response::Credits | Response::Fallbacks(_) => None,
             Response::Committed(timestamp) => Some(Output::Tell(conn, Some(timestamp))),
             Response::Refused(_) | Response::Unreachable(_) => Some(Output::Tell(conn, None)),
             other => panic!("a commit was answered with {other:?}"),

@@ -131,7 +131,7 @@ impl Acceptor {
             self.refuse(caller, rejection);
             return None;
         };
-        if (hello, caller.entrance) == (Hello::Founder, Entrance::SharedPort) {
+        if hello == Hello::Founder && caller.entrance == Entrance::SharedPort {
             let siblings = self.listener.as_ref()?.shared.as_ref()?.siblings.clone();
             self.dismiss(caller, &Greeting::Siblings(siblings));
             return None;

@@ -29,6 +29,8 @@ pub struct Driver {
     core: Core,
     process_checker: ProcessChecker,
     id: NodeId,
+    /// This node's, as it was started.
+    address: String,
     /// The core's time zero.
     started: Instant,
     effects: Vec<Effect>,
@@ -59,6 +61,7 @@ impl Driver {
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
             process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
+            address: map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default(),
             network: Network::new(id, map, reactor, acceptor)?,
             store,
             id,
@@ -84,6 +87,7 @@ impl Driver {
             }
             self.core.set_wall_clock(SystemTime::now().into(), time(now));
             self.core.poll(time(now), &mut self.effects);
+            self.check_address()?;
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
@@ -91,6 +95,15 @@ impl Driver {
             wake_at = timer.into_iter().chain(stalls.next_timer()).min();
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
+        }
+    }
+
+    /// This comes before the map is saved. A folder that had the other's address would take the
+    /// node back at its next start, which a supervisor may make by itself.
+    fn check_address(&self) -> Result<(), NodeError> {
+        match self.core.map().members.get(&self.id).filter(|me| me.address != self.address) {
+            Some(me) => Err(NodeError::Superseded { node: self.id, address: me.address.clone() }),
+            None => Ok(()),
         }
     }
 

@@ -43,6 +43,28 @@ pub enum NodeError {
          to add this machine back, empty the folder and join as a new node"
     )]
     Dismissed(NodeId),
+    /// It was started at a new address, but the same node still answers at an earlier one.
+    #[error(
+        "node {node} is still running at {address}, from another copy of this folder; stop it \
+         before starting the node at a new address"
+    )]
+    AlreadyRunning {
+        /// The folder's node.
+        node: NodeId,
+        /// Where it answered.
+        address: String,
+    },
+    /// The same node has since been started at another address.
+    #[error(
+        "node {node} has since been started at {address}, from another copy of this folder; \
+         use that copy, and delete this one"
+    )]
+    Superseded {
+        /// The folder's node.
+        node: NodeId,
+        /// Where the cluster now has it.
+        address: String,
+    },
     /// The core that it was given is not one that it may use.
     #[error("the node cannot run on core {0}; give --core one that this machine lets it use")]
     NoSuchCore(usize),

@@ -25,6 +25,7 @@ mod network;
 mod node;
 mod process;
 mod reactor;
+mod relocation;
 mod restoring;
 mod seeds;
 mod stalls;

@@ -16,7 +16,7 @@ use crate::driver::Driver;
 use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
 use crate::unjoined::UnjoinedNode;
-use crate::{Listener, NodeError, Pace, Retention, seeds, system};
+use crate::{Listener, NodeError, Pace, Retention, relocation, seeds, system};
 
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
@@ -140,11 +140,18 @@ fn run(
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(system::machine_identity);
-        let candidate = Member { address, machine, zone, permanent: true, token: folder.token()? };
+        let candidate = Member {
+            address: address.clone(),
+            machine,
+            zone,
+            permanent: true,
+            token: folder.token()?,
+        };
         UnjoinedNode::new(&mut folder, &mut acceptor, candidate).run(&mut reactor)?;
         // A folder that was empty is not old.
         witnesses.unheard.clear();
     }
+    relocation::claim(&mut folder, &address, &seeds)?;
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;

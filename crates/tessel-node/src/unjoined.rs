@@ -133,15 +133,11 @@ impl<'a> UnjoinedNode<'a> {
 
     fn recognise(&mut self, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
         let address = &self.candidate.address;
-        match map
-            .members
-            .iter()
-            .find(|(node, it)| it.address == *address && !map.has_dismissed(**node))
-        {
-            Some((&node, _)) if !self.is_spoken_for() => self.enrol(node, map)?,
+        match map.member_at(address) {
+            Some(node) if !self.is_spoken_for() => self.enrol(node, map)?,
             Some(_) => {}
             None => {
-                tracing::warn!(cluster = %map.cluster, "the seeds have no member at {address}; a new node needs --join")
+                tracing::warn!(cluster = %map.cluster, "the seeds have no one member at {address}; a new node needs --join")
             }
         }
         Ok(())

@@ -276,7 +276,7 @@ impl Strike<'_> {
         let back = self.dice.span(ms(30), ms(200));
         let dies = back + self.dice.span(ms(20), ms(300));
         let is_clean = self.dice.chance(0.4);
-        let leaves = dies + if is_clean { self.dice.span(ms(10), ms(60)) } else { us(50) };
+        let returns = dies + if is_clean { self.dice.span(ms(10), ms(400)) } else { us(100) };
         let ending = if is_clean { Fault::Retire(forgetful) } else { Fault::Kill(forgetful) };
         let comeback = self.dice.pick(&[Comeback::Old, Comeback::Old, Comeback::Empty]);
         self.world.inflict(Fault::Retire(forgetful));
@@ -285,9 +285,9 @@ impl Strike<'_> {
             (back, Fault::Restart(forgetful, Comeback::Intact)),
             (back, Fault::Cut(vec![leader], vec![lagging])),
             (dies, ending),
-            (leaves, Fault::Isolate(leader)),
-            (leaves + us(50), Fault::Restart(forgetful, comeback)),
-            (leaves + ms(500) + self.lasts, Fault::Heal),
+            (dies, Fault::Isolate(leader)),
+            (returns, Fault::Restart(forgetful, comeback)),
+            (returns + ms(500) + self.lasts, Fault::Heal),
         ] {
             self.world.inflict_after(wait, fault);
         }

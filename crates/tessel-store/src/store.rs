@@ -317,7 +317,7 @@ impl Shared {
             }
             if let Some(map) = newest {
                 self.dir.save(MAP, &map)?;
-                self.report([DiskEvent::MapSaved(map.epoch)]);
+                self.report([DiskEvent::MapSaved(map)]);
             }
             if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {
                 _ = log.send(discards);

@@ -10,18 +10,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
 use crate::log::Mutation;
-use crate::{ClusterId, ClusterMap, HostId, Member, NodeId, Role};
+use crate::{AddressClaim, ClusterId, ClusterMap, HostId, Member, NodeId, Role};
 
 /// The most that a node will read from a stranger.
-pub const HELLO_BYTES: usize = 256;
+pub const HELLO_BYTES: usize = 512;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
     /// Gets `Worker`, and then the frames of [`worker`](crate::worker) flow. Requests may be sent
     /// without waiting for the greeting.
     Worker,
-    /// Gets `Peer`, and only then do the frames of [`peer`](crate::peer) flow.
-    Peer { cluster: ClusterId, from: NodeId, to: NodeId, link: LinkId },
+    /// Gets `Peer`, and only then do the frames of [`peer`](crate::peer) flow. `claim` is where
+    /// the caller itself is.
+    Peer { cluster: ClusterId, from: NodeId, to: NodeId, link: LinkId, claim: AddressClaim },
     /// Gets `Map` from a member. Any other node answers `Candidate` and waits for a [`Founding`].
     /// On a port that several nodes share, it gets `Siblings`.
     Founder,
@@ -84,6 +85,10 @@ pub enum Rejection {
     NeedsTls,
     #[error("this needs a certificate with the role of {0}")]
     NeedsRole(Role),
+    #[error("the node is saving the caller's new address")]
+    SavingAddress,
+    #[error("the caller's node has since been started at {0}")]
+    Superseded(String),
 }
 
 /// What a founder sends to a candidate.

@@ -8,6 +8,9 @@ use crate::log::Point;
 use crate::{ClusterId, HostId, Key, NodeId, VarId};
 
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
+///
+/// Addresses are the exception, since the directory cannot commit while its replicas cannot find
+/// each other. A node puts a member's [`AddressClaim`] into its own copy at once, and the directory follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
@@ -28,6 +31,18 @@ pub struct ClusterMap {
     pub absent: BTreeSet<NodeId>,
     /// The homes of hosts whose own node was replaced.
     pub heirs: BTreeMap<HostId, NodeId>,
+    /// The [`AddressClaim::generation`] of each member that has changed its address.
+    pub generations: BTreeMap<NodeId, u64>,
+    /// The members whose addresses here are later than the directory's were at this epoch.
+    pub unrecorded: BTreeSet<NodeId>,
+}
+
+/// A member's own word on where it is. Of two claims, every node takes the greater.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AddressClaim {
+    /// Zero for the address that it joined with, and higher with each change.
+    pub generation: u64,
+    pub address: String,
 }
 
 /// An order for a host's leader to take its replicas elsewhere. A later one replaces it.
@@ -69,6 +84,40 @@ pub struct Member {
 impl ClusterMap {
     /// Where the directory keeps it, encoded. The value is empty until the first change.
     pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();
+
+    /// Where `node` is, if it is a member.
+    pub fn claim(&self, node: NodeId) -> Option<AddressClaim> {
+        let generation = self.generations.get(&node).copied().unwrap_or(0);
+        Some(AddressClaim { generation, address: self.members.get(&node)?.address.clone() })
+    }
+
+    /// Whether `node` is a member, and `claim` is greater than the one here.
+    pub fn is_news(&self, node: NodeId, claim: &AddressClaim) -> bool {
+        self.claim(node).is_some_and(|known| known < *claim)
+    }
+
+    /// Takes `claim` as the address of `node`, if it is news. The epoch stays as it is.
+    pub fn accept(&mut self, node: NodeId, claim: AddressClaim) {
+        if self.is_news(node, &claim) {
+            self.generations.insert(node, claim.generation);
+            self.members.entry(node).and_modify(|member| member.address = claim.address);
+            self.unrecorded.insert(node);
+        }
+    }
+
+    /// The claims in this map that are news to `other`.
+    pub fn news_to(&self, other: &Self) -> Vec<(NodeId, AddressClaim)> {
+        let claims = self.generations.keys().filter_map(|&node| Some((node, self.claim(node)?)));
+        claims.filter(|(node, claim)| other.is_news(*node, claim)).collect()
+    }
+
+    /// The one member at `address` that has not been dismissed. There are two, and so no answer, if a
+    /// member has moved to the address of another that has yet to start elsewhere.
+    pub fn member_at(&self, address: &str) -> Option<NodeId> {
+        let there = self.members.iter().filter(|(_, member)| member.address == address);
+        let mut there = there.map(|(&node, _)| node).filter(|&node| !self.has_dismissed(node));
+        there.next().filter(|_| there.next().is_none())
+    }
 
     /// The hosts that `node` has a replica of, or is to get one of.
     pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {

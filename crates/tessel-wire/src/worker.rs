@@ -164,6 +164,8 @@ pub enum Response {
     Later,
     /// Unprompted, and says nothing but its [`ToWorker::credits`].
     Credits,
+    /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its address.
+    Fallbacks(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The shipped binary and the public library, on real processes, sockets and disks.
 
+mod addresses;
 mod backup;
 mod bad_input;
 mod browser;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tessel::status::Role;
 use tessel::{HostId, NodeId, Tessel};
 use tessel_launch::Survey;
 
@@ -187,4 +188,65 @@ fn bytes_in(path: &Path) -> u64 {
         Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
         Err(_) => path.metadata().map_or(0, |file| file.len()),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_node_dead_the_other_two_restart_in_turn_under_load() {
+    let mut rig = Rig::new(3);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    rig.node_mut(2).kill();
+    for index in [1, 0, 0, 1] {
+        ledger.expect_progress();
+        rig.node_mut(index).stop();
+        rig.node_mut(index).restart().unwrap();
+        rig.settle();
+    }
+    ledger.expect_progress();
+    rig.start().unwrap();
+    ledger.audit(&rig.worker(2).await).await;
+}
+
+/// The copy is made just after a clean stop, so only a peer can tell that it is old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_counts_only_after_another() {
+    let mut rig = Rig::new(3);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    let (disk, copy) = (rig.node(1).dir().to_owned(), rig.dir.path().join("copy"));
+    let copy_over = |from: &Path, to: &Path| {
+        _ = fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    rig.node_mut(2).kill();
+    ledger.expect_progress();
+    rig.node_mut(1).stop();
+    copy_over(&disk, &copy);
+    rig.node_mut(1).restart().unwrap();
+    ledger.expect_progress();
+
+    // The note of that stop is used up, so after a crash the copy waits for the dead node.
+    rig.node_mut(1).kill();
+    copy_over(&copy, &disk);
+    rig.node_mut(1).restart().unwrap();
+    eventually("every replica waits for node 3", || {
+        let survey = rig.survey().ok()?;
+        let mut roles = survey.report(NodeId(2))?.copies.iter().map(|it| &it.replica.role);
+        roles.all(|role| *role == Role::Waiting(vec![NodeId(3)])).then_some(())
+    });
+    rig.start().unwrap();
+
+    // A later note says what the copy lacks, and its keeper has that.
+    rig.node_mut(2).kill();
+    ledger.expect_progress();
+    ledger.stop();
+    rig.settle();
+    eventually("the last entries reach node 1", || {
+        let survey = rig.survey().ok()?;
+        let end = |host, node| Some(survey.replica(host, NodeId(node))?.replica.last_index);
+        survey.map.hosts.keys().all(|&host| end(host, 1) >= end(host, 2)).then_some(())
+    });
+    rig.node_mut(1).stop();
+    copy_over(&copy, &disk);
+    rig.node_mut(1).restart().unwrap();
+    rig.settle();
+    ledger.audit(&rig.worker(1).await).await;
 }

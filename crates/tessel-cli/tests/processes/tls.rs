@@ -121,10 +121,10 @@ fn a_certificate_can_do_no_more_than_its_role() {
     let mut raw = Raw::worker(cluster.address(), Some(&worker));
     let Response::Map(map) = raw.ask(Request::Map) else { panic!("anyone may read the map") };
 
-    let link = LinkId { run: 1, serial: 1 };
-    let peer = Hello::Peer { cluster: map.cluster, from: NodeId(2), to: NodeId(1), link };
+    let (link, claim) = (LinkId { run: 1, serial: 1 }, map.claim(NodeId(2)).unwrap());
+    let peer = Hello::Peer { cluster: map.cluster, from: NodeId(2), to: NodeId(1), link, claim };
     for identity in [&worker, &operator] {
-        let refusal = Raw::hail(cluster.address(), Some(identity), peer).err().unwrap();
+        let refusal = Raw::hail(cluster.address(), Some(identity), peer.clone()).err().unwrap();
         assert!(refusal.to_string().contains("role of node"), "{refusal}");
     }
     cluster.certs.run("worker", &["init", cluster.address()]).fails_with("role of operator");
@@ -189,4 +189,32 @@ fn an_operator_can_back_up_and_restore_and_a_worker_cannot() {
     let up = Up::with_flags(&new, 3, &["--restore", text(&file), "--tls", text(&tls)]);
     let get = ["get", "dock", "--address", &up.addresses()[0]];
     assert_eq!(cluster.certs.run("worker", &get).ok(), "7");
+}
+
+/// A certificate names a role and no address, so the node needs no new one.
+#[test]
+fn a_node_changes_its_address_with_the_certificate_that_it_has() {
+    let cluster = Guarded::new();
+    let (node, port) = (&cluster.nodes[2], Claim::any(1).unwrap().remove(0));
+    let (address, folder) = (port.address(), cluster.certs.folder("copy"));
+    cluster.run("worker", &["set", "stock", "7"]).ok();
+
+    signal(node.pid, Signal::TERM);
+    eventually("it exits", || (!fs::exists(format!("/proc/{}", node.pid)).unwrap()).then_some(()));
+    let copied = std::process::Command::new("cp").args(["-a", &node.dir, text(&folder)]).status();
+    assert!(copied.unwrap().success());
+    let start = |dir: &str, at: &str| {
+        let args = ["node", "--dir", dir, "--listen", at, "--peers", cluster.address()];
+        cluster.certs.run("node", &args)
+    };
+    let _moved = start(&node.dir, &address);
+    eventually("the cluster is whole", || {
+        let status = cluster.run("operator", &["status", "--json"]).output().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).ok()?;
+        (status["healthy"] == true && status["nodes"][2]["address"] == *address).then_some(())
+    });
+    assert_eq!(cluster.certs.run("worker", &["get", "stock", "--address", &address]).ok(), "7");
+
+    let spare = Claim::any(1).unwrap().remove(0);
+    start(text(&folder), &spare.address()).fails_with("is still running at");
 }

@@ -80,8 +80,10 @@ impl Gateway {
     }
 
     /// Uses a newer map from now on.
-    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+    pub fn set_map(&mut self, map: Arc<ClusterMap>, now: Time) {
+        let before = self.transport.map.clone();
         self.transport.set_map(map);
+        self.sessions.renew_fallbacks(&before, &self.transport, now);
     }
 
     /// Welcomes a worker.

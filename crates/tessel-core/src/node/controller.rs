@@ -1,6 +1,6 @@
 //! The placement controller keeps the map true. It runs wherever the directory is led, and logs nothing itself.
 //!
-//! It calls the roll, notes who is absent and which moves are done, and has the planner say what
+//! It calls the roll, notes who is absent, who has a new address and which moves are done, and has the planner say what
 //! should move next. It changes the map by an ordinary commit and never waits for the answer: if the
 //! map turns out not to have changed, it comes to the same conclusion again.
 
@@ -89,10 +89,12 @@ impl PlacementController {
     pub fn review(&mut self, map: &ClusterMap, is_saved: bool) -> Option<ClusterMap> {
         let absent = self.absent(map);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
-        if self.approved == map.epoch && absent == map.absent && self.arrivals.is_empty() {
+        let has_news = absent != map.absent || !self.arrivals.is_empty();
+        if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
             return None;
         }
         let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
+        next.unrecorded.clear();
         for (host, configuration) in std::mem::take(&mut self.arrivals) {
             placement::arrive(&mut next, host, &configuration);
         }
@@ -102,6 +104,7 @@ impl PlacementController {
         if !is_early {
             placement::plan(&mut next);
         }
+        next.generations.retain(|node, _| next.members.contains_key(node));
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
         self.approved = if changed || is_early { 0 } else { map.epoch };
         changed.then_some(next)

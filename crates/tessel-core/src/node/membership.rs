@@ -5,6 +5,10 @@
 //!
 //! A new map spreads by gossip: each node that adopts it passes it to a few others, so no node sends
 //! it to all. A node that the gossip misses catches up at its next roll call, or at its next new link.
+//!
+//! A member's new address spreads in the same way, but under the old epoch: every node keeps the
+//! greatest claim that it has seen, and the placement controller then has the directory record it.
+//! Until then the epoch does not show who is behind, so such a map is sent whenever epochs are compared.
 
 use std::sync::Arc;
 
@@ -12,10 +16,12 @@ use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Incarnation, Message};
-use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame};
+use tessel_wire::{
+    AddressClaim, Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame,
+};
 
 use super::{HostedReplica, Node, Retirement, controller};
-use crate::disk::{DiskEvent, Stored, StoredReplica};
+use crate::disk::{Stored, StoredReplica};
 use crate::replica::{Assignment, Lead, Replica};
 use crate::{Time, timing};
 
@@ -80,6 +86,7 @@ impl Node {
     }
 
     pub(super) fn answer_roll_call(&mut self, from: NodeId) {
+        self.share_unrecorded(from);
         self.outbox.send(from, PeerMessage::Present(self.map().epoch, self.arrivals()));
     }
 
@@ -102,10 +109,24 @@ impl Node {
     /// Whoever has the newer map ends up sending it.
     pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
         if theirs < self.map().epoch {
-            self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
-        } else if theirs > self.map().epoch {
+            return self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
+        }
+        self.share_unrecorded(peer);
+        if theirs > self.map().epoch {
             self.redirect(peer);
         }
+    }
+
+    fn share_unrecorded(&mut self, peer: NodeId) {
+        if !self.map().unrecorded.is_empty() && peer != self.id {
+            self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
+        }
+    }
+
+    pub(super) fn accept_claim(&mut self, peer: NodeId, claim: AddressClaim, now: Time) {
+        let mut map = ClusterMap::clone(self.map());
+        map.accept(peer, claim);
+        self.adopt(Arc::new(map), now);
     }
 
     /// `peer` expects something of this node that the map here does not. One of the two is behind.
@@ -157,13 +178,11 @@ impl Node {
 
     pub(super) fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
-        if map.cluster != before.cluster || map.epoch <= before.epoch {
-            return;
-        }
+        let Some(map) = merge(&before, map) else { return };
         self.outbox.save(map.clone());
         // They were let in by the old map.
         self.serve_requests(now);
-        self.gateway.set_map(map.clone());
+        self.gateway.set_map(map.clone(), now);
         self.renew_assignments(now);
         if let Some(controller) = &mut self.controller {
             controller.notify(now);
@@ -192,8 +211,12 @@ impl Node {
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {
         if map.cluster == self.map().cluster {
-            self.adopt(map, now);
+            self.adopt(map.clone(), now);
             self.stop_waiting_for_seed(address, now);
+            // If every node has moved, the seed and those that it has heard from are all that can be reached.
+            let reachable =
+                map.member_at(address).into_iter().chain(map.unrecorded.iter().copied());
+            reachable.take(FAN_OUT).for_each(|peer| self.share_unrecorded(peer));
         }
     }
 
@@ -245,7 +268,7 @@ impl Node {
         self.seed = self.seed.wrapping_add(1);
         let assignment = Assignment::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
-        replica.handle_disk(DiskEvent::MapSaved(self.saved_epoch), now);
+        replica.set_saved_epoch(self.saved_epoch);
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.is_retiring() {
             replica.retire();
@@ -268,4 +291,37 @@ impl Node {
         let (host, id, clock) = (HostId::DIRECTORY, RequestId::default(), Timestamp::NEVER);
         self.handle_request(self.id, ToHost { host, id, clock, request }, now);
     }
+}
+
+/// The newer of two maps, with the greater of each member's claims. Nothing if that is just `ours`.
+fn merge(ours: &Arc<ClusterMap>, theirs: Arc<ClusterMap>) -> Option<Arc<ClusterMap>> {
+    if theirs.cluster != ours.cluster {
+        return None;
+    }
+    let (claims, mut merged) = match theirs.epoch > ours.epoch {
+        true => (ours.news_to(&theirs), theirs),
+        false => (Some(theirs.news_to(ours)).filter(|news| !news.is_empty())?, ours.clone()),
+    };
+    claims.into_iter().for_each(|(node, claim)| Arc::make_mut(&mut merged).accept(node, claim));
+    Some(merged)
+}
+
+#[test]
+fn a_new_address_outlasts_newer_maps_until_one_of_them_records_it() {
+    let members = vec![tessel_wire::Member::default(); 2];
+    let first = Arc::new(crate::placement::found(tessel_wire::ClusterId(1), members));
+    let claim = |generation, address: &str| AddressClaim { generation, address: address.into() };
+    let with = |epoch, claim| {
+        let mut map = ClusterMap { epoch, ..ClusterMap::clone(&first) };
+        map.accept(NodeId(2), claim);
+        Arc::new(map)
+    };
+    let moved = merge(&first, with(1, claim(2, "b:1"))).expect("the address is news");
+    assert_eq!(merge(&moved, with(1, claim(1, "c:1"))), None);
+    assert_eq!(merge(&moved, with(1, claim(2, "a:1"))), None);
+    assert_eq!(merge(&moved, with(5, claim(1, "c:1"))), Some(with(5, claim(2, "b:1"))));
+    assert_eq!(merge(&with(5, claim(1, "c:1")), moved.clone()), Some(with(5, claim(2, "b:1"))));
+
+    let recorded = ClusterMap { epoch: 2, unrecorded: [].into(), ..ClusterMap::clone(&moved) };
+    assert_eq!(merge(&moved, recorded.clone().into()), Some(recorded.into()));
 }

@@ -113,6 +113,9 @@ impl Node {
             from_gateway,
         };
         node.start_stored(stored, now);
+        if !node.map().unrecorded.is_empty() {
+            node.spread_map();
+        }
         node
     }
 
@@ -150,6 +153,7 @@ impl Node {
             }
             Input::Peer(from, message) => self.handle_peer(from, message, now),
             Input::Seeded(address, map) => self.hear_seed(&address, map, now),
+            Input::Relocated(peer, claim) => self.accept_claim(peer, claim, now),
             Input::Dead(session) => self.gateway.holds_mut().end(session),
             Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
@@ -279,11 +283,9 @@ impl Node {
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
         match event {
-            DiskEvent::MapSaved(epoch) => {
-                self.saved_epoch = epoch;
-                self.replicas
-                    .values_mut()
-                    .for_each(|hosted| hosted.replica.handle_disk(event.clone(), now));
+            DiskEvent::MapSaved(map) => {
+                self.saved_epoch = map.epoch;
+                self.replicas.values_mut().for_each(|it| it.replica.set_saved_epoch(map.epoch));
             }
             DiskEvent::Fetched(host, fetched) => {
                 self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));

@@ -60,7 +60,7 @@ pub fn apply(
     };
     let applicant = find(&|node, _| is_applicant(map, node, me.token));
     let returning = find(&|_, member| member.token == me.token)
-        .or_else(|| find(&|_, member| fixed_address && member.address == me.address));
+        .or_else(|| map.member_at(&me.address).filter(|_| fixed_address));
     let node = match (applicant, returning) {
         (Some(node), _) => node,
         (None, Some(node)) => return return_blank(map, node),

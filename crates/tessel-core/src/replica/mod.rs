@@ -237,10 +237,14 @@ impl Replica {
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
             DiskEvent::WantSnapshot(_) => self.free_old_log(),
-            DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
-            DiskEvent::Fetched(..) | DiskEvent::Discarded(_) => {}
+            DiskEvent::Fetched(..) | DiskEvent::Discarded(_) | DiskEvent::MapSaved(_) => {}
         }
         self.keep_up();
+    }
+
+    /// Notes the epoch of the map on this node's disk.
+    pub fn set_saved_epoch(&mut self, epoch: u64) {
+        self.saved_epoch = epoch;
     }
 
     /// Goes on with the entry that was waiting for these, if one was. Returns those still dormant.

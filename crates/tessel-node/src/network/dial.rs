@@ -189,6 +189,11 @@ impl Dial {
                 }
                 // The peer's own dial is on its way.
                 Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(dialler, now),
+                Some(Greeting::Refused(Rejection::SavingAddress)) => self.rest(dialler, now),
+                Some(Greeting::Refused(Rejection::Superseded(address))) => {
+                    dialler.addresses.give_way(dialler.me, address);
+                    self.rest(dialler, now);
+                }
                 Some(greeting) => {
                     tracing::debug!(peer = %self.peer, ?greeting, "not the peer that was dialled");
                     return Err(Broken::Closed);
@@ -241,13 +246,16 @@ impl Dial {
         dialler.watch(&connection)?;
         connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
-        connection.queue_opening(&Hello::Peer { cluster, from: dialler.me, to: self.peer, link });
+        let (from, to) = (dialler.me, self.peer);
+        let claim = dialler.addresses.map.claim(from).unwrap_or_default();
+        connection.queue_opening(&Hello::Peer { cluster, from, to, link, claim });
         connection.flush()?;
         self.awaiting_greeting = Some(connection);
         Ok(())
     }
 
-    fn rest(&mut self, dialler: &Dialler, now: Instant) {
+    /// Gives up the connects that are under way, and pauses before the next.
+    pub fn rest(&mut self, dialler: &Dialler, now: Instant) {
         self.connecting.clear();
         self.awaiting_greeting = None;
         self.due = now + dialler.pause(RETRY_AFTER);

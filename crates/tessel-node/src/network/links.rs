@@ -24,7 +24,7 @@ use tessel_core::timing;
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterId, ClusterMap, NodeId};
+use tessel_wire::{AddressClaim, ClusterId, ClusterMap, NodeId};
 
 use super::addresses::Addresses;
 use super::dial::{Dial, Dialler, Progress};
@@ -107,8 +107,20 @@ impl Links {
         &self.dialler.addresses.map
     }
 
-    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        self.dialler.addresses.map = map;
+    /// Hangs up on whoever is at the old address of a peer that has moved.
+    pub fn set_map(&mut self, map: Arc<ClusterMap>, now: Instant, inputs: &mut Vec<Input>) {
+        for peer in self.dialler.addresses.set_map(map) {
+            tracing::info!(%peer, address = self.map().members[&peer].address, "a node has moved");
+            inputs.extend(self.links.remove(&peer).map(|_| Input::LinkBroken(peer)));
+            if let Some(dial) = self.dials.get_mut(&peer) {
+                dial.rest(&self.dialler, now);
+                self.ready.insert(peer);
+            }
+        }
+    }
+
+    pub fn note_saved(&mut self, map: Arc<ClusterMap>) {
+        self.dialler.addresses.saved = map;
     }
 
     /// Goes by the timeout that the core has derived from its round trips.
@@ -136,6 +148,7 @@ impl Links {
         from: NodeId,
         to: NodeId,
         offered: LinkId,
+        claim: AddressClaim,
     ) -> Result<(), Rejection> {
         let (me, ours) = (self.dialler.me, self.map().cluster);
         let newer =
@@ -145,6 +158,8 @@ impl Links {
             Err(Rejection::OtherCluster(ours))
         } else if to != me || from == me {
             Err(Rejection::OtherNode(me))
+        } else if let Err(rejection) = self.dialler.addresses.check(from, claim) {
+            Err(rejection)
         } else if outranked || self.links.get(&from).is_some_and(newer) {
             Err(Rejection::Duplicate)
         } else {

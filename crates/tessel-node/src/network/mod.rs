@@ -18,6 +18,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tessel_core::disk::DiskEvent;
 use tessel_core::node::{ConnId, Input};
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
 use tessel_wire::peer::PeerMessage;
@@ -56,7 +57,7 @@ impl Network {
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        self.links.set_map(map);
+        self.links.set_map(map, Instant::now(), &mut self.inputs);
     }
 
     pub fn set_timeout(&mut self, timeout: Duration) {
@@ -98,8 +99,8 @@ impl Network {
     fn greet(&mut self, hello: Hello, caller: Caller) {
         match hello {
             Hello::Worker | Hello::LocalWorker => self.admit_worker(hello, caller),
-            Hello::Peer { cluster, from, to, link } => {
-                match self.links.check(cluster, from, to, link) {
+            Hello::Peer { cluster, from, to, link, claim } => {
+                match self.links.check(cluster, from, to, link, claim) {
                     Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
                     Err(rejection) => self.acceptor.refuse(caller, rejection),
                 }
@@ -130,7 +131,12 @@ impl Network {
         let now = Instant::now();
         for mail in self.reactor.mailbox.collect() {
             match mail {
-                Mail::Input(input) => self.inputs.push(input),
+                Mail::Input(input) => {
+                    if let Input::Disk(DiskEvent::MapSaved(map)) = &input {
+                        self.links.note_saved(map.clone());
+                    }
+                    self.inputs.push(input);
+                }
                 Mail::Attach(stream) => self.acceptor.attach(stream),
                 Mail::Resolved(peer, found) => self.links.resolved(peer, found, now),
                 Mail::Seeded(_) => {}

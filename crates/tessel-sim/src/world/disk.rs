@@ -69,7 +69,7 @@ impl Disk {
 
     /// Saves the map, and deletes the replicas that have no other work left.
     pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
-        let saved = self.next_map.as_ref().map(|map| DiskEvent::MapSaved(map.epoch));
+        let saved = self.next_map.clone().map(DiskEvent::MapSaved);
         self.platter.map = self.next_map.take().unwrap_or(self.platter.map.clone());
         let is_done = |host: &mut HostId| {
             self.unflushed.iter().all(|append| append.host != *host)

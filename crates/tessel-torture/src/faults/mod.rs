@@ -64,6 +64,10 @@ pub enum Fault {
     PileUp,
     /// SIGTERM, and a restart.
     StopNode,
+    /// One node is killed, and a second is stopped cleanly. The cluster must serve once that is back.
+    StopWithOneDead,
+    /// A node is stopped cleanly twice, and the second time gets back its folder from the first.
+    StopAndOldDisk,
     DrainNode,
     /// A node joins, is given replicas, and is removed.
     AddNode,

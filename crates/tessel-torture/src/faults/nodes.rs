@@ -27,7 +27,7 @@ use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// Below three nodes a host has one replica.
-const WITH_FOLLOWERS: [Fault; 19] = [
+const WITH_FOLLOWERS: [Fault; 21] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -44,6 +44,8 @@ const WITH_FOLLOWERS: [Fault; 19] = [
     DamagedDisk,
     PileUp,
     StopNode,
+    StopWithOneDead,
+    StopAndOldDisk,
     DrainNode,
     AddNode,
     ReplaceNode,
@@ -80,6 +82,11 @@ impl NodeFaults<'_> {
             KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
             Partition => nodes.len() / 2,
             CutLink => 2,
+            StopWithOneDead | StopAndOldDisk => {
+                nodes = self.replicas(nodes[0])?;
+                nodes.shuffle(rng);
+                nodes.len()
+            }
             EmptyDisk | OldDisk | DamagedDisk if rng.random_ratio(3, 4) => {
                 nodes = self.replicas(nodes[0])?;
                 // The last is to lag, so it must not be the leader.
@@ -137,6 +144,8 @@ impl NodeFaults<'_> {
             }
             LargeCommits => self.load(first, 5),
             StopNode => self.cluster.node_mut(first).stop(),
+            StopWithOneDead => self.stop_with_one_dead(victims, rng)?,
+            StopAndOldDisk => self.stop_and_swap_disk(victims, rng)?,
             DrainNode => return self.drain(first, rng).map(|()| true),
             AddNode | ReplaceNode => {
                 return self.host_a_guest(first, fault == ReplaceNode, rng).map(|()| true);
@@ -170,6 +179,47 @@ impl NodeFaults<'_> {
         nap(rng, 500..1_200);
         self.check_alive(victims[0]);
         Ok(())
+    }
+
+    fn stop_with_one_dead(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
+        self.kill(victims[0]);
+        for &node in &victims[1..] {
+            nap(rng, ANY_MS);
+            self.cluster.node_mut(node).stop();
+            nap(rng, 0..600);
+            self.cluster.node_mut(node).restart()?;
+            if let Err(why) = self.cluster.wait_until_settled(PATIENCE) {
+                let what = format!("node {} did not come back from a clean stop: {why}", node + 1);
+                self.stage.log().violations.push(Violation::new(Promise::P6, what));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// As in `swap_disk`, only the first two have the latest commits, and the first comes back without
+    /// them before the second does. But the third has been left a stop note for the first, once or twice.
+    fn stop_and_swap_disk(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
+        let [first, second, laggard] = *victims else { bail!("a host has three replicas") };
+        self.sever(&[first], &[second]);
+        self.cluster.node_mut(first).stop();
+        self.back_up(first)?;
+        self.heal()?;
+        self.cluster.wait_until_settled(PATIENCE)?;
+
+        self.sever(&[laggard], &[first, second]);
+        nap(rng, 200..600);
+        self.kill(second);
+        if rng.random() {
+            self.kill(first);
+        } else {
+            // The laggard may now catch up, but only if it is quick.
+            self.mend_network();
+            self.cluster.node_mut(first).stop();
+        }
+        disks::copy(&self.backup(first), self.cluster.node(first).dir())?;
+        self.mend_network();
+        Ok(self.cluster.node_mut(first).restart()?)
     }
 
     /// A node whose write fails must stop, and say why rather than crash.

@@ -78,7 +78,7 @@ impl Network {
 
     async fn connect(&self, mut caller: TcpStream, door: &Door) -> io::Result<()> {
         let hello: Hello = opening(&mut caller).await?;
-        let near = match (hello, &door.guest) {
+        let near = match (&hello, &door.guest) {
             (Hello::Peer { from, .. }, _) => End::Node(from.0 as usize - 1),
             (_, Some(guest)) => End::Worker(guest.seat),
             _ => End::Stranger,

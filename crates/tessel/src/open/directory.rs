@@ -50,7 +50,7 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     }
 }
 
-/// Makes the map say `member` of `node`, and returns it.
+/// Makes the map say `member` of `node`, and returns it. The address is left for the node to claim.
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
         if map.has_dismissed(node) {
@@ -60,8 +60,9 @@ pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Re
         let entry = (map.members.get_mut(&node))
             .filter(|entry| entry.token == member.token || is_applicant)
             .ok_or_else(|| Abort::new(format!("it is not this cluster's node {node}")))?;
-        if entry != member {
-            *entry = member.clone();
+        let member = Member { address: entry.address.clone(), ..member.clone() };
+        if *entry != member {
+            *entry = member;
             map.epoch += 1;
         }
         Ok(())

@@ -8,9 +8,11 @@ mod check;
 mod clock_limiter;
 mod holds;
 
+use std::collections::BTreeSet;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
-use tessel_wire::{HostId, NodeId, Priority, RequestId, Role, TxId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, TxId};
 
 use self::clock_limiter::ClockLimiter;
 use super::ids::{Caller, ParkId};
@@ -86,6 +88,21 @@ impl Sessions {
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
         };
         self.notify(conn, Response::Welcome(Box::new(welcome)), transport, now);
+    }
+
+    /// Tells the workers if a node that they would turn to has changed its address since `before`.
+    /// They would otherwise be stranded once every node had moved, one at a time.
+    pub fn renew_fallbacks(&mut self, before: &ClusterMap, transport: &Transport, now: Time) {
+        let moved = transport.map.news_to(before);
+        if moved.is_empty() {
+            return;
+        }
+        let fallbacks = placement::fallbacks(&transport.map, transport.node);
+        if moved.iter().any(|(_, claim)| fallbacks.contains(&claim.address)) {
+            for conn in BTreeSet::from_iter(self.conns.keys().copied()) {
+                self.notify(conn, Response::Fallbacks(fallbacks.clone()), transport, now);
+            }
+        }
     }
 
     /// Forgets a connection whose requests have all been closed. Its holds outlive it.

@@ -280,6 +280,10 @@ impl Session {
         }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Up, Response::Fallbacks(fallbacks)) => {
+                let welcome = self.welcome.as_mut().expect("a link is up only after a welcome");
+                Arc::make_mut(welcome).fallbacks = fallbacks;
+            }
             (Link::Up, response) => self.respond(id, response, now)?,
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),

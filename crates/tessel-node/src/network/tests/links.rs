@@ -1,12 +1,14 @@
 //! Links between nodes, on real sockets.
 
 use socket2::SockFilter;
+use tessel_core::disk::DiskEvent;
 use tessel_wire::handshake::{LinkId, Rejection};
 use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{HostId, RequestId};
+use tessel_wire::{AddressClaim, HostId, RequestId};
 
 use super::*;
+use crate::mailbox::Mail;
 
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
@@ -63,8 +65,13 @@ fn pair() -> [Rig; 2] {
     [Rig::new(ONE, first, &map), Rig::new(TWO, second, &map)]
 }
 
-fn hello_from_two(run: u64, serial: u64) -> Hello {
-    Hello::Peer { cluster: CLUSTER, from: TWO, to: ONE, link: LinkId { run, serial } }
+impl Rig {
+    /// Node 2 calls from the address that the map has for it.
+    fn greet_as_two(&mut self, run: u64, serial: u64) -> (Remote, Greeting) {
+        let (link, claim) = (LinkId { run, serial }, self.network.links.map().claim(TWO));
+        let claim = claim.unwrap_or_default();
+        self.greet(Hello::Peer { cluster: CLUSTER, from: TWO, to: ONE, link, claim })
+    }
 }
 
 #[test]
@@ -96,8 +103,9 @@ fn of_two_hellos_in_flight_the_lower_nodes_wins() {
         let mut theirs = rig.connect();
         rig.say(peer, 1);
         until(|| rig.turn().network.links.has_said_hello(peer));
-        let link = LinkId { run: 1, serial: 1 };
-        theirs.open(&Hello::Peer { cluster: CLUSTER, from: peer, to: me, link });
+        let (link, claim) = (LinkId { run: 1, serial: 1 }, rig.network.links.map().claim(peer));
+        let claim = claim.unwrap();
+        theirs.open(&Hello::Peer { cluster: CLUSTER, from: peer, to: me, link, claim });
 
         let greeting: Greeting = theirs.opening(&mut rig);
         assert_eq!(greeting == Greeting::Refused(Rejection::Duplicate), me < peer);
@@ -150,14 +158,14 @@ fn a_dead_peer_is_reported_and_its_successor_hears_nothing_old() {
 #[test]
 fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
     let mut one = Rig::first(&[""]);
-    let (mut old, _) = one.greet(hello_from_two(1, 5));
+    let (mut old, _) = one.greet_as_two(1, 5);
     old.send(&(0_u8, PeerMessage::Epoch(1)));
     until(|| one.turn().heard() == [1]);
-    assert_eq!(one.greet(hello_from_two(1, 4)).1, Greeting::Refused(Rejection::Duplicate));
+    assert_eq!(one.greet_as_two(1, 4).1, Greeting::Refused(Rejection::Duplicate));
 
-    let (mut redialled, _) = one.greet(hello_from_two(1, 6));
+    let (mut redialled, _) = one.greet_as_two(1, 6);
     old.expect_close(&mut one);
-    let (mut restarted, _) = one.greet(hello_from_two(2, 1));
+    let (mut restarted, _) = one.greet_as_two(2, 1);
     redialled.expect_close(&mut one);
     one.say(TWO, 9);
     assert_eq!(restarted.hear(&mut one), PeerMessage::Epoch(9));
@@ -173,7 +181,8 @@ fn a_dial_for_another_cluster_or_node_is_refused() {
         (CLUSTER, TWO, NodeId(3), Rejection::OtherNode(ONE)),
         (CLUSTER, ONE, ONE, Rejection::OtherNode(ONE)),
     ] {
-        let (mut remote, greeting) = one.greet(Hello::Peer { cluster, from, to, link });
+        let claim = AddressClaim::default();
+        let (mut remote, greeting) = one.greet(Hello::Peer { cluster, from, to, link, claim });
         assert_eq!(greeting, Greeting::Refused(rejection));
         remote.expect_close(&mut one);
     }
@@ -181,9 +190,37 @@ fn a_dial_for_another_cluster_or_node_is_refused() {
 }
 
 #[test]
+fn a_peers_new_address_is_saved_before_it_is_linked_to_and_its_old_one_never_is_again() {
+    let (mut one, far) = (Rig::first(&["old:1"]), listener());
+    let mut map = ClusterMap::clone(one.network.links.map());
+    let old = map.claim(TWO).unwrap();
+    let new = AddressClaim { generation: 1, address: far.address().into() };
+    let hello = |run, claim: &AddressClaim| {
+        let (link, claim) = (LinkId { run, serial: 1 }, claim.clone());
+        Hello::Peer { cluster: CLUSTER, from: TWO, to: ONE, link, claim }
+    };
+    let (mut original, _) = one.greet(hello(1, &old));
+    assert_eq!(one.greet(hello(2, &new)).1, Greeting::Refused(Rejection::SavingAddress));
+    until(|| one.turn().count(|it| matches!(it, Input::Relocated(TWO, it) if *it == new)) == 1);
+
+    map.accept(TWO, new.clone());
+    one.network.set_map(map.clone().into());
+    original.expect_close(&mut one);
+    let superseded = Greeting::Refused(Rejection::Superseded(new.address.clone()));
+    assert_eq!(one.greet(hello(1, &old)).1, superseded);
+    one.say(TWO, 1);
+    assert_eq!(one.greet(hello(2, &new)).1, Greeting::Refused(Rejection::SavingAddress));
+    assert!(far.tcp.accept().is_err(), "the new address was dialled before it was saved");
+
+    let saved = Input::Disk(DiskEvent::MapSaved(map.into()));
+    one.network.reactor.mailbox.post(Mail::Input(saved));
+    assert!(matches!(one.turn().greet(hello(2, &new)).1, Greeting::Peer(_)));
+}
+
+#[test]
 fn garbage_from_a_peer_ends_the_link() {
     let mut one = Rig::first(&[""]);
-    let (mut two, _) = one.greet(hello_from_two(1, 1));
+    let (mut two, _) = one.greet_as_two(1, 1);
     two.send(&(0_u8, [0xff_u8; 20]));
     two.expect_close(&mut one);
     assert!(matches!(one.inputs[..], [Input::PeerLinked(TWO), Input::LinkBroken(TWO)]));
@@ -306,7 +343,7 @@ fn a_message_larger_than_any_frame_arrives_even_if_it_had_to_wait_for_the_link()
 #[test]
 fn a_lost_frame_breaks_the_link_and_the_peer_is_not_taken_for_dead() {
     let mut one = Rig::first(&[""]);
-    let (mut two, _) = one.greet(hello_from_two(1, 1));
+    let (mut two, _) = one.greet_as_two(1, 1);
     two.send(&(0_u8, PeerMessage::Epoch(1)));
     two.send(&(2_u8, PeerMessage::Epoch(3)));
     two.expect_close(&mut one);
