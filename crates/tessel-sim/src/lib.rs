@@ -54,6 +54,8 @@ pub struct Options {
     pub large: bool,
     /// Whether programs on timers and leases run too. It cannot be combined with `restores`.
     pub timers: bool,
+    /// Whether most faults are clean stops, after which nodes come back with any disk.
+    pub stops: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -71,6 +73,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
+    let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| {

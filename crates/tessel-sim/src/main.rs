@@ -44,6 +44,9 @@ struct Arguments {
     /// Add programs that use timers and leases, and in half of the seeds wall clocks that jump
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     timers: bool,
+    /// Make most faults clean stops, after which nodes come back with any disk
+    #[arg(long, conflicts_with = "hours")]
+    stops: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         restores: arguments.restore,
         large: arguments.large,
         timers: arguments.timers,
+        stops: arguments.stops,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -151,6 +151,14 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
+    /// Makes clean stops the commonest fault, on enough nodes for a stop note to have a keeper.
+    pub fn with_clean_stops(mut self, dice: &mut Dice) -> Self {
+        self.hardware.nodes = self.hardware.nodes.max(3);
+        self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();
+        self.hazards.extend([Hazard::CleanStop, Hazard::Relapse, Hazard::Relapse]);
+        Self { lull: dice.span(ms(200), ms(1600)), ..self }
+    }
+
     /// A run of hours at the shipped pace, in which a fault may last for one.
     pub fn draw_hours(dice: &mut Dice) -> Self {
         let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));

@@ -431,12 +431,12 @@ fn back_no_one_behind() {
 
 #[test]
 fn note_sets_floor() {
-    seeds_need(Rule::NoteSetsFloor);
+    seeds_with_options_need(Rule::NoteSetsFloor, Options { stops: true, ..Options::default() });
 }
 
 #[test]
 fn note_is_given_once() {
-    seeds_need(Rule::NoteIsGivenOnce);
+    seeds_with_options_need(Rule::NoteIsGivenOnce, Options { stops: true, ..Options::default() });
 }
 
 #[test]
