@@ -1,7 +1,8 @@
 //! The event loop of a node that is a member of a cluster.
 //!
-//! A turn gives the core what has arrived, polls it once, starts the disk, and writes once to each
-//! connection. The busier the node, the more each flush and each packet carries.
+//! Each **turn** of the loop gives the core the inputs that have arrived, polls it once, starts the
+//! disk's work, and writes once to each connection. The busier the node, the more each flush and
+//! each packet carries.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use crate::stalls::Stalls;
 use crate::{NodeError, Pace, Retention, system};
 
 pub struct Driver {
-    /// First to be dropped, so that peers learn of a stop without waiting for the rest.
+    /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
     network: Network,
     store: Store,
     core: Core,

@@ -8,8 +8,9 @@
 //!
 //! - The node does not start if a node of its own number answers at its last address.
 //! - An original that is paused or cut off cannot answer. But a peer saves the new claim before it
-//!   links to the new address, and never again links to an earlier one (`network/addresses.rs`). So at every peer
-//!   the original's last message comes before the copy's first, just as if it had crashed and restarted.
+//!   links to the new address, and never again links to an earlier one (`network/addresses.rs`). So
+//!   at every peer the original's last message comes before the copy's first, just as if it had
+//!   crashed and restarted.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

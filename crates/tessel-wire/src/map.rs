@@ -10,7 +10,8 @@ use crate::{ClusterId, HostId, Key, NodeId, VarId};
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
 ///
 /// Addresses are the exception, since the directory cannot commit while its replicas cannot find
-/// each other. A node puts a member's [`AddressClaim`] into its own copy at once, and the directory follows.
+/// each other. A node puts a member's [`AddressClaim`] into its own copy at once, and the directory
+/// follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
@@ -111,8 +112,8 @@ impl ClusterMap {
         claims.filter(|(node, claim)| other.is_news(*node, claim)).collect()
     }
 
-    /// The one member at `address` that has not been dismissed. There are two, and so no answer, if a
-    /// member has moved to the address of another that has yet to start elsewhere.
+    /// The one member at `address` that has not been dismissed. There are two, and so no answer, if
+    /// a member has moved to the address of another that has yet to start elsewhere.
     pub fn member_at(&self, address: &str) -> Option<NodeId> {
         let there = self.members.iter().filter(|(_, member)| member.address == address);
         let mut there = there.map(|(&node, _)| node).filter(|&node| !self.has_dismissed(node));

@@ -2,8 +2,10 @@
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
-//! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next node.
-//! 3. Each replica leaves a stop note with a peer, so that it can come back though another peer is down.
+//! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
+//!    node.
+//! 3. Each replica leaves a stop note with a peer, so that it can come back though another peer is
+//!    down.
 
 use super::Node;
 use crate::{Time, timing};

@@ -2,8 +2,9 @@
 //!
 //! A restarted replica asks all the others because it may have promised something to any of them
 //! (`rejoin`). One that stops cleanly can say what it has promised. It falls silent, and leaves a
-//! **stop note** of its term and the end of its log with one other voter, the **keeper**. The keeper hands
-//! the note to the next incarnation that asks, and that incarnation needs no other answer.
+//! **stop note** of its term and the end of its log with one other voter, the **keeper**. The
+//! keeper hands the note to the next incarnation that asks, and that incarnation needs no other
+//! answer.
 //!
 //! ```text
 //! stopping replica          other voters
@@ -16,25 +17,28 @@
 //!   │◄─────── Answer, and note│
 //! ```
 //!
-//! The note does not say that the disk is new. It says what the disk should hold, so an old or empty
-//! disk takes on the note's term and backs no log that ends before the note's. That is safe if **the
-//! note covers every vote and acknowledgement that the replica has ever given**:
+//! The note does not say that the disk is new. It says what the disk should hold, so an old or
+//! empty disk takes on the note's term and backs no log that ends before the note's. That is safe
+//! if **the note covers every vote and acknowledgement that the replica has ever given**:
 //!
-//! 1. It covers the incarnations before its writer, since only a replica that has caught up writes one.
+//! 1. It covers the incarnations before its writer, since only a replica that has caught up writes
+//!    one.
 //! 2. It covers its writer, which takes no part once it has chosen a keeper.
 //! 3. No other incarnation has taken part since. The first to do so must have been answered by the
-//!    keeper: for the note, of which there is only one, or else as one of all the replicas. The keeper
-//!    gives the note only to the first incarnation that it meets after the writer, and takes no note
-//!    from an incarnation once it has met a later one (`peers`). It has the note only in memory, so
-//!    no old disk of its own can bring a used note back.
+//!    keeper: for the note, of which there is only one, or else as one of all the replicas. The
+//!    keeper gives the note only to the first incarnation that it meets after the writer, and takes
+//!    no note from an incarnation once it has met a later one (`peers`). It has the note only in
+//!    memory, so no old disk of its own can bring a used note back.
 //!
-//! Step 3 needs the keeper to be among "all the replicas" still, and a replica is not told when it is
-//! removed. But of three voters or fewer, the others cannot commit a change of configuration without the
-//! keeper or the writer. So the keeper hands the note over only if it has caught up, its last two
-//! configurations are that small and have both as voters, and the writer's last was one of those two. Then every
-//! committed configuration is in the keeper's log, and the newest names the keeper.
+//! Step 3 needs the keeper to be among "all the replicas" still, and a replica is not told when it
+//! is removed. But of three voters or fewer, the others cannot commit a change of configuration
+//! without the keeper or the writer. So the keeper hands the note over only if it has caught up,
+//! its last two configurations are that small and have both as voters, and the writer's last was
+//! one of those two. Then every committed configuration is in the keeper's log, and the newest
+//! names the keeper.
 //!
-//! A note that is lost or withheld costs only time: the replica waits for everyone, as after a crash.
+//! A note that is lost or withheld costs only time: the replica waits for everyone, as after a
+//! crash.
 
 use std::collections::BTreeSet;
 
@@ -133,7 +137,8 @@ impl Replica {
         }
     }
 
-    /// The note waits for the disk, or a replica that kept its disk could come back short of its own note.
+    /// The note waits for the disk, or a replica that kept its disk could come back short of its
+    /// own note.
     pub(super) fn send_note_if_flushed(&mut self) {
         if let Stage::Leaving { keeper, is_sent: false } = self.stop_stage
             && self.is_flushed()

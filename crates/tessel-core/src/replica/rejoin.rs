@@ -25,9 +25,10 @@
 //! That fails for a replica that remembers being the only one, since it committed configurations by itself. It
 //! gets the newest map from its `witness`es, and also asks wherever that orders its host's replicas to be.
 //!
-//! There is one short cut. A **stop note** (`clean_stop`) has the term and the floor, so the replica that is
-//! handed one takes part at once. It goes on asking until it has caught up, since the note's end may be
-//! an entry that only its own lost disk had. It backs whoever either floor allows.
+//! There is one short cut. A **stop note** (`clean_stop`) has the term and the floor, so the
+//! replica that is handed one takes part at once. It goes on asking until it has caught up, since
+//! the note's end may be an entry that only its own lost disk had. It backs whoever either floor
+//! allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 

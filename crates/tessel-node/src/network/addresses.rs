@@ -1,7 +1,8 @@
 //! Where peers are. Names are looked up on threads of their own, so the loop never waits for one.
 //!
-//! When a peer has a new address, this node links to no earlier one again. It does not link to the new
-//! one either until that is on its disk, so that a restart cannot make it go back (`relocation`).
+//! When a peer has a new address, this node links to no earlier one again. It does not link to the
+//! new one either until that is on its disk, so that a restart cannot make it go back
+//! (`relocation`).
 
 use std::mem;
 use std::net::SocketAddr;
@@ -23,7 +24,7 @@ const REFRESH: Duration = Duration::from_secs(1);
 struct Lookup {
     name: String,
     found: Vec<SocketAddr>,
-    /// Nothing while a thread is at it.
+    /// When to look the name up again. It is `None` while a lookup is running.
     refresh_at: Option<Instant>,
 }
 
@@ -48,7 +49,8 @@ impl Addresses {
         moved.map(|(node, _)| node).collect()
     }
 
-    /// Judges the claim in a hello from `peer`. A later one goes to the core, and the peer must call again.
+    /// Judges the claim in a hello from `peer`. A later one goes to the core, and the peer must
+    /// call again.
     pub fn check(&self, peer: NodeId, claim: AddressClaim) -> Result<(), Rejection> {
         match self.map.claim(peer).filter(|known| known.address != claim.address) {
             Some(known) if known > claim => Err(Rejection::Superseded(known.address)),
@@ -98,7 +100,7 @@ impl Addresses {
         lookup.found.get(tries.checked_rem(lookup.found.len())?).copied()
     }
 
-    /// A lookup that failed leaves the last answer standing.
+    /// Records the result of a lookup. If it failed, the last addresses are kept.
     pub fn resolved(&mut self, peer: NodeId, found: Vec<SocketAddr>, now: Instant) {
         let lookup = self.lookups.get_mut(&peer).expect("only lookups that began can end");
         lookup.refresh_at = Some(now + REFRESH);

@@ -36,8 +36,8 @@ fn b_has_left_a_note_with_c() -> Group {
     group
 }
 
-/// B and A settle a write that `lagging` lacks. B then comes back from before it, while A is cut off.
-/// A stale note would now let B elect `lagging`.
+/// B and A settle a write that `lagging` lacks. B then comes back from before it, while A is cut
+/// off. A stale note would now let B elect `lagging`.
 fn forget_a_write(group: &mut Group, lagging: usize) {
     group.run(300);
     let old = group.image(B);
@@ -248,7 +248,8 @@ fn a_note_that_arrives_after_the_next_start_is_not_kept() {
     });
 }
 
-/// C keeps B's note while it is removed. B comes back without asking it, and then C is a voter again.
+/// C keeps B's note while it is removed. B comes back without asking it, and then C is a voter
+/// again.
 #[test]
 fn a_note_does_not_outlast_its_configuration() {
     needs(Rule::NoteNeedsSameConfiguration, || {

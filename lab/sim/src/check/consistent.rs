@@ -1,0 +1,75 @@
+//! P2, for every attempt: a body sees one state, even if it is then rerun.
+//!
+//! That state is a prefix of the serial order. A leader that is about to be deposed may add some
+//! commits of its own, which are then dropped, but even those are seen whole or not at all. So are
+//! the commits whose speculative values the attempt was shown, which must have followed on from that same state.
+
+use std::collections::BTreeSet;
+
+use tessel_wire::{HostId, Key, Timestamp, TxId};
+
+use super::serial::Serial;
+use crate::history::{Attempt, AttemptId, History};
+use crate::model;
+use crate::model::{Act, Op};
+use crate::verdict::{Promise, Verdict};
+
+/// See the [module](self).
+pub fn check(history: &History, serial: &Serial) -> Verdict {
+    for (id, attempt) in history.attempts() {
+        let saw_one_state = |ops: &[Op]| {
+            serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
+        };
+        if !saw_one_state(&attempt.ops)
+            && !saw_one_state(&after_speculative_values(history, attempt))
+        {
+            return Promise::Consistent
+                .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// All that was done by the commits behind an attempt's speculative values, and behind theirs, and then by it.
+fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
+    let (mut writers, mut next) = (BTreeSet::new(), attempt.speculative_values.clone());
+    while let Some(id) = next.pop() {
+        let commit = &history.commits[&id];
+        if writers.insert((history.arrivals.get(&id), commit.attempt)) {
+            next.extend(&history.attempt(commit.attempt).speculative_values);
+        }
+    }
+    let attempts = writers.into_iter().map(|(_, id)| history.attempt(id)).chain([attempt]);
+    attempts.flat_map(|attempt| attempt.ops.clone()).collect()
+}
+
+fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &[Op]) -> bool {
+    let read = model::keys(ops, Act::observes);
+    let explains = |keys: &[Key], timestamp: Timestamp, dropped: &[&[Op]]| {
+        keys.iter().all(|&key| {
+            let mut all = dropped.iter().copied().chain([model::as_seen(key, ops)]);
+            all.try_fold(serial.at(key, timestamp).into_owned(), |thing, ops| thing.after(key, ops))
+                .is_some()
+        })
+    };
+    serial.moments(id, &read).into_iter().any(|timestamp| {
+        read.chunk_by(|a, b| a.host() == b.host()).all(|keys| {
+            // One leader's commits are a run of its node's. Their timestamps may mingle with another's.
+            let is_explained = |dropped: Vec<&[Op]>| {
+                let mut runs =
+                    (0..=dropped.len()).flat_map(|end| (0..=end).map(move |start| start..end));
+                runs.any(|run| explains(keys, timestamp, &dropped[run]))
+            };
+            let mut by_node =
+                history.applied.values().map(|ids| dropped(history, ids, keys[0].host()));
+            explains(keys, timestamp, &[]) || by_node.any(is_explained)
+        })
+    })
+}
+
+/// Those of the `applied` commits that were on `host` alone, and were lost.
+fn dropped<'a>(history: &'a History, applied: &[TxId], host: HostId) -> Vec<&'a [Op]> {
+    let commits = applied.iter().map(|id| &history.commits[id]);
+    let lost = commits.filter(|commit| commit.timestamp().is_none() && commit.hosts == [host]);
+    lost.map(|commit| &history.attempt(commit.attempt).ops[..]).collect()
+}
