@@ -150,17 +150,18 @@ rules! {
     NoteSetsFloor,
     /// A replica that has not caught up leaves no stop note.
     NoteNeedsCaughtUpWriter,
-    /// A replica takes no part once it has chosen the keeper of its stop note.
+    /// A replica takes no part once it has chosen the custodian of its stop note.
     SilentAfterNote,
     /// It leaves the note with no one else.
-    NoteHasOneKeeper,
-    /// The keeper hands the note only to the first incarnation that it meets after the writer.
+    NoteHasOneCustodian,
+    /// The custodian hands the note only to the first incarnation that it meets after the writer.
     NoteIsGivenOnce,
-    /// And only if the keeper has caught up, since it may otherwise have forgotten a configuration.
-    NoteNeedsCaughtUpKeeper,
-    /// And only if no majority of the voters can do without both the keeper and the writer.
+    /// And only if the custodian has caught up, since it may otherwise have forgotten a
+    /// configuration.
+    NoteNeedsCaughtUpCustodian,
+    /// And only if no majority of the voters can do without both the custodian and the writer.
     NoteNeedsFewVoters,
-    /// And only if the writer's last configuration is one of the keeper's last two.
+    /// And only if the writer's last configuration is one of the custodian's last two.
     NoteNeedsSameConfiguration,
 
     // Moving replicas.

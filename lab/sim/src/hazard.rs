@@ -271,7 +271,7 @@ impl Strike<'_> {
     }
 
     /// As in `amnesia`, only the leader and the forgetful replica have the latest commits. The
-    /// third replica may be the keeper of the stop note. The forgetful one crashes, or stops
+    /// third replica may be the custodian of the stop note. The forgetful one crashes, or stops
     /// cleanly again.
     fn old_disk_after_stop(&mut self) {
         let Some([leader, forgetful, lagging]) = self.cast() else { return };

@@ -103,7 +103,7 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
-    /// Makes clean stops the commonest fault, on enough nodes for a stop note to have a keeper.
+    /// Makes clean stops the commonest fault, on enough nodes for a stop note to have a custodian.
     pub fn with_clean_stops(mut self, dice: &mut Dice) -> Self {
         self.hardware.nodes = self.hardware.nodes.max(3);
         self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();

@@ -234,7 +234,7 @@ async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_counts_only_after_
     });
     rig.start().unwrap();
 
-    // A later note says what the copy lacks, and its keeper has that.
+    // A later note says what the copy lacks, and its custodian has that.
     rig.node_mut(2).kill();
     ledger.expect_progress();
     ledger.stop();

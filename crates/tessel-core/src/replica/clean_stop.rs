@@ -2,14 +2,14 @@
 //!
 //! A restarted replica asks all the others because it may have promised something to any of them
 //! (`rejoin`). One that stops cleanly can say what it has promised. It falls silent, and leaves a
-//! **stop note** of its term and the end of its log with one other voter, the **keeper**. The
-//! keeper hands the note to the next incarnation that asks, and that incarnation needs no other
+//! **stop note** of its term and the end of its log with one other voter, the **custodian**. The
+//! custodian hands the note to the next incarnation that asks, and that incarnation needs no other
 //! answer.
 //!
 //! ```text
 //! stopping replica          other voters
 //!   │ Seek ──────────────────►│
-//!   │◄───────── Offer, Decline│   the first to offer is the keeper, and the replica falls silent
+//!   │◄───────── Offer, Decline│   the first to offer is the custodian, and the replica falls silent
 //!   │ Leave(note) ───────────►│   once its log is flushed
 //!   │◄─────────────────── Kept│
 //!   ✕
@@ -23,19 +23,19 @@
 //!
 //! 1. It covers the incarnations before its writer, since only a replica that has caught up writes
 //!    one.
-//! 2. It covers its writer, which takes no part once it has chosen a keeper.
+//! 2. It covers its writer, which takes no part once it has chosen a custodian.
 //! 3. No other incarnation has taken part since. The first to do so must have been answered by the
-//!    keeper: for the note, of which there is only one, or else as one of all the replicas. The
-//!    keeper gives the note only to the first incarnation that it meets after the writer, and takes
-//!    no note from an incarnation once it has met a later one (`peers`). It has the note only in
-//!    memory, so no old disk of its own can bring a used note back.
+//!    custodian: for the note, of which there is only one, or else as one of all the replicas. The
+//!    custodian gives the note only to the first incarnation that it meets after the writer, and
+//!    takes no note from an incarnation once it has met a later one (`peers`). It has the note only
+//!    in memory, so no old disk of its own can bring a used note back.
 //!
-//! Step 3 needs the keeper to be among "all the replicas" still, and a replica is not told when it
-//! is removed. But of three voters or fewer, the others cannot commit a change of configuration
-//! without the keeper or the writer. So the keeper hands the note over only if it has caught up,
-//! its last two configurations are that small and have both as voters, and the writer's last was
-//! one of those two. Then every committed configuration is in the keeper's log, and the newest
-//! names the keeper.
+//! Step 3 needs the custodian to be among "all the replicas" still, and a replica is not told when
+//! it is removed. But of three voters or fewer, the others cannot commit a change of configuration
+//! without the custodian or the writer. So the custodian hands the note over only if it has caught
+//! up, its last two configurations are that small and have both as voters, and the writer's last
+//! was one of those two. Then every committed configuration is in the custodian's log, and the
+//! newest names the custodian.
 //!
 //! A note that is lost or withheld costs only time: the replica waits for everyone, as after a
 //! crash.
@@ -49,7 +49,7 @@ use tessel_wire::replica::{Body, CleanStop, StopNote};
 use super::Replica;
 use crate::rules::Rule;
 
-/// With more voters, a majority can do without both the stopped replica and its keeper.
+/// With more voters, a majority can do without both the stopped replica and its custodian.
 const MAX_VOTERS: usize = 3;
 
 /// How far a replica has got with stopping.
@@ -59,9 +59,9 @@ pub enum Stage {
     Running,
     /// These voters may yet offer to keep its note. If none is left, it stops without one.
     Seeking(BTreeSet<NodeId>),
-    /// It has chosen its keeper, and takes no further part.
-    Leaving { keeper: NodeId, is_sent: bool },
-    /// The keeper has the note, or has died.
+    /// It has chosen its custodian, and takes no further part.
+    Leaving { custodian: NodeId, is_sent: bool },
+    /// The custodian has the note, or has died.
     Left,
 }
 
@@ -78,7 +78,7 @@ impl Replica {
         self.repeat_clean_stop();
     }
 
-    /// Whether the stop note is with its keeper, or there will be none.
+    /// Whether the stop note is with its custodian, or there will be none.
     pub fn has_stopped(&self) -> bool {
         match &self.stop_stage {
             Stage::Running | Stage::Leaving { .. } => false,
@@ -101,25 +101,25 @@ impl Replica {
                 self.tell(from, Body::CleanStop(reply));
             }
             (CleanStop::Offer, Stage::Seeking(candidates)) if candidates.contains(&from) => {
-                self.stop_stage = Stage::Leaving { keeper: from, is_sent: false };
+                self.stop_stage = Stage::Leaving { custodian: from, is_sent: false };
                 self.fall_silent();
             }
-            (CleanStop::Offer, _) if !Rule::NoteHasOneKeeper.kept() => self.send_note(from),
+            (CleanStop::Offer, _) if !Rule::NoteHasOneCustodian.kept() => self.send_note(from),
             (CleanStop::Offer, _) => {}
             (CleanStop::Leave(note), _) => {
                 self.peers.keep_note(from, note);
                 self.tell(from, Body::CleanStop(CleanStop::Kept));
             }
             (CleanStop::Decline, Stage::Leaving { .. }) => {}
-            (CleanStop::Decline | CleanStop::Kept, _) => self.stop_waiting_for_keeper(from),
+            (CleanStop::Decline | CleanStop::Kept, _) => self.stop_waiting_for_custodian(from),
         }
     }
 
     /// `node` has said all that it will about this replica's note, or has died.
-    pub(super) fn stop_waiting_for_keeper(&mut self, node: NodeId) {
+    pub(super) fn stop_waiting_for_custodian(&mut self, node: NodeId) {
         match &mut self.stop_stage {
             Stage::Seeking(candidates) => _ = candidates.remove(&node),
-            Stage::Leaving { keeper, .. } if *keeper == node => self.stop_stage = Stage::Left,
+            Stage::Leaving { custodian, .. } if *custodian == node => self.stop_stage = Stage::Left,
             _ => {}
         }
     }
@@ -140,11 +140,11 @@ impl Replica {
     /// The note waits for the disk, or a replica that kept its disk could come back short of its
     /// own note.
     pub(super) fn send_note_if_flushed(&mut self) {
-        if let Stage::Leaving { keeper, is_sent: false } = self.stop_stage
+        if let Stage::Leaving { custodian, is_sent: false } = self.stop_stage
             && self.is_flushed()
         {
-            self.stop_stage = Stage::Leaving { keeper, is_sent: true };
-            self.send_note(keeper);
+            self.stop_stage = Stage::Leaving { custodian, is_sent: true };
+            self.send_note(custodian);
         }
     }
 
@@ -162,7 +162,7 @@ impl Replica {
             let voters = &configuration.voters;
             voters.len() <= MAX_VOTERS && voters.contains(&self.me) && voters.contains(&node)
         };
-        (self.rejoin.has_caught_up() || !Rule::NoteNeedsCaughtUpKeeper.kept())
+        (self.rejoin.has_caught_up() || !Rule::NoteNeedsCaughtUpCustodian.kept())
             && (self.last_configurations().iter().all(needs_one_of_us)
                 || !Rule::NoteNeedsFewVoters.kept())
     }
@@ -179,8 +179,11 @@ impl Replica {
         }
     }
 
-    fn send_note(&mut self, keeper: NodeId) {
+    fn send_note(&mut self, custodian: NodeId) {
         let (term, end, configuration) = (self.term(), self.end(), self.configuration().at);
-        self.tell(keeper, Body::CleanStop(CleanStop::Leave(StopNote { term, end, configuration })));
+        self.tell(
+            custodian,
+            Body::CleanStop(CleanStop::Leave(StopNote { term, end, configuration })),
+        );
     }
 }

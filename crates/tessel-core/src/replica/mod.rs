@@ -264,7 +264,7 @@ impl Replica {
     /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
     pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
         self.doubt(node);
-        self.stop_waiting_for_keeper(node);
+        self.stop_waiting_for_custodian(node);
     }
 
     /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.

@@ -186,13 +186,13 @@ impl NodeFaults<'_> {
     fn stop_with_one_dead(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
         self.kill(victims[0]);
         for &node in &victims[1..] {
-            nap(rng, ANY_MS);
+            sleep_ms(rng, ANY_MS);
             self.cluster.node_mut(node).stop();
-            nap(rng, 0..600);
+            sleep_ms(rng, 0..600);
             self.cluster.node_mut(node).restart()?;
-            if let Err(why) = self.cluster.wait_until_settled(PATIENCE) {
+            if let Err(why) = self.cluster.wait_until_settled(HEALED_TIMEOUT) {
                 let what = format!("node {} did not come back from a clean stop: {why}", node + 1);
-                self.stage.log().violations.push(Violation::new(Promise::P6, what));
+                self.injector.log().violations.push(Violation::new(Promise::P6, what));
                 break;
             }
         }
@@ -208,10 +208,10 @@ impl NodeFaults<'_> {
         self.cluster.node_mut(first).stop();
         self.back_up(first)?;
         self.heal()?;
-        self.cluster.wait_until_settled(PATIENCE)?;
+        self.cluster.wait_until_settled(HEALED_TIMEOUT)?;
 
         self.sever(&[laggard], &[first, second]);
-        nap(rng, 200..600);
+        sleep_ms(rng, 200..600);
         self.kill(second);
         if rng.random() {
             self.kill(first);

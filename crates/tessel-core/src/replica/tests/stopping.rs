@@ -76,7 +76,7 @@ fn with_one_replica_dead_the_other_two_restart_in_turn_under_load() {
 }
 
 #[test]
-fn an_old_or_empty_disk_is_refilled_by_the_keeper_alone() {
+fn an_old_or_empty_disk_is_refilled_by_the_custodian_alone() {
     for is_empty in [false, true] {
         let mut group = Group::running(1);
         let old = if is_empty { Image::default() } else { group.image(B) };
@@ -90,7 +90,7 @@ fn an_old_or_empty_disk_is_refilled_by_the_keeper_alone() {
 }
 
 #[test]
-fn a_keeper_that_has_restarted_has_no_note() {
+fn a_custodian_that_has_restarted_has_no_note() {
     let mut group = b_has_left_a_note_with_c();
     group.restart(C);
     group.run(100);
@@ -214,7 +214,7 @@ fn a_replica_acknowledges_nothing_after_its_note() {
 
 #[test]
 fn a_note_is_left_with_one_replica_only() {
-    needs(Rule::NoteHasOneKeeper, || {
+    needs(Rule::NoteHasOneCustodian, || {
         let mut group = Group::running(1);
         stop(&mut group, B);
         group.block(|packet| is_between(packet, B, C));
@@ -292,7 +292,7 @@ fn no_note_is_kept_among_four_voters() {
 /// B is cut off while it and C are removed. C's old disk then has the same configuration as B.
 #[test]
 fn a_replica_that_has_not_caught_up_keeps_no_note() {
-    needs(Rule::NoteNeedsCaughtUpKeeper, || {
+    needs(Rule::NoteNeedsCaughtUpCustodian, || {
         let mut group = Group::running(1);
         let (old, old_map) = (group.image(C), group.machines[C].map.clone());
         group.block(|packet| packet.touches(B) && packet.is_linked());

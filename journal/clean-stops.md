@@ -1,0 +1,57 @@
+# Coming back from a clean stop
+
+A restarted replica [waits for all the others](replication.md#a-disk-may-be-old), because its disk
+may be old. So with one of three nodes dead, a planned restart of a second stopped the cluster until
+the dead node came back, or an operator accepted the risk of losing data. That is when an operator
+most wants to restart something, and it made an upgrade unsafe to begin.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| a mark on the disk that says "stopped cleanly" | A copy made just after that stop has the mark too, and can be put back a week later. |
+| a counter on the disk, which peers compare with their own | Each peer would have to save every start, and a copy from the stop still matches a peer that missed the next start. |
+| a note with every peer | Two notes can be spent by two starts. The first start commits with peer A. The second, from an old disk, gets peer C's note and elects C. The test `a_note_is_left_with_one_replica_only` is that run. |
+| a note that the peer saves on its disk | The peer's disk may be old too, and would bring a spent note back. |
+| **one note, in one peer's memory, spent by the first start that asks** | chosen |
+
+The note holds a term and the end of a log, and no promise that the disk is whole. So the rule for
+old disks did not change: the note is one more source of the same floor. An old or empty disk after
+a clean stop is refilled by the one peer, if that peer has the entries.
+
+`replica/clean_stop.rs` has the proof. It rests on one claim: every later incarnation that takes
+part has first been answered by the peer that has the note, its **custodian**.
+
+## What the first sketch missed
+
+- **The custodian can be removed and never told.** It then holds a note that the next start does not
+  spend, since that start asks only the current replicas. A later start with an old disk asks the old
+  ones, and gets the note. Among three voters no configuration can be committed without the custodian
+  or the stopped replica, so the custodian can rule this out from its own log. Among four it cannot, and
+  neither can a custodian that may have lost part of its log. Each of the three conditions has a
+  story that loses a write without it.
+- **"Once" cannot mean one answer,** since the answer may be lost. The note belongs to the first
+  incarnation that asks, for as long as no other does.
+- **The note's end may be out of reach.** A leader's last entry may be on its own disk alone, and
+  that disk may be lost. So the ordinary questions go on beside the note, and either floor will do.
+- **The custodian cannot be chosen from what the replica already knows.** Its leader may have died a
+  moment ago. So it asks every voter, and takes the first that offers. That costs one more round trip.
+
+The stages of a stop moved from the driver into the core (`node/retirement.rs`), so the simulator now
+runs their time limits too.
+
+## What it does not cover
+
+- A crash, or a second SIGTERM, leaves no note. Nor does a stop that no peer answers in 2 s.
+- If the custodian restarts or dies before the replica is back, the replica waits for everyone. So
+  with one node dead, the other two must not be down together.
+- If the old disk lacks a commit that only it and the dead node had, the host waits for the dead
+  node. No rule could do better.
+- A start that an operator's `override` let skip the custodian does not spend the note. That risk is
+  among those that the override accepts.
+- Two processes that run one replica at the same time are [kept apart by their addresses](addresses.md).
+  The note adds no risk there, since only one of them can get it.
+
+## Evidence
+
+FIGURES
