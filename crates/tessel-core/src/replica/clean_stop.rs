@@ -181,9 +181,7 @@ impl Replica {
 
     fn send_note(&mut self, custodian: NodeId) {
         let (term, end, configuration) = (self.term(), self.end(), self.configuration().at);
-        self.tell(
-            custodian,
-            Body::CleanStop(CleanStop::Leave(StopNote { term, end, configuration })),
-        );
+        let note = StopNote { term, end, configuration };
+        self.tell(custodian, Body::CleanStop(CleanStop::Leave(note)));
     }
 }

@@ -133,6 +133,8 @@ impl Rejoin {
         self.phase == Phase::CaughtUp
     }
 
+    /// As with the floor, `end` must also reach the newest configuration heard of. A replica may
+    /// have taken that from its map, and must not campaign by it without the log that led there.
     fn reaches_note(&self, end: Point) -> bool {
         self.noted_end.is_some_and(|noted| end >= noted.max(self.known_replicas.since))
     }

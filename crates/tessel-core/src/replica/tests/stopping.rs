@@ -124,6 +124,20 @@ fn a_replica_stops_at_once_if_its_peers_are_stopping_or_dead() {
     assert!(group.replica(A).has_stopped() && group.replica(B).has_stopped());
 }
 
+/// Otherwise its own disk would fall short of its note, and it would wait for the dead replica.
+#[test]
+fn a_note_waits_for_the_flush_of_the_last_entry() {
+    let mut group = Group::running(1);
+    group.crash(C, 0);
+    group.block(|packet| packet.to == B && !is_about_stopping(packet));
+    group.machines[A].disk.extra_ms = 100;
+    group.write(A);
+    group.replica(A).begin_clean_stop();
+    group.run_until(|group| group.machines[A].replica.as_ref().unwrap().has_stopped());
+    group.restart(A);
+    group.converge();
+}
+
 /// The lost entry was never committed, and only the other replicas' answers can show that.
 #[test]
 fn a_note_that_ends_in_a_lost_entry_holds_no_one_back_once_all_have_answered() {
