@@ -49,3 +49,11 @@ either stop two processes that advertise the same address, as was always so.
   node's workers knew no live address. A node now tells its workers when one of those addresses changes.
 - Two members can have one address in the map, while nodes take each other's. An empty folder at that
   address is then recognised as neither.
+
+## Evidence
+
+`tessel-cli/tests/processes/addresses.rs` moves real nodes under a load that is audited: each in turn,
+seven at once, one while another is dead, and a copy whose original is paused. In single runs on one
+busy machine, 40 nodes that had all moved were healthy 0.6 to 1.1 s after they started, though each was
+given only the next node of a random ring as its peer. Only a peer that all nodes share is certain to be
+enough. The simulator and `tessel torture` do not change addresses.
