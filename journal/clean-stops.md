@@ -54,4 +54,27 @@ runs their time limits too.
 
 ## Evidence
 
-FIGURES
+Each of the eight rules has a story in `replica/tests/stopping.rs` that gives a wrong result without
+it. The replica's 3,000 seeded runs now stop replicas cleanly too.
+
+The simulator ran 100,000 seeds, and none failed:
+
+| seeds | options | notes sent |
+| ---: | --- | ---: |
+| 30,000 | none | 32,398 |
+| 10,000 | `--reshape` | 12,787 |
+| 30,000 | `--stops` | 305,148 |
+| 25,000 | `--stops --reshape` | 200,831 |
+| 5,000 | `--stops`, with `--restore` or `--timers` | over 50,000 |
+
+Of 1,000 seeds with `--stops`, this many fail when a rule is switched off:
+
+| `NoteIsGivenOnce` | `NoteSetsFloor` | `NoteNeedsCaughtUpWriter` | `SilentAfterNote` | `NoteHasOneCustodian` |
+| ---: | ---: | ---: | ---: | ---: |
+| 64 | 51 | 9 | 3 | 1 |
+
+Without `--stops` the first two failed under one seed in a hundred, which is why that option exists.
+The three rules about configurations were not tried against seeds, and rest on their stories.
+
+`tessel torture` has two new faults, `StopWithOneDead` and `StopAndOldDisk`. One run of 90 s on three
+nodes and one on five passed, with each fault fired once.
