@@ -175,6 +175,9 @@ pub enum Response {
     Credits,
     /// This host has accepted the connection's [`Request::Enrol`]. It has no id.
     Enrolled(HostId),
+    /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
+    /// address.
+    Fallbacks(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

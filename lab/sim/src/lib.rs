@@ -59,6 +59,8 @@ pub struct Options {
     pub timers: bool,
     /// Whether workers pass many handles about, and take sponsors as they would in a large cluster.
     pub sponsors: bool,
+    /// Whether most faults are clean stops, after which nodes come back with any disk.
+    pub stops: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -81,6 +83,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.themes.extend([Theme::Handles; 3]);
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
+    let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| {

@@ -47,6 +47,9 @@ struct Arguments {
     /// Have workers take sponsors, as they would in a large cluster
     #[arg(long)]
     sponsors: bool,
+    /// Make most faults clean stops, after which nodes come back with any disk
+    #[arg(long, conflicts_with = "hours")]
+    stops: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         large: arguments.large,
         timers: arguments.timers,
         sponsors: arguments.sponsors,
+        stops: arguments.stops,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -451,6 +451,16 @@ fn back_no_one_behind() {
 }
 
 #[test]
+fn note_sets_floor() {
+    seeds_with_options_need(Rule::NoteSetsFloor, Options { stops: true, ..Options::default() });
+}
+
+#[test]
+fn note_is_given_once() {
+    seeds_with_options_need(Rule::NoteIsGivenOnce, Options { stops: true, ..Options::default() });
+}
+
+#[test]
 fn the_documents_name_a_test_for_every_rule() {
     let table = include_str!("../../../docs/testing.md");
     for rule in Rule::ALL {

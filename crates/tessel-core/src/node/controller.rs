@@ -2,9 +2,9 @@
 //! that leads the directory, and logs nothing itself.
 //!
 //! The controller regularly asks the nodes whether they are up (a **roll call**). It notes which
-//! nodes are absent and which moves are done, and asks the planner what should move next. It
-//! changes the map with an ordinary commit, and never waits for the answer: if the map turns out
-//! not to have changed, the controller reaches the same conclusion again.
+//! nodes are absent or have a new address and which moves are done, and asks the planner what
+//! should move next. It changes the map with an ordinary commit, and never waits for the answer: if
+//! the map turns out not to have changed, the controller reaches the same conclusion again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -94,10 +94,12 @@ impl PlacementController {
     pub fn review(&mut self, map: &ClusterMap, is_saved: bool) -> Option<ClusterMap> {
         let absent = self.absent(map);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
-        if self.approved == map.epoch && absent == map.absent && self.arrivals.is_empty() {
+        let has_news = absent != map.absent || !self.arrivals.is_empty();
+        if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
             return None;
         }
         let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
+        next.unrecorded.clear();
         for (host, configuration) in std::mem::take(&mut self.arrivals) {
             placement::arrive(&mut next, host, &configuration);
         }
@@ -107,6 +109,7 @@ impl PlacementController {
         if !is_early {
             placement::plan(&mut next);
         }
+        next.generations.retain(|node, _| next.members.contains_key(node));
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
         self.approved = if changed || is_early { 0 } else { map.epoch };
         changed.then_some(next)

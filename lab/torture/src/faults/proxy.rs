@@ -81,7 +81,7 @@ impl Network {
 
     async fn connect(&self, mut caller: TcpStream, proxy: &Proxy) -> io::Result<()> {
         let hello: Hello = opening(&mut caller).await?;
-        let near = match (hello, &proxy.worker) {
+        let near = match (&hello, &proxy.worker) {
             (Hello::Peer { from, .. }, _) => End::Node(from.0 as usize - 1),
             (_, Some(worker)) => End::Worker(worker.slot),
             _ => End::Stranger,

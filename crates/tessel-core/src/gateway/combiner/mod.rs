@@ -84,7 +84,7 @@ struct Batch {
 #[derive(Clone, Debug)]
 enum Stage {
     Reading(Reading),
-    Running(Running),
+    Running(Box<Running>),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -318,7 +318,7 @@ impl Combiner {
             let (bodies, behind, freed, commit) = Default::default();
             let ready = batch.calls.iter().copied().collect();
             batch.stage =
-                Stage::Running(Running { snapshot, bodies, ready, behind, freed, commit });
+                Stage::Running(Box::new(Running { snapshot, bodies, ready, behind, freed, commit }));
             batch.deadline = now + self.times.run + self.times.drain;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
@@ -380,7 +380,8 @@ impl Combiner {
                 }
                 Default::default()
             }
-            Stage::Running(Running { bodies, commit, .. }) => {
+            Stage::Running(running) => {
+                let Running { bodies, commit, .. } = *running;
                 bodies.keys().for_each(|call| _ = self.batch_of.remove(call));
                 (commit, bodies.into_keys().collect())
             }
