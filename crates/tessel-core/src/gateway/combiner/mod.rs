@@ -317,8 +317,14 @@ impl Combiner {
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
             let (bodies, behind, freed, commit) = Default::default();
             let ready = batch.calls.iter().copied().collect();
-            batch.stage =
-                Stage::Running(Box::new(Running { snapshot, bodies, ready, behind, freed, commit }));
+            batch.stage = Stage::Running(Box::new(Running {
+                snapshot,
+                bodies,
+                ready,
+                behind,
+                freed,
+                commit,
+            }));
             batch.deadline = now + self.times.run + self.times.drain;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
