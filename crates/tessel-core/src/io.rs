@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::worker::{FromWorker, ToWorker};
-use tessel_wire::{ClusterMap, NodeId, Role, SessionId};
+use tessel_wire::{AddressClaim, ClusterMap, NodeId, Role, SessionId};
 
 use crate::disk::{DiskEvent, DiskJob};
 
@@ -36,6 +36,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
+    /// A peer has called from an address that is later than the one in the map.
+    Relocated(NodeId, AddressClaim),
     /// The map that one of the [`Seeds`](crate::node::Seeds) had. The driver asked for it after
     /// this node started.
     Seeded(String, Arc<ClusterMap>),

@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
@@ -23,12 +23,6 @@ use crate::reactor::Reactor;
 use crate::stalls::Stalls;
 use crate::{NodeError, Pace, Retention, system};
 
-/// The longest that a node spends on handing over before it stops anyway.
-const RETIRING: Duration = Duration::from_secs(5);
-/// The longest that a stopping node spends on finishing commits, since its workers wait meanwhile.
-/// They resolve the rest through another node.
-const CLOSING: Duration = Duration::from_millis(250);
-
 pub struct Driver {
     /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
     network: Network,
@@ -36,8 +30,8 @@ pub struct Driver {
     core: Core,
     process_checker: ProcessChecker,
     id: NodeId,
-    /// When to stop, once the node has begun to hand over.
-    deadline: Option<Instant>,
+    /// This node's, as it was started.
+    address: String,
     /// The core's time zero.
     started: Instant,
     effects: Vec<Effect>,
@@ -68,10 +62,10 @@ impl Driver {
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
             process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
+            address: map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default(),
             network: Network::new(id, map, reactor, acceptor)?,
             store,
             id,
-            deadline: None,
             started: Instant::now(),
             effects: Vec::new(),
         })
@@ -94,11 +88,12 @@ impl Driver {
             }
             self.core.set_wall_clock(SystemTime::now().into(), time(now));
             self.core.poll(time(now), &mut self.effects);
+            self.check_address()?;
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
-            let deadline = self.check_ending(now)?;
-            wake_at = timer.into_iter().chain(deadline).chain(stalls.next_timer()).min();
+            self.check_ending()?;
+            wake_at = timer.into_iter().chain(stalls.next_timer()).min();
             if self.core.expects_input() {
                 self.network.stay_awake();
             }
@@ -107,18 +102,20 @@ impl Driver {
         }
     }
 
-    /// Returns when the node must stop, if it is handing over, or why it stops now.
-    fn check_ending(&mut self, now: Instant) -> Result<Option<Instant>, NodeError> {
-        if !self.core.is_retiring() {
-            return Ok(None);
+    /// This comes before the map is saved. A folder that had the other's address would take the
+    /// node back at its next start, which a supervisor may make by itself.
+    fn check_address(&self) -> Result<(), NodeError> {
+        match self.core.map().members.get(&self.id).filter(|me| me.address != self.address) {
+            Some(me) => Err(NodeError::Superseded { node: self.id, address: me.address.clone() }),
+            None => Ok(()),
         }
-        let limit = now + if self.core.is_closed() { CLOSING } else { RETIRING };
-        let deadline =
-            *self.deadline.insert(self.deadline.map_or(limit, |earlier| earlier.min(limit)));
-        match (now < deadline && !self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
-            (true, _) => Ok(Some(deadline)),
-            (false, true) => Err(NodeError::Dismissed(self.id)),
-            (false, false) => Err(NodeError::Stopped),
+    }
+
+    fn check_ending(&self) -> Result<(), NodeError> {
+        match (self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
+            (false, _) => Ok(()),
+            (true, true) => Err(NodeError::Dismissed(self.id)),
+            (true, false) => Err(NodeError::Stopped),
         }
     }
 

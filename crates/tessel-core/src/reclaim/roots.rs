@@ -2,8 +2,9 @@
 //!
 //! - A connection whose gateway does not answer, or no longer knows it, is *silent*.
 //! - Sponsors answer for their sessions, or name the connections whose gateways have to be asked.
-//! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's word.
-//!   So some nodes on the machine of each unheard connection are asked too, and they look for it.
+//! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's
+//!   declaration. So some nodes on the machine of each unheard connection are also asked, and they
+//!   look for its process.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,14 +44,16 @@ impl Union {
     }
 }
 
-/// Someone whose references are unknown.
+/// A host, a connection or a pair of sponsors whose references are unknown, because it did not
+/// answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Absentee {
     Host(HostId),
     Session(SessionId),
 }
 
-/// Who asks, and when. Each host starts at its own home, so that no node is asked by every host.
+/// Which host is asking, and in which period. Each host starts at its own home, so that no node is
+/// asked by every host.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     pub host: HostId,
@@ -65,7 +68,7 @@ pub struct RootSet {
     pub witnesses: BTreeSet<NodeId>,
     /// How many gateways and sponsors were asked.
     pub parties: usize,
-    /// The answer of each pair of sponsors that has given one, less its roots.
+    /// The answer of each pair of sponsors that has given one, without its roots.
     sponsored: BTreeMap<Sponsors, Sponsored>,
     /// The hosts whose variables are being asked about.
     hosts: Vec<HostId>,
@@ -178,7 +181,7 @@ impl RootSet {
         absentees
     }
 
-    /// The silent sessions of these sponsors, or nothing if neither sponsor answered.
+    /// The silent sessions of these sponsors, or `None` if neither sponsor answered.
     fn silent_of(&self, sponsors: Sponsors) -> Option<impl Iterator<Item = SessionId>> {
         let others = self.sponsored.get(&sponsors)?.others.iter();
         Some(others.filter(|it| self.status(it) == Some(Status::Unknown)).map(|it| it.session))
@@ -220,18 +223,19 @@ impl RootSet {
         }
     }
 
-    /// Nothing if it was not asked about.
+    /// `None` if the holder was not asked about.
     pub fn status(&self, holder: &Holder) -> Option<Status> {
         let status = self.statuses.get(&(holder.session, holder.connection)).copied();
         if self.ended.contains(&holder.session) { Some(Status::Ended) } else { status }
     }
 
-    /// An operator can give nodes other machine names, so if none has this one, any may be on it.
+    /// An operator can give nodes other machine names. So if no node has this name, any node may be
+    /// on that machine.
     fn inspectors(&self, machine: &str, gateway: NodeId) -> Vec<NodeId> {
         let is_named = self.map.members.values().any(|member| member.machine == machine);
         let nodes = self.map.members.iter().filter(|(_, it)| it.machine == machine || !is_named);
         let mut nodes: Vec<_> = nodes.map(|(&node, _)| node).filter(|&it| it != gateway).collect();
-        // Proof comes with the next answer, so each node is asked twice running.
+        // The proof comes with a node's next answer, so each node is asked twice in a row.
         let first =
             (self.turn.host.0 as usize + self.turn.period / 2) * INSPECTORS % nodes.len().max(1);
         nodes.rotate_left(first);

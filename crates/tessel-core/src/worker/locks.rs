@@ -1,45 +1,58 @@
 //! Which locks a transaction asks for. Only progress rests on this, never safety.
 //!
-//! A first attempt takes none. After a conflict it takes the weakest that should see it through,
-//! and if it still keeps losing it takes every key for itself.
+//! A first attempt takes no locks. After a conflict the call takes the weakest locks that should
+//! let it commit. If it still keeps losing, it takes exclusive locks.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
 
-/// From this attempt on, no lock is shared,
+/// From this attempt on, every lock on a key that the call writes is exclusive, except on counts.
 const SOLE_FROM: u32 = 4;
-/// but on counts. A change to one most often loses to a sole lock, so on a busy count each that took
-/// one would drive many more to do the same. It first takes only those counts whose bounds it relies on,
+/// From this attempt on, so are the locks on the keys that it only reads, and on the counts whose
+/// bounds it relies on. This comes later because shared users of a key mostly lose to exclusive
+/// locks, so on a busy key each such lock would drive many more calls to take one.
 const SOLE_BOUNDS_FROM: u32 = 8;
-/// since one that it merely adds to is seldom why it lost.
+/// From this attempt on, so are the locks on the counts that it merely adds to, and on the bags and
+/// queues that it takes from. Those are seldom why it lost.
 const SOLE_CHANGES_FROM: u32 = 12;
-/// From this attempt on, it joins no batch.
+/// From this attempt on, the call joins no batch.
 const ALONE_FROM: u32 = 7;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
 
-/// One priority's standing, passed from each of its attempts to the next.
+/// The lock state of one call, passed from each of its attempts to the next.
 pub struct Locks {
     pub priority: Priority,
-    /// Counts from 1.
+    /// The attempt's number, from 1.
     pub attempt: u32,
     /// Whether some host may have a lock or a reservation for this priority.
     pub may_hold: bool,
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,
-    /// Whether one of them ran to its end, so that `changed` is a fair guess.
+    /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
     saw_the_end: bool,
     pops_lost: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
+    /// The keys that the body has read in this attempt, in order, if it takes locks.
+    reads: Vec<Key>,
 }
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, pops_lost, held) = Default::default();
-        Self { priority, attempt: 1, may_hold: false, changed, saw_the_end: false, pops_lost, held }
+        let (changed, pops_lost, held, reads) = Default::default();
+        Self {
+            priority,
+            attempt: 1,
+            may_hold: false,
+            changed,
+            saw_the_end: false,
+            pops_lost,
+            held,
+            reads,
+        }
     }
 
     /// Moves on to the next attempt, after a conflict.
@@ -48,6 +61,7 @@ impl Locks {
         self.changed.extend(changes.iter().map(|&(key, _)| key));
         self.saw_the_end |= saw_the_end;
         self.held.clear();
+        self.reads.clear();
     }
 
     /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
@@ -58,6 +72,33 @@ impl Locks {
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
     }
 
+    /// Notes that the body has turned to `key`.
+    pub fn note_read(&mut self, key: Key) {
+        if self.attempt > 1 {
+            self.reads.push(key);
+        }
+    }
+
+    /// How many reads have been noted in this attempt.
+    pub fn read_count(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// A branch that began after `earlier` reads has retried, so the call will not write what the
+    /// branch read. Gives up the exclusive locks on those keys, and returns them. Otherwise all the
+    /// calls that lost the last job of an urgent queue would each keep it locked while they took
+    /// another.
+    pub fn give_up_branch(&mut self, earlier: usize) -> Vec<Key> {
+        let mut keys = self.reads.split_off(earlier.min(self.reads.len()));
+        keys.retain(|key| {
+            self.attempt < ALONE_FROM
+                && self.held.get(key).is_some_and(|held| held.contains(Access::WRITE))
+                && self.held.remove(key).is_some()
+        });
+        keys.iter().for_each(|key| _ = self.changed.remove(key));
+        keys
+    }
+
     /// Makes an ask that is about to be sent.
     pub fn ask(&mut self, key: Key, want: Want) -> Ask {
         let lock = self.lock(key, &want);
@@ -66,7 +107,8 @@ impl Locks {
         Ask { key, want, lock }
     }
 
-    /// Asks for an item of the first of these that has one. An attempt with locks makes no guesses.
+    /// Asks for an item of the first of these bags or queues that has one. An attempt with locks
+    /// makes no speculative takes.
     pub fn speculative_takes(&mut self, heads: &[Key]) -> Vec<Ask> {
         let heads = if self.attempt == 1 { heads } else { &[] };
         heads.iter().map(|&head| self.ask(head, Want::SpeculativeTake)).collect()
@@ -87,9 +129,14 @@ impl Locks {
             // Consumers often lose an item to one another. A lock on "empty" would hold up every put.
             (2, Want::Item { .. }) => Lock::None,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
-            (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE)) => Lock::Shared,
+            (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
+            (..SOLE_BOUNDS_FROM, Want::Exact)
+                if self.saw_the_end && !self.changed.contains(&key) =>
+            {
+                Lock::Shared
+            }
             (SOLE_FROM.., _) => Lock::Exclusive,
-            // Two who share a key and then both write it would only collide again.
+            // Two calls that share a lock and then both write the key would only conflict again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,
             (_, Want::Lock(Access::WRITE)) => Lock::Exclusive,
             _ => Lock::Shared,
@@ -100,7 +147,7 @@ impl Locks {
     pub fn granted(&mut self, ask: &Ask, found: &Found) {
         let access = match (ask.lock, found) {
             (Lock::None, _) => return,
-            // "Short" wins no lock, and "empty" is an exact answer.
+            // An answer that the count is out of bounds grants no lock. "Empty" is an exact answer.
             (Lock::Shared, Found::Count(_)) if matches!(ask.want, Want::Within(_)) => return,
             (Lock::Shared, Found::Count(_)) => Access::READ,
             _ => access_of(ask),
@@ -126,7 +173,7 @@ impl Locks {
     }
 }
 
-/// The lock on its own key that an ask wins.
+/// The lock that an ask takes on its own key.
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,
