@@ -51,7 +51,9 @@ With that, 2 seeds in 4,000 were late, each for another reason:
 
 With those, 1 seed in 4,000 was late. In seed 2661 a watch arrived just before its key's change became
 durable, and the reply waited for the large entries that had been logged since. While large entries
-are in the log, such a version now goes ahead as soon as its own entry is durable.
+are in the log, such a version now goes ahead as soon as its own entry is durable. The story for that
+showed one more case, in which the large entry changes the same key again. So the versions that the
+key had before go ahead too. The leader finds them in its undo records.
 
 FIGURES
 

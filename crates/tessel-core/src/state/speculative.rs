@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tessel_wire::log::Mutation;
-use tessel_wire::{VarId, frame};
+use tessel_wire::{Cell, Key, VarId, frame};
 
 use super::{Chores, Fetch, Fetched, State, Undo};
 
@@ -85,6 +85,17 @@ impl SpeculativeState {
     /// How far the mutations are durable.
     pub fn durable(&self) -> Position {
         self.durable
+    }
+
+    /// The changes to `key` that are not yet durable, oldest first: the position of each, and the
+    /// cell that it replaced.
+    pub fn replaced_cells(&self, key: Key) -> impl Iterator<Item = (Position, &Cell)> {
+        let durable = (self.durable.0 - self.settled.0) as usize;
+        let undo = self.undo.range(durable..).zip(self.durable.0 + 1..);
+        undo.filter_map(move |(undo, at)| match undo {
+            Undo::Mutation(Mutation::Cell(it, old)) if *it == key => Some((Position(at), old)),
+            _ => None,
+        })
     }
 
     /// The size of the mutations that have not been handed to the log.

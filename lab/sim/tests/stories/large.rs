@@ -108,9 +108,10 @@ fn decisions_go_ahead() {
     assert!(Rule::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
 }
 
-/// A watch arrives when its key's change is not yet durable, and has a large entry behind it.
+/// A watch arrives when its key's change is not yet durable, and has a large entry behind it,
+/// which changes the key again.
 #[test]
-fn a_new_watch_waits_only_for_its_own_keys_change() {
+fn a_new_watch_waits_only_for_its_keys_first_change() {
     let delay_of_wakeup = || {
         let (mbit_per_second, flag) = (Some(50), A.var.at(1));
         let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);

@@ -116,7 +116,7 @@ impl Watches {
         }
         let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
         if is_new && is_log_slow {
-            self.announce_when_durable(asker.node, &versions, step.now, participant);
+            self.announce_when_durable(asker.node, &versions, step, participant);
         }
         self.reply_with_versions(asker, versions, is_new, step, participant);
     }
@@ -141,25 +141,45 @@ impl Watches {
         let version = |key| Change { stands: true, ..current(key, asker, step) };
         let versions: Vec<_> = keys.into_iter().map(version).collect();
         if is_new && is_log_slow {
-            self.announce_when_durable(asker.node, &versions, step.now, participant);
+            self.announce_when_durable(asker.node, &versions, step, participant);
         }
         self.reply_with_versions(asker, versions, is_new, step, participant);
     }
 
     /// Makes news of each version that is not yet durable, to be sent as soon as it is. The reply waits
     /// for the whole log, and so for the large entries that came after the version's own.
+    ///
+    /// The version's own entry may be large too. So the key's durable version goes ahead as well, and
+    /// then that of its next change.
     fn announce_when_durable(
         &mut self,
         node: NodeId,
         versions: &[Change],
-        now: Time,
+        step: &Step,
         participant: &Participant,
     ) {
         for &change in versions.iter().filter(|_| Rule::DurableVersionsGoAhead.kept()) {
-            if let Some(position) = participant.durable_at(change.version) {
+            let Some(last) = participant.durable_at(change.version) else { continue };
+            let mut announce = |position, change| {
                 let place = self.for_disk.partition_point(|it| it.0 <= position);
-                self.for_disk.insert(place, (position, node, now, (unnamed(change), None)));
+                self.for_disk.insert(place, (position, node, step.now, (unnamed(change), None)));
+            };
+            let is_table = step.state().table(change.key.var).is_some();
+            let mut written_at = None;
+            for (replaced_at, cell) in step.speculative.replaced_cells(change.key).take(2) {
+                let now = participant.is_durable(cell.version).then(|| step.speculative.durable());
+                // The version of an empty value in a table may be only that of the last purge.
+                if let Some(position) = written_at.or(now)
+                    && !(is_table && cell.content.weight() == 0)
+                {
+                    announce(
+                        position,
+                        Change { version: cell.version, is_purged: false, ..change },
+                    );
+                }
+                written_at = Some(replaced_at);
             }
+            announce(last, change);
         }
     }
 
