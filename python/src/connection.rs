@@ -36,7 +36,7 @@ pub struct Connection(Local<Open>);
 
 struct Open {
     session: Arc<Session>,
-    holder: Mutex<Option<Arc<Holder>>>,
+    holder: Mutex<Option<holds::Enlisted>>,
     background: Mutex<Option<JoinHandle<()>>>,
     _close_on_drop: DropGuard,
 }

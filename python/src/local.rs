@@ -38,6 +38,12 @@ pub fn release_ancestors() {
     holds::release_ancestors();
 }
 
+/// See [`tessel::binding::prepare_to_exit`].
+#[pyfunction]
+pub fn prepare_to_exit() {
+    tessel::binding::prepare_to_exit();
+}
+
 /// Something that only the process that made it may use or drop.
 pub struct Local<T> {
     generation: u32,

@@ -185,26 +185,26 @@ def _connect_soon() -> None:
         timer = threading.Timer(_CHILD_CONNECTS_SECONDS, _connect_all)
         timer.daemon = True
         timer.start()
-    else:
-        _native.release_ancestors()
 
 
 def _connect_all() -> None:
-    is_enrolled = True
+    enrolled, must_retry = False, False
     for client in list(_clients):
         try:
             client._connection().enrol().wait(False)
+            enrolled = True
         except Error:
-            # One that is closed, or has no node to dial, can make no call and needs no variable.
-            is_enrolled &= client._closed or not client._routes
-    if is_enrolled:
-        _native.release_ancestors()
-    else:
+            must_retry |= not client._closed and bool(client._routes)
+    # A child with no connection still has its handles, so its ancestors go on keeping them.
+    if must_retry:
         _connect_soon()
+    elif enrolled:
+        _native.release_ancestors()
 
 
 @atexit.register
 def _close_all() -> None:
+    _native.prepare_to_exit()
     for client in list(_clients):
         client._close()
 

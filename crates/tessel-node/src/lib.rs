@@ -35,7 +35,7 @@ pub use call::{CallError, fetch_map, with_advice};
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};
 pub use listener::Listener;
-pub use liveness::LivenessLock;
+pub use liveness::{LivenessLock, at_exit};
 pub use node::{Config, Node};
 pub use process::worker_process;
 pub use restoring::Restoring;

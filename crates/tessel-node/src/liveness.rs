@@ -68,6 +68,12 @@ impl Drop for LivenessLock {
     }
 }
 
+/// Has `hook` run if the process ends by C's `exit`, as it does on returning from `main`.
+pub fn at_exit(hook: extern "C" fn()) {
+    // SAFETY: it only keeps the pointer, and calls it before the code that it points to is unloaded.
+    _ = unsafe { libc::atexit(hook) };
+}
+
 /// Runs a locking command on the byte that `number` names. Returns the kind of lock that it reports.
 fn control(file: &File, command: i32, kind: i32, number: u64) -> io::Result<i32> {
     // SAFETY: it is a struct of integers, for which zero is valid.

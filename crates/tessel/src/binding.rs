@@ -9,6 +9,7 @@ pub use tessel_node::LivenessLock;
 use tessel_wire::{Key, Value};
 
 use crate::handle::EXTENSION;
+pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Tessel, Tx, value};
 
@@ -115,6 +116,11 @@ impl Holder {
         // The node must hear of it even if the program makes no call.
         self.1.leave_unattended();
         Some(held)
+    }
+
+    /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.
+    pub fn is_sure_of(&self, handle: &AnyHandle) -> bool {
+        self.1.worker.is_sure_of(handle.id().var)
     }
 
     /// The lock that shows that this connection lasts. A forked child inherits a share of it.

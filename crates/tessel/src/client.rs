@@ -23,6 +23,7 @@ use tracing::Instrument;
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
 use crate::kinds::Directories;
+use crate::link::anchor::Anchor;
 use crate::link::{self, Link, Routes};
 use crate::tx::Notes;
 use crate::{
@@ -45,20 +46,20 @@ pub struct Tessel {
     home: HostId,
 }
 
-/// What clones share. Dropping it ends the session, and then stops the node.
+/// What clones share. Dropping it ends the session, unless a handle needs that, and then stops the node.
 struct Session {
     link: Arc<Link>,
     welcome: Arc<Welcome>,
     directories: Arc<Directories>,
     task: JoinHandle<()>,
     node: Option<Arc<Node>>,
+    anchor: Arc<Anchor>,
     _listed: Listed,
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.link.close();
-        self.task.abort();
+        self.anchor.let_go();
     }
 }
 
@@ -87,14 +88,22 @@ impl Tessel {
     }
 
     /// Gives up this clone. If it is the last, ends the connection, and stops this program's node
-    /// if it has one. The handles that came through it no longer keep their variables.
+    /// if it has one.
+    ///
+    /// The handles that came through it still keep their variables, and work with any other connection.
+    /// For that the library stays connected until the last of them is dropped, or the process exits.
     ///
     /// Dropping does the same, but does not wait to be heard, so hosts may go on remembering the
     /// outcomes of the last few commits.
     pub async fn close(self) {
         let Some(mut session) = Arc::into_inner(self.session) else { return };
-        session.link.close();
-        _ = timeout(FAREWELL, &mut session.task).await;
+        if session.anchor.is_needed() {
+            // The session's releases go ahead of this.
+            _ = timeout(FAREWELL, session.link.worker.request(Request::Ping)).await;
+        } else {
+            session.link.close();
+            _ = timeout(FAREWELL, &mut session.task).await;
+        }
         if let Some(node) = session.node.take() {
             node.stop();
             if let Ok(Err(error)) = spawn_blocking(move || node.wait()).await {
@@ -109,6 +118,7 @@ impl Tessel {
         let task = scopeguard::guard(task, |task| task.abort());
         let welcome = link.worker.ready().await.map_err(Error::from_core)?;
         let task = scopeguard::ScopeGuard::into_inner(task);
+        let anchor = Anchor::new(&link);
         let _listed = Listed::new(welcome.cluster, &link.worker);
         Ok(Self {
             home: welcome.home,
@@ -118,6 +128,7 @@ impl Tessel {
                 welcome,
                 task,
                 node,
+                anchor,
                 _listed,
             }),
         })

@@ -84,6 +84,37 @@ fn what_names_and_handles_reach_stays_across_a_restart_and_the_rest_goes() {
 }
 
 #[test]
+fn a_handle_outlasts_its_connection_and_then_lets_go() {
+    let (mut rig, other) = start(3);
+    let (closed, dropped) = [(); 2].map(|()| Tessel::connect(rig.addresses()).unwrap()).into();
+    let vars = [closed.var(1).unwrap(), dropped.var(2).unwrap()];
+    closed.close();
+    drop(dropped);
+    (0..2).for_each(|_| outlast_garbage(&rig, &other));
+    rig.kill_all();
+    rig.start().unwrap();
+    outlast_garbage(&rig, &other);
+    let read = other.atomically(|tx| Ok([vars[0].read(tx).wait()?, vars[1].read(tx).wait()?]));
+    assert_eq!(read.unwrap(), [1, 2]);
+    vars.map(|var| var.id()).into_iter().for_each(|id| becomes(&rig, id, Gone));
+}
+
+#[test]
+fn a_handle_that_was_decoded_with_no_connection_is_held_by_the_next() {
+    let (rig, tessel) = start(1);
+    let var = tessel.var(1).unwrap();
+    tessel.register("kept", &var).unwrap();
+    let sent = var.erase().to_dynamic();
+    drop((var, tessel));
+    let received = tessel::AnyHandle::from_dynamic(&sent).unwrap();
+    let tessel = Tessel::connect(rig.addresses()).unwrap();
+    eventually("it is held", || why(&rig, received.id())["holders"][0]["pid"].as_u64());
+    tessel.unregister("kept").unwrap();
+    (0..2).for_each(|_| outlast_garbage(&rig, &tessel));
+    becomes(&rig, received.id(), Live);
+}
+
+#[test]
 fn a_variable_that_only_an_arrays_fill_refers_to_stays() {
     let (rig, tessel) = start(1);
     let array = tessel.array(1_000, tessel.var(7).unwrap()).unwrap();

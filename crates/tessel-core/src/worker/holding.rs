@@ -26,7 +26,12 @@ impl Worker {
     /// Otherwise something else must keep the variable until [`Self::enrol_holds`] returns, or a
     /// call that uses the variable does.
     pub fn hold(&self, var: VarId) -> Hold {
-        self.update(|session, _| session.holds.adopt(var))
+        self.update(|session, _| session.holds.adopt(var)).anchored(self.0.driver.anchor())
+    }
+
+    /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
+    pub fn is_sure_of(&self, var: VarId) -> bool {
+        self.session().holds.is_settled(var)
     }
 
     /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.

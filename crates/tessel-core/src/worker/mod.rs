@@ -46,7 +46,7 @@ pub use self::error::{Error, Failure, Stop};
 pub use self::operations::OperationId;
 pub use self::resolve::Resolution;
 use self::session::Session;
-pub use self::session::{Forking, Hold, Kind};
+pub use self::session::{Anchor, Forking, Hold, Kind};
 pub use self::tx::Tx;
 pub use self::work_queue::{Claim, Lease, WorkQueue};
 use crate::Time;
@@ -64,6 +64,11 @@ pub trait Driver: Send + Sync + 'static {
 
     /// The process that the worker is in, so that a node can one day tell that it is gone.
     fn process(&self) -> Process;
+
+    /// Something that keeps the session from ending. Each [`Hold`] that the program has owns one.
+    fn anchor(&self) -> Option<Anchor> {
+        None
+    }
 }
 
 /// What the driver is to do after a poll.

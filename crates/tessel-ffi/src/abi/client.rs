@@ -42,7 +42,7 @@ pub struct Client {
 struct Connection {
     tessel: Tessel,
     /// While this lasts, the connection holds the variables that the process has handles on.
-    _holder: Arc<Holder>,
+    _holder: holds::Enlisted,
 }
 
 impl Client {
@@ -210,7 +210,8 @@ impl Client {
         let jobs = self.jobs.lock().take().unwrap_or_default();
         jobs.values().for_each(|job| job.lock(&self.completions).close());
         let connection = self.connection.lock().take();
-        if let Some(Connection { tessel, .. }) = connection {
+        if let Some(Connection { tessel, _holder: enlisted }) = connection {
+            drop(enlisted);
             tessel.close().await;
         }
     }

@@ -9,11 +9,12 @@ mod id;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
+use holding::Keeper;
 pub use id::{Id, Kind};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteArray;
-use tessel_core::worker::{Hold, Worker};
+use tessel_core::worker::Worker;
 use tessel_wire::{ClusterId, HostId, VarId};
 
 use crate::{Dynamic, Error, Result};
@@ -47,12 +48,12 @@ pub(crate) mod sealed {
 pub struct AnyHandle {
     cluster: ClusterId,
     id: Id,
-    _hold: Option<Hold>,
+    _hold: Option<Keeper>,
 }
 
 impl AnyHandle {
     pub(crate) fn new(cluster: ClusterId, id: Id, worker: &Worker) -> Self {
-        Self { cluster, id, _hold: Some(worker.hold(id.var)) }
+        Self { cluster, id, _hold: Some(Keeper::Now(worker.hold(id.var))) }
     }
 
     /// One that keeps nothing from being reclaimed.
@@ -61,7 +62,7 @@ impl AnyHandle {
     }
 
     fn held(self) -> Self {
-        Self { _hold: holding::hold(self.cluster, self.id.var), ..self }
+        Self { _hold: Some(holding::hold(self.cluster, self.id.var)), ..self }
     }
 
     /// What sort of thing it points at.

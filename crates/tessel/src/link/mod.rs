@@ -9,6 +9,7 @@
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
 //! What it sends on one connection therefore goes out in order, and never on another.
 
+pub(crate) mod anchor;
 mod dial;
 mod keeper;
 mod scout;
@@ -25,6 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use anchor::Anchor;
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
 use keeper::Errand;
@@ -33,13 +35,14 @@ use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
-use tessel_core::worker::{Driver, Worker};
+use tessel_core::worker::{self, Driver, Worker};
 use tessel_node::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
 use tessel_wire::{HostId, Secret, frame};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
+use tokio::task::AbortHandle;
 
 /// A buffer that one large message has stretched beyond this is freed once it is empty.
 const KEPT_BYTES: usize = 64 << 10;
@@ -66,6 +69,10 @@ pub(crate) struct Link {
     minded: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
     pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
+    task: Mutex<Option<AbortHandle>>,
+    anchor: OnceLock<Weak<Anchor>>,
+    /// Whether the session is kept only for its handles.
+    lingers: AtomicBool,
 }
 
 #[derive(Default)]
@@ -99,6 +106,9 @@ impl Link {
             unreachable: watch::Sender::default(),
             minded: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
+            task: Mutex::default(),
+            anchor: OnceLock::new(),
+            lingers: AtomicBool::new(false),
         })
     }
 
@@ -285,6 +295,10 @@ impl Driver for Hooks {
 
     fn process(&self) -> Process {
         self.process.clone()
+    }
+
+    fn anchor(&self) -> Option<worker::Anchor> {
+        Some(self.link.upgrade()?.anchor.get()?.upgrade()?)
     }
 }
 

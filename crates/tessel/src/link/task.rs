@@ -1,10 +1,11 @@
 //! The task that serves a link: it reads, reconnects, keeps time, and clears a clogged socket.
 
 use std::convert::Infallible;
-use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
@@ -13,9 +14,9 @@ use socket2::Socket;
 use tessel_core::Time;
 use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;
-use tokio::select;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, sleep_until};
+use tokio::{runtime, select};
 
 use super::dial::{Dialled, await_return, backoff};
 use super::scout::await_detour;
@@ -30,15 +31,58 @@ const SETTLED: Duration = Duration::from_millis(200);
 /// Makes the first connection, and starts the task. It ends once the link is closed.
 pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<()>> {
     let first = routes.dial().await?;
+    let (spawner, routes) = (link.clone(), Arc::new(routes));
     // If the runtime is shut down, calls must fail rather than wait for ever.
-    let link = scopeguard::guard(link, |link| link.close());
-    Ok(tokio::spawn(async move {
-        select! {
-            biased;
-            () = stay_connected(&link, &routes, first) => {}
-            never = seldom(flush_when_due(&link)) => match never {},
+    let served = scopeguard::guard((link, routes), |(link, routes)| {
+        match link.lingers.load(Ordering::SeqCst) {
+            true => linger(link, routes),
+            false => link.close(),
         }
-    }))
+    });
+    let task = tokio::spawn(async move { serve(&served.0, &served.1, first).await });
+    *spawner.task.lock() = Some(task.abort_handle());
+    Ok(task)
+}
+
+async fn serve(link: &Link, routes: &Routes, first: Dialled) {
+    select! {
+        biased;
+        () = stay_connected(link, routes, first) => {}
+        never = seldom(flush_when_due(link)) => match never {},
+    }
+}
+
+/// Serves a session that has outlasted its runtime, from a thread of its own. Its last handles are usually
+/// dropped a moment later, and the old connection can still carry a goodbye, so that is left open at first.
+fn linger(link: Arc<Link>, routes: Arc<Routes>) {
+    const GRACE: Duration = Duration::from_secs(1);
+    let is_closed = |link: &Link| link.outbox.lock().closing;
+    if is_closed(&link) {
+        return;
+    }
+    let take_over = move || {
+        let began = Instant::now();
+        while began.elapsed() < GRACE && !is_closed(&link) {
+            thread::sleep(GRACE / 50);
+        }
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let resumed = link.clone();
+        let task = runtime.spawn(async move {
+            resumed.then_flush(|| resumed.disconnected());
+            let first = reconnect(&resumed, &routes, None, false, 0).await;
+            serve(&resumed, &routes, first).await
+        });
+        *link.task.lock() = Some(task.abort_handle());
+        if !is_closed(&link) {
+            _ = runtime.block_on(task);
+        }
+        io::Result::Ok(())
+    };
+    if let Err(error) = thread::Builder::new().name("tessel-linger".into()).spawn(take_over) {
+        tracing::warn!(
+            "could not start a thread, so handles may keep more than they need: {error}"
+        );
+    }
 }
 
 /// Flushes after the tasks that were ready to run have had their say, so that they share a write.

@@ -108,6 +108,11 @@ impl Enrolments {
         self.adopted.remove(&var);
     }
 
+    /// Whether the adoption of `var` is yet to be acknowledged.
+    pub fn is_adopted(&self, var: VarId) -> bool {
+        self.adopted.contains_key(&var)
+    }
+
     /// The count of adoptions so far.
     pub fn adoptions(&self) -> u64 {
         self.adoptions

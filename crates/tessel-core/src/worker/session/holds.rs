@@ -10,6 +10,7 @@
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
 use std::collections::BTreeSet;
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -30,7 +31,17 @@ const BEATS_TO_A_PING: u32 = 6;
 
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
-pub struct Hold(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
+#[expect(dead_code, reason = "both are only counted")]
+pub struct Hold(Arc<()>, Option<Anchor>);
+
+/// See [`Driver::anchor`](crate::worker::Driver::anchor).
+pub type Anchor = Arc<dyn std::fmt::Debug + Send + Sync + UnwindSafe + RefUnwindSafe>;
+
+impl Hold {
+    pub(crate) fn anchored(self, anchor: Option<Anchor>) -> Self {
+        Self(self.0, anchor)
+    }
+}
 
 /// Says that a fork is under way. While this lasts, the child may inherit any new hold too.
 #[derive(Debug)]
@@ -91,7 +102,7 @@ impl Holds {
         for child in self.children.iter_mut().filter(|child| child.forking.strong_count() > 0) {
             child.inherited.push((var, count.clone()));
         }
-        Hold(count.clone())
+        Hold(count.clone(), None)
     }
 
     pub fn is_uncommitted(&self, var: VarId) -> bool {
@@ -127,6 +138,12 @@ impl Holds {
             true => BTreeSet::new(),
             false => vars.filter(|var| self.unconfirmed.contains(var)).collect(),
         }
+    }
+
+    /// Whether `var` is held, and some host has accepted that.
+    pub fn is_settled(&self, var: VarId) -> bool {
+        let is_pending = self.unconfirmed.contains(&var) || self.enrolments.is_adopted(var);
+        self.held.contains_key(&var) && !is_pending
     }
 
     pub fn confirm(&mut self, vars: impl Iterator<Item = VarId>) {

@@ -32,7 +32,7 @@ use self::deferred::DeferredReads;
 pub use self::enrolments::Use;
 use self::health::Health;
 use self::holds::Holds;
-pub use self::holds::{Forking, Hold};
+pub use self::holds::{Anchor, Forking, Hold};
 use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
