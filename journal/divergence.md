@@ -49,7 +49,7 @@ Tessel hashes a clone, as CockroachDB does, and checks after each start and ever
 | an array of 30 million counters, all written | 5 µs | 1.3 s |
 | a million lone variables | 5 µs | 0.14 s |
 
-A replica rests 100 times as long as it hashed, so a large host is checked less often than each minute and costs at most 1% of a core.
+A replica rests 300 times as long as it hashed, so a large host is checked less often than each minute, and a node's three replicas cost at most 1% of a core.
 After a restart it rests 10 times as long.
 
 ## What a divergent replica does

@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessel_core::Time;
+use tessel_core::reclaim::Pace;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Costs, Fault, Step, World, ms, us};
+use tessel_sim::{Comeback, Costs, Fault, Hardware, Step, World, ms, us};
 use tessel_wire::reclaim::Residence;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 
@@ -32,7 +33,12 @@ struct Warehouse {
 
 impl Warehouse {
     fn new(costs: Costs) -> Verdict<Self> {
-        let mut world = World::ready(NODES, WORKERS + 1, 0)?;
+        Self::collecting_at(Pace::default(), costs)
+    }
+
+    fn collecting_at(pace: Pace, costs: Costs) -> Verdict<Self> {
+        let mut world =
+            World::ready_on(Hardware { pace, ..Hardware::plain(NODES, WORKERS + 1) }, 0)?;
         let shape = Shape::Array { len: BINS, fill: Content::Count(1000) };
         let create = |host| Create(HostId(host), shape.clone());
         let bins = world.create(0, Vec::from_iter((1..=NODES as u32).map(create)))?;
@@ -143,6 +149,37 @@ fn garbage_is_collected_under_overload() -> Verdict {
         warehouse.world.complete(0, [Set(link)])?;
         warehouse.offer(2 * capacity, 45);
         assert_eq!(warehouse.world.residence(garbage), Residence::Gone);
+    }
+    Ok(())
+}
+
+/// At the pace of `tessel torture`, where P5's five minutes are 15 periods. Each collection has many parties to ask.
+#[test]
+fn overload_does_not_make_collections_late() -> Verdict {
+    let pace = Pace(ms(250));
+    for costs in [SLOW_NETWORK, SLOW_CORES] {
+        let mut warehouse = Warehouse::collecting_at(pace, costs)?;
+        let links = Vec::from_iter(
+            (0..NODES as u32).map(|nth| (VarId::root(HostId(1)).at(nth.into()), HostId(nth + 1))),
+        );
+        let mut garbage = Vec::new();
+        for (worker, &(link, host)) in links.iter().enumerate() {
+            garbage.extend(warehouse.world.create(worker, [Link(link, host)])?);
+        }
+        let rate = 4 * warehouse.capacity();
+        warehouse.offer(rate, 2);
+        let unlink =
+            warehouse.world.call(WORKERS, Vec::from_iter(links.iter().map(|it| Set(it.0))));
+        while warehouse.world.history().calls[unlink].end.is_none() {
+            warehouse.offer_for(rate, ms(10));
+        }
+        let (start, limit) = (warehouse.world.now(), 15 * pace.0);
+        while garbage.iter().any(|&var| warehouse.world.residence(var) != Residence::Gone) {
+            warehouse.offer_for(rate, ms(50));
+        }
+        let took = warehouse.world.now() - start;
+        println!("{took:?}");
+        assert!(took <= limit, "garbage was kept for {took:?}");
     }
     Ok(())
 }

@@ -145,6 +145,8 @@ pub enum Sweep {
     Spill(Vec<VarId>),
     /// Brings spilled variables back into memory.
     Load(Vec<VarId>),
+    /// Stops suspecting variables that have been deleted, and that the host's own garbage referred to.
+    Forget(Vec<VarId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

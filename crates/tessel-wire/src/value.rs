@@ -21,9 +21,21 @@ enum Repr {
         len: u8,
         bytes: [u8; INLINE_BYTES],
     },
+    /// One reference and little else, in an allocation of 64 bytes.
+    Handle(triomphe::Arc<Handle>),
     /// One reference and the bytes, in one allocation. The links of lists and trees are like this.
     Link(ThinArc<VarId, u8>),
     Shared(Arc<Shared>),
+}
+
+/// The libraries encode a handle in 36 bytes, so this has room for a short list or an option around one.
+const HANDLE_BYTES: usize = 39;
+
+#[derive(PartialEq, Eq)]
+struct Handle {
+    var: VarId,
+    len: u8,
+    bytes: [u8; HANDLE_BYTES],
 }
 
 #[derive(PartialEq, Eq)]
@@ -35,7 +47,12 @@ struct Shared {
 impl Value {
     pub fn new(bytes: &[u8], refs: Vec<VarId>) -> Self {
         if let [var] = refs[..] {
-            return Self(Repr::Link(ThinArc::from_header_and_slice(var, bytes)));
+            if bytes.len() > HANDLE_BYTES {
+                return Self(Repr::Link(ThinArc::from_header_and_slice(var, bytes)));
+            }
+            let mut handle = Handle { var, len: bytes.len() as u8, bytes: [0; HANDLE_BYTES] };
+            handle.bytes[..bytes.len()].copy_from_slice(bytes);
+            return Self(Repr::Handle(handle.into()));
         }
         if bytes.len() > INLINE_BYTES || !refs.is_empty() {
             return Self(Repr::Shared(Arc::new(Shared { bytes: bytes.into(), refs: refs.into() })));
@@ -48,6 +65,7 @@ impl Value {
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {
             Repr::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Repr::Handle(handle) => &handle.bytes[..usize::from(handle.len)],
             Repr::Link(link) => &link.slice,
             Repr::Shared(shared) => &shared.bytes,
         }
@@ -56,6 +74,7 @@ impl Value {
     pub fn refs(&self) -> &[VarId] {
         match &self.0 {
             Repr::Inline { .. } => &[],
+            Repr::Handle(handle) => std::slice::from_ref(&handle.var),
             Repr::Link(link) => std::slice::from_ref(&link.header.header),
             Repr::Shared(shared) => &shared.refs,
         }

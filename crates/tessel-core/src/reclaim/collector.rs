@@ -52,6 +52,8 @@ pub struct Collector {
     /// When this period began, and when to begin the next.
     began: Time,
     due: Time,
+    /// When the last period began that had no work left over from the one before.
+    busy_since: Time,
     /// Whether there is work that needs no response. No work is done before `rests_until`.
     has_work: bool,
     rests_until: Time,
@@ -82,6 +84,7 @@ impl Collector {
             exchange,
             stage: Stage::Resting,
             began: now,
+            busy_since: now,
             // Hosts that are elected together do not collect together.
             due: now + pace.0 * (2 + host.0 * 5 % 13) / 16,
             has_work: false,
@@ -124,12 +127,16 @@ impl Collector {
         if now < self.next_work() {
             return None;
         }
-        self.rests_until = now
-            + if site.gateway.has_spare_budget() || self.urgency(pace, now) == Urgency::Due {
-                timing::COLLECTOR_REST
-            } else {
-                timing::COLLECTOR_LONG_REST
-            };
+        let is_due = self.urgency(pace, now) == Urgency::Due;
+        self.rests_until = match (site.gateway.has_spare_budget(), is_due) {
+            // The node still serves whatever has arrived between one slice and the next.
+            (true, true) => now,
+            (true, false) | (false, true) => now + timing::COLLECTOR_REST,
+            (false, false) => now + timing::COLLECTOR_LONG_REST,
+        };
+        if let Stage::Collecting(collection) = &mut self.stage {
+            collection.is_hurried |= is_due;
+        }
         if site.leader(self.host).is_none() {
             self.rests_until = now + pace.retry();
             return None;
@@ -140,10 +147,14 @@ impl Collector {
         matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
     }
 
-    /// Garbage may need several collections in a row, so each gives way for only half of its period.
+    /// Garbage may need several collections in a row, so a period's work gives way for only half of it.
     fn urgency(&self, pace: Pace, now: Time) -> Urgency {
-        let is_late = now - self.began > pace.0 / 2 || now < self.hurried_until;
-        if is_late { Urgency::Due } else { Urgency::Early }
+        let is_resting = matches!(self.stage, Stage::Resting) && now >= self.hurried_until;
+        if is_resting || now - self.busy_since <= pace.0 / 2 {
+            Urgency::Early
+        } else {
+            Urgency::Due
+        }
     }
 
     fn next_work(&self) -> Time {
@@ -164,6 +175,7 @@ impl Collector {
                 self.absentees.retain(|_, (_, period)| *period + 1 >= self.periods);
                 if now >= self.hurried_until {
                     (self.exchange, self.frontier) = Default::default();
+                    self.busy_since = now;
                 }
                 if !step.speculative.state().exports().is_empty() {
                     leader.participant().log_time(&mut step);

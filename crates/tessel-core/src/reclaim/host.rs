@@ -9,10 +9,10 @@
 use std::collections::BTreeMap;
 
 use imbl::OrdMap;
-use tessel_wire::log::Mutation;
+use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::{
-    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Sponsored,
-    Sponsors, Status, Sweep, Validated,
+    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Residence,
+    Sponsored, Sponsors, Status, Sweep, Validated,
 };
 use tessel_wire::{ClusterMap, Content, HostId, NodeId, RequestId, Timestamp, VarId, frame};
 
@@ -269,10 +269,26 @@ fn account_for(
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     // A commit that is bound to abort can use garbage. It must find it there until it has.
     let in_doubt = leader.participant().in_doubt();
-    let spare = |vars: Vec<VarId>| vars.into_iter().filter(|var| !in_doubt.contains(var)).collect();
+    let spare = |mut vars: Vec<VarId>, step: &mut Step| {
+        let spared = Vec::from_iter(vars.extract_if(.., |var| in_doubt.contains(var)));
+        if !spared.is_empty() {
+            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(spared)));
+        }
+        vars
+    };
     match sweep {
-        Sweep::Free(vars, clock) => leader.free(spare(vars), clock.min(Timestamp::LIMIT), step),
-        Sweep::Spill(vars) => step.speculative.mutation(Mutation::Sleep(spare(vars))),
+        Sweep::Free(vars, clock) => {
+            leader.free(spare(vars, step), clock.min(Timestamp::LIMIT), step)
+        }
+        Sweep::Spill(vars) => {
+            let vars = spare(vars, step);
+            step.speculative.mutation(Mutation::Sleep(vars))
+        }
+        Sweep::Forget(mut vars) => {
+            // Deleting a variable that is not here does nothing but clear it of suspicion.
+            vars.retain(|&var| step.speculative.state().heap().residence(var) == Residence::Gone);
+            step.speculative.mutation(Mutation::Free(vars))
+        }
         Sweep::Load(vars) => _ = wake_dormant(vars.into_iter(), step),
     }
 }

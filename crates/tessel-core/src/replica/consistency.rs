@@ -28,9 +28,9 @@ use crate::disk::DiskJob;
 use crate::node::Effect;
 use crate::timing;
 
-/// A periodic check waits this many times as long as the last hashing took, so that a large state
-/// costs 1% of a core. One that follows a restart waits less.
-const REST_FACTOR: u64 = 100;
+/// A periodic check waits this many times as long as the last hashing took, so that a node's three
+/// replicas cost 1% of a core, however large. One that follows a restart waits less.
+const REST_FACTOR: u64 = 300;
 const URGENT_REST_FACTOR: u64 = 10;
 
 /// The number under which a follower passes on an earlier term's verdict. Checks start from 1.

@@ -101,7 +101,8 @@ impl Living {
         };
         if variables.len() == variables.capacity() {
             // Doubling would leave a quarter of the room unused.
-            variables.reserve_exact(1 + variables.len() / 4);
+            let room = u64::BITS as usize - variables.len();
+            variables.reserve_exact(room.min(1 + variables.len() / 4));
         }
         variables.insert(at, live);
         packed.bitmap |= bit;

@@ -5,7 +5,8 @@
 //! - The list of a variable's referrers only grows, until the variable is deleted.
 //! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference to
 //!   it is removed, or is added in a way that could close a cycle. What a new variable holds from the
-//!   start can close one only if it refers to a variable that was made after it.
+//!   start can close one only if it refers to a variable that was made after it. Workers send such a reference as
+//!   a write, except among variables that they make together on one host.
 //! - Taking a mutation back never removes a suspect, so replicas may differ in having extra ones.
 
 use std::iter::{from_fn, once};
@@ -110,6 +111,7 @@ impl References {
     pub(super) fn add_initial(&mut self, var: VarId, source: Source, refs: &[VarId]) {
         // A worker's numbering of variables carries over from the serial number into the maker.
         let is_later = |to: VarId| match to.maker.wrapping_sub(var.maker) {
+            _ if to.host != var.host => false,
             0 => to.serial >= var.serial,
             later => later == 1,
         };

@@ -172,11 +172,21 @@ impl Changes {
         cells.chain(heads).filter(|(key, _)| !self.created.contains_key(&key.var))
     }
 
+    /// Whether a change to a new variable refers to a new one. It is then sent as a write, and not as
+    /// the variable's first value, since a host looks for cycles only where references are written.
+    fn may_close_cycle(&self, change: &Change) -> bool {
+        let refs = change.value().map_or(&[][..], Value::refs);
+        refs.iter().any(|var| self.created.contains_key(var))
+    }
+
     /// Each host's creates and writes. None at all if the attempt is read-only.
     pub fn parts(&self, view: &View) -> BTreeMap<HostId, Part> {
         let mut parts = BTreeMap::<HostId, Part>::new();
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
+                (Shape::One(_), Some(change)) if self.may_close_cycle(change) => {
+                    Shape::One(Content::Value(Value::default()))
+                }
                 (Shape::One(first), Some(change)) => Shape::One(change.applied_to(first)),
                 (Shape::Timer(_), Some(Change::Set(cell))) => Shape::Timer(cell.clone()),
                 _ => shape.clone(),
@@ -185,8 +195,12 @@ impl Changes {
         }
         let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
         for (&key, change) in &self.cells {
+            let is_in_shape = match self.created(key.var) {
+                Some(Shape::One(_)) => !self.may_close_cycle(change),
+                shape => matches!(shape, Some(Shape::Timer(_))),
+            };
             match change {
-                _ if matches!(self.created(key.var), Some(Shape::One(_) | Shape::Timer(_))) => {}
+                _ if is_in_shape => {}
                 Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
                 Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
             }

@@ -1,5 +1,6 @@
 //! The ids that a worker makes up. None needs a message, and none is ever made twice.
 
+use rustc_hash::FxHashMap;
 use tessel_wire::{HostId, Priority, Secret, SessionId, Timestamp, TxId, VarId};
 
 use crate::{Clock, Time};
@@ -8,7 +9,8 @@ pub struct Names {
     pub session: SessionId,
     pub secret: Secret,
     maker: u64,
-    variables_made: u64,
+    /// Each host's variables are numbered apart, so that they fill their [`Block`](tessel_wire::Block)s.
+    variables_made: FxHashMap<HostId, u64>,
     /// Follows every timestamp that the session hears of.
     pub clock: Clock,
 }
@@ -18,7 +20,13 @@ impl Names {
         // Everyone sees the session and the maker, so neither may lead back to the secret.
         let secret = Secret(seed);
         let (session, maker) = (secret.session(), scramble(secret.session().0));
-        Self { session, secret, maker, variables_made: 0, clock: Clock::default() }
+        Self {
+            session,
+            secret,
+            maker,
+            variables_made: FxHashMap::default(),
+            clock: Clock::default(),
+        }
     }
 
     pub fn priority(&mut self, now: Time) -> Priority {
@@ -46,10 +54,11 @@ impl Names {
     }
 
     pub fn variable(&mut self, host: HostId) -> VarId {
-        self.variables_made += 1;
+        let made = self.variables_made.entry(host).or_default();
+        *made += 1;
         // Maker 0 is kept for the variables that hosts are born with.
-        let maker = self.maker.wrapping_add(self.variables_made >> u32::BITS).max(1);
-        VarId { host, maker, serial: self.variables_made as u32 }
+        let maker = self.maker.wrapping_add(*made >> u32::BITS).max(1);
+        VarId { host, maker, serial: *made as u32 }
     }
 }
 

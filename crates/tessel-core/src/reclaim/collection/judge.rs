@@ -1,0 +1,135 @@
+//! Finding the garbage in the subgraph that a collection has read.
+
+use tessel_wire::Timestamp;
+use tessel_wire::reclaim::{Party, Request, Residence};
+
+use super::{Collection, Stage};
+use crate::reclaim::exchange::Exchange;
+use crate::reclaim::graph::{Index, Mark, Vertex};
+use crate::reclaim::roots::{Absentee, RootSet, Turn};
+use crate::rules::Rule;
+
+/// The most variables that one collection hands on to the next. Their referrers' hosts suspect the rest.
+const MAX_FRONTIER: usize = 1024;
+
+impl Collection {
+    /// Does this stage's work for one vertex. Returns how much that was.
+    pub(super) fn visit(&mut self, index: Index) -> usize {
+        let vertex = &self.graph[index];
+        match self.stage {
+            Stage::Discount => {
+                let is_unread = vertex.residence.is_none() || self.has_unread_page(index);
+                self.is_closed &= !(vertex.is_in_scope && is_unread);
+                return self.graph.discount_edges(index);
+            }
+            Stage::Judge if vertex.is_in_scope => self.judge(index),
+            Stage::MarkRoots if self.is_unborn(vertex) => self.is_closed = false,
+            _ if !vertex.is_candidate() || vertex.mark == Mark::Stored => {}
+            Stage::MarkStored => self.graph.raise(index, vertex.outside_mark()),
+            _ => self.graph.raise(index, self.root_mark(index)),
+        }
+        1
+    }
+
+    /// Whether the commit that creates it may have been undecided at its host's snapshot. What it will
+    /// refer to is unknown, and may close a cycle that makes no further suspect.
+    fn is_unborn(&self, vertex: &Vertex) -> bool {
+        vertex.residence == Some(Residence::Gone) && self.used.contains(vertex.var)
+    }
+
+    fn has_unread_page(&self, index: Index) -> bool {
+        let vertex = &self.graph[index];
+        self.next_pages.contains_key(&index) && !vertex.is_named && !vertex.is_skipped
+    }
+
+    /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
+    pub(super) fn ask_gateways(&mut self, exchange: &mut Exchange) {
+        let is_doubtful = |it: &Vertex| it.is_candidate() && it.mark < Mark::Stored;
+        if self.graph.vertices().any(is_doubtful) {
+            let hosts = Vec::from_iter(self.peers.keys().copied());
+            let turn = Turn { host: self.id.0, period: self.id.1 as u32 as usize };
+            self.roots = RootSet::new(hosts, self.suspects.clone(), self.map.clone(), turn);
+            let enrolled = self.peers.values().map(|peer| &peer.enrolled);
+            let holders = enrolled.clone().flat_map(|it| &it.holders).map(|it| &it.0);
+            self.roots.ask(holders, None, exchange);
+            self.roots
+                .ask_sponsors(enrolled.flat_map(|it| &it.sponsors).copied().collect(), exchange);
+        }
+    }
+
+    pub(super) fn ask_to_validate(&mut self, exchange: &mut Exchange) {
+        for (&host, peer) in
+            self.peers.iter().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
+        {
+            let missing = self.roots.missing_from(&peer.enrolled);
+            exchange.ask(Party::Host(host), Request::Validate(self.id, missing));
+        }
+    }
+
+    pub(super) fn set_horizons(&mut self, mut mark_for: impl FnMut(Absentee) -> Mark) {
+        for (&host, peer) in &mut self.peers {
+            if peer.is_lost && Rule::AbsentReferrerKeeps.kept() {
+                peer.horizons.insert(mark_for(Absentee::Host(host)), Timestamp(u64::MAX));
+            }
+            for (absentee, horizon) in self.roots.absentees_among(&peer.enrolled) {
+                let known = peer.horizons.entry(mark_for(absentee)).or_default();
+                *known = horizon.max(*known);
+            }
+        }
+    }
+
+    /// The mark that a variable has by being held, being used, or being known to an absentee.
+    fn root_mark(&self, index: Index) -> Mark {
+        let vertex = &self.graph[index];
+        let var = vertex.var;
+        if self.roots.live.contains(var) {
+            return Mark::Held;
+        }
+        let horizons = self.graph.hosts(index).iter().flat_map(|host| &self.peers[host].horizons);
+        (horizons.filter(|(_, horizon)| vertex.born <= **horizon).map(|(&mark, _)| mark))
+            .chain(self.used.contains(var).then_some(Mark::Unsure))
+            .chain(self.roots.possibly_live.contains(var).then_some(Mark::PossiblyLive))
+            .fold(Mark::Garbage, Mark::max)
+    }
+
+    fn judge(&mut self, index: Index) {
+        let vertex = &self.graph[index];
+        let Some(residence) = vertex.residence else { return };
+        // What a lost host said may never have been committed.
+        let is_certain = self
+            .graph
+            .hosts(index)
+            .iter()
+            .all(|host| self.peers.get(host).is_none_or(|it| !it.is_lost));
+        let is_cleared = match (residence, vertex.mark) {
+            (Residence::Gone, _) => is_certain && !self.is_unborn(vertex),
+            _ if vertex.is_harmless() => is_certain,
+            (Residence::Live, _) if vertex.is_named => is_certain,
+            // A reference from outside may come from the suspect's own cycle, unless the scope is closed.
+            (Residence::Live, Mark::Stored) => self.is_closed && !self.is_interrupted,
+            _ => false,
+        } && vertex.is_suspect;
+        self.cleared.extend(is_cleared.then_some(vertex.var));
+        self.settled += usize::from(is_cleared || vertex.mark == Mark::Garbage);
+        let peer = self.peers.entry(vertex.var.host).or_default();
+        match (residence, vertex.mark) {
+            (Residence::Live | Residence::Dormant, Mark::Garbage) => {
+                if self.is_partial || self.is_interrupted {
+                    let targets = vertex.edges.iter().map(|&to| &self.graph[to]);
+                    let kept = targets.filter(|it| {
+                        !it.is_in_scope || it.residence.is_none() || it.mark > Mark::Garbage
+                    });
+                    self.frontier
+                        .extend(kept.map(|it| it.var).take(MAX_FRONTIER - self.frontier.len()));
+                }
+                let targets = vertex.edges.iter().map(|&to| &self.graph[to]);
+                let garbage = targets.filter(|it| it.is_candidate() && it.mark == Mark::Garbage);
+                peer.forget.extend(garbage.map(|it| it.var));
+                peer.free.push_back(vertex.var)
+            }
+            (Residence::Live, Mark::PossiblyLive) => peer.spill.push_back(vertex.var),
+            (Residence::Dormant, Mark::Held | Mark::Stored) => peer.load.push_back(vertex.var),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! One host's part in a collection: what it has said, and what it is yet to be asked.
+//!
+//! A long list costs no round trip for each link. When a host is asked about a few variables time
+//! after time, it is asked for more and more of their neighbours too.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessel_wire::reclaim::{Enrolled, Questions, Sweep};
+use tessel_wire::{RequestId, Timestamp, VarId};
+
+use super::{MAX_SLICE, MIN_SLICE};
+use crate::reclaim::graph::{Graph, Index, Mark};
+
+/// How many times a host is asked about only a few variables before prefetching starts.
+const ROUNDS_BEFORE_PREFETCH: u32 = 4;
+
+#[derive(Default)]
+pub struct Peer {
+    /// What it is yet to be asked to describe, each from a place in the variable, and to count.
+    pub describe: VecDeque<(Index, u64)>,
+    pub count: VecDeque<Index>,
+    /// The vertices whose counts it is being asked for. Nothing if it has no request outstanding.
+    pub counting: Option<Vec<Index>>,
+    small_rounds: u32,
+    last_described: Option<VarId>,
+    pub snapshot: Option<RequestId>,
+    pub enrolled: Enrolled,
+    pub is_lost: bool,
+    /// The least marks of the variables that it may refer to, each for those born up to a timestamp.
+    pub horizons: BTreeMap<Mark, Timestamp>,
+    pub free: VecDeque<VarId>,
+    pub spill: VecDeque<VarId>,
+    pub load: VecDeque<VarId>,
+    /// The garbage that its garbage refers to.
+    pub forget: VecDeque<VarId>,
+}
+
+impl Peer {
+    /// Gives up on the host for the rest of the collection.
+    pub fn lose(&mut self) {
+        *self = Self { is_lost: true, snapshot: self.snapshot, ..Self::default() };
+    }
+
+    pub(super) fn questions(&mut self, graph: &Graph, size: usize) -> Option<Questions> {
+        let wanted = std::iter::from_fn(|| self.describe.pop_front());
+        let unknown =
+            wanted.filter(|&(index, first)| first > 0 || graph[index].residence.is_none());
+        let describe: Vec<_> =
+            unknown.take(size).map(|(it, first)| (graph[it].var, first)).collect();
+        let counting: Vec<_> = self.count.drain(..self.count.len().min(size * 2)).collect();
+        if describe.is_empty() && counting.is_empty() {
+            return None;
+        }
+        let count = self.counting.insert(counting).iter().map(|&index| graph[index].var).collect();
+        let prefetch = self.prefetch(&describe);
+        Some(Questions { is_first: self.snapshot.is_none(), describe, prefetch, count })
+    }
+
+    /// How many neighbours to ask for, in the direction that the questions have been moving.
+    fn prefetch(&mut self, describe: &[(VarId, u64)]) -> i32 {
+        let Some(&(var, 0)) = describe.first().filter(|_| describe.len() < MIN_SLICE) else {
+            return 0;
+        };
+        self.small_rounds += 1;
+        let Some(doublings) = self.small_rounds.checked_sub(ROUNDS_BEFORE_PREFETCH) else {
+            return 0;
+        };
+        let each = ((8 << doublings.min(16)).min(MAX_SLICE) / describe.len()) as i32;
+        if self.last_described.replace(var) > Some(var) { -each } else { each }
+    }
+
+    pub(super) fn sweep(&mut self, clock: Timestamp, size: usize) -> Option<Sweep> {
+        let next = |vars| next_slice(vars, size);
+        (next(&mut self.load).map(Sweep::Load))
+            .or_else(|| next(&mut self.free).map(|vars| Sweep::Free(vars, clock)))
+            .or_else(|| next(&mut self.spill).map(Sweep::Spill))
+    }
+}
+
+pub(super) fn next_slice(vars: &mut VecDeque<VarId>, size: usize) -> Option<Vec<VarId>> {
+    let mut slice = Vec::from_iter(vars.drain(..vars.len().min(size)));
+    slice.sort_unstable();
+    Some(slice).filter(|slice| !slice.is_empty())
+}
