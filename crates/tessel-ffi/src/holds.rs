@@ -128,7 +128,7 @@ pub fn release_ancestors() {
     ALL.lock().inherited.drain(..).for_each(|lock| lock.release());
 }
 
-/// The dead are cleared out whenever the list would have to grow.
+/// Adds `new` to a list, and removes the dead entries whenever the list would have to grow.
 fn list<T>(all: &mut Vec<Weak<T>>, new: &Arc<T>) {
     if all.len() == all.capacity() {
         all.retain(|old| old.strong_count() > 0);

@@ -26,6 +26,7 @@ mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
@@ -33,11 +34,12 @@ use tessel_wire::*;
 
 use self::snapshot::Snapshot;
 pub use self::waiting::is_batchable;
-use self::waiting::{Entry, Scope, WaitingCalls, asks};
+use self::waiting::{Entry, Scope, WaitingCall, WaitingCalls, asks};
 use super::coordinator::{BatchCommit, Commit};
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
-use crate::{Time, timing};
+use crate::Time;
+use crate::timing::{self, BatchTimes};
 
 /// How many times a batch may read its snapshot.
 const MAX_READS: u32 = 3;
@@ -67,7 +69,7 @@ pub struct Finished {
 
 #[derive(Clone, Debug)]
 struct Batch {
-    /// The calls that it has yet to answer, oldest first. Some may have stopped waiting.
+    /// The calls that it has reserved, oldest first. Some may have stopped waiting.
     calls: Vec<Entry>,
     scope: Scope,
     /// The hosts at which it may hold locks.
@@ -98,15 +100,41 @@ struct Running {
     snapshot: Snapshot,
     /// The calls whose bodies are running, and the keys that each has read.
     bodies: BTreeMap<Priority, Vec<Ask>>,
+    /// The calls to answer next, unless a running body is in the way.
+    ready: VecDeque<Entry>,
+    /// For each key of a running body, the calls that wait for that body to end, oldest first.
+    behind: FxHashMap<Key, VecDeque<Entry>>,
+    /// The keys in `behind` whose body has ended.
+    freed: Vec<Key>,
     commit: BatchCommit,
 }
 
 impl Running {
-    /// Whether a call that asks for this would conflict with a running body.
-    fn conflicts_with(&self, ask: &Ask) -> bool {
-        let conflicts =
-            |other: &Ask| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive;
-        self.bodies.values().flatten().any(conflicts)
+    /// A key on which this call would conflict with a running body.
+    fn conflict(&self, call: &WaitingCall) -> Option<Key> {
+        let conflicts = |ask: &&Ask| {
+            let mut others = self.bodies.values().flatten();
+            others.any(|other| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive)
+        };
+        asks(&call.queries).find(conflicts).map(|ask| ask.key)
+    }
+
+    /// The next call that no running body is in the way of. The calls behind a hot key are not
+    /// examined one by one, so passing that key on takes the same time however many are waiting.
+    fn next_free<'a>(&mut self, waiting: &'a WaitingCalls) -> Option<(Entry, &'a WaitingCall)> {
+        loop {
+            let freed = self.freed.last().copied();
+            let queue = freed.map_or(Some(&mut self.ready), |key| self.behind.get_mut(&key));
+            let Some(entry) = queue.and_then(VecDeque::pop_front) else {
+                self.freed.pop()?;
+                continue;
+            };
+            let Some(call) = waiting.get(entry) else { continue };
+            let Some(key) = self.conflict(call) else { return Some((entry, call)) };
+            let queue = self.behind.entry(key).or_default();
+            queue.insert(queue.partition_point(|&older| older < entry), entry);
+            self.freed.pop_if(|freed| *freed == key);
+        }
     }
 }
 
@@ -122,13 +150,15 @@ pub struct Combiner {
     batch_of: FxHashMap<Priority, Priority>,
     /// Each batch is a session of its own, whose secret no worker can guess.
     last_secret: Secret,
+    times: BatchTimes,
     events: VecDeque<Event>,
 }
 
 impl Combiner {
     pub fn new(seed: u64) -> Self {
         let (waiting, batches, due, batch_of, events) = Default::default();
-        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), events }
+        let times = BatchTimes::new(timing::MIN_TIMEOUT);
+        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), times, events }
     }
 
     /// Lists a [batchable](is_batchable) query that is about to queue at its hosts.
@@ -174,7 +204,7 @@ impl Combiner {
             scope,
             locked: Vec::new(),
             stage: Stage::Reading(Reading::default()),
-            deadline: now + timing::BATCH_SNAPSHOT_TIMEOUT,
+            deadline: now + self.times.snapshot,
             is_notified: false,
         };
         self.read_snapshot(priority, &mut batch, 1, transport, now);
@@ -202,9 +232,15 @@ impl Combiner {
     }
 
     /// Finds the batches that can advance or have timed out. Drain [`Self::next_event`] afterwards.
-    pub fn poll(&mut self, now: Time) {
+    pub fn poll(&mut self, timeout: Duration, now: Time) {
+        self.times = BatchTimes::new(timeout);
         let is_due = |_: &_, batch: &mut Batch| batch.is_notified || batch.deadline <= now;
         self.due.extend(self.batches.extract_if(.., is_due));
+    }
+
+    /// Whether a batch is waiting for a body, with its locks held.
+    pub fn awaits_body(&self) -> bool {
+        !self.batch_of.is_empty()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -230,7 +266,8 @@ impl Combiner {
     fn end_body(&mut self, priority: Priority) -> Option<&mut Running> {
         let batch = self.batches.get_mut(&self.batch_of.remove(&priority)?)?;
         let Stage::Running(running) = &mut batch.stage else { return None };
-        running.bodies.remove(&priority);
+        let asks = running.bodies.remove(&priority).into_iter().flatten();
+        running.freed.extend(asks.map(|ask| ask.key));
         batch.is_notified = true;
         Some(running)
     }
@@ -278,13 +315,15 @@ impl Combiner {
                 return true;
             }
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
-            let (bodies, commit) = Default::default();
-            batch.stage = Stage::Running(Running { snapshot, bodies, commit });
-            batch.deadline = now + timing::BATCH_RUN_TIME + timing::BATCH_DRAIN_TIMEOUT;
+            let (bodies, behind, freed, commit) = Default::default();
+            let ready = batch.calls.iter().copied().collect();
+            batch.stage =
+                Stage::Running(Running { snapshot, bodies, ready, behind, freed, commit });
+            batch.deadline = now + self.times.run + self.times.drain;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
-        if now + timing::BATCH_DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
-            batch.calls.retain(|&entry| self.try_answer(entry, priority, running));
+        if now + self.times.drain < batch.deadline && !running.commit.is_full() {
+            self.start_bodies(priority, running);
         }
         !running.bodies.is_empty()
     }
@@ -318,19 +357,15 @@ impl Combiner {
         batch.stage = Stage::Reading(Reading { reads, parts });
     }
 
-    /// Answers a call from the snapshot, which starts its body. Returns whether the call must
-    /// first wait for a running body to end.
-    fn try_answer(&mut self, entry: Entry, batch: Priority, running: &mut Running) -> bool {
-        let Some(call) = self.waiting.get(entry) else { return false };
-        if asks(&call.queries).any(|ask| running.conflicts_with(ask)) {
-            return true;
+    /// Answers each call that no running body is in the way of, which starts its body.
+    fn start_bodies(&mut self, batch: Priority, running: &mut Running) {
+        while let Some((entry, call)) = running.next_free(&self.waiting) {
+            let Some(answers) = running.snapshot.answer(&call.queries) else { continue };
+            running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
+            self.batch_of.insert(call.priority, batch);
+            self.waiting.remove(entry.caller);
+            self.events.push_back(Event::Answer(entry.caller, answers));
         }
-        let Some(answers) = running.snapshot.answer(&call.queries) else { return false };
-        running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
-        self.batch_of.insert(call.priority, batch);
-        self.waiting.remove(entry.caller);
-        self.events.push_back(Event::Answer(entry.caller, answers));
-        false
     }
 
     fn finish(&mut self, priority: Priority, batch: Batch, transport: &mut Transport, now: Time) {
@@ -345,6 +380,7 @@ impl Combiner {
                 Default::default()
             }
             Stage::Running(Running { bodies, commit, .. }) => {
+                bodies.keys().for_each(|call| _ = self.batch_of.remove(call));
                 (commit, bodies.into_keys().collect())
             }
         };

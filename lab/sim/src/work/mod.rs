@@ -1,0 +1,11 @@
+//! The programs that workers run, through the same `atomically` as any other program.
+
+mod body;
+mod call;
+mod context;
+mod kept_handles;
+mod step;
+
+pub use self::call::Patience;
+pub(crate) use self::context::Context;
+pub use self::step::Step;

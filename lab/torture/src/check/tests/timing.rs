@@ -1,0 +1,106 @@
+//! The checks of wakeups and progress, each shown a record that breaks it.
+
+use super::*;
+
+pub fn timed(record: &Record) -> (Vec<Promise>, usize) {
+    let (health, mut starved) = (Health::of(record).unwrap(), 0);
+    let promises = broken(|findings| {
+        wakes::check_delays(record, &health, findings);
+        progress::check(record, &health, findings);
+        starved = findings.starved.len();
+    });
+    (promises, starved)
+}
+
+/// Parks at 1 ms, having seen no raise, and reruns at `at` to see `count`.
+pub fn waiter(at: u64, count: i64) -> Call {
+    let saw = Saw { counts: vec![0], parked: true, ..Saw::default() };
+    let mut call = ok(1..at + 1, Job::Wait { triggers: vec![0] }, saw);
+    call.attempts.push(attempt(at..at, Reason::Woken, wrote(&[count])));
+    call
+}
+
+pub fn raise() -> Call {
+    ok(90..100, Job::Raise { triggers: vec![0] }, wrote(&[0]))
+}
+
+#[test]
+fn a_wakeup_has_one_second() {
+    assert_eq!(timed(&record([raise(), waiter(1_100, 1)])), (vec![], 0));
+    assert_eq!(timed(&record([raise(), waiter(1_101, 1)])), (vec![P4], 0));
+
+    let take = Job::Take { containers: vec![3, 4], wait: true, pass_on: None };
+    let put = ok(90..100, Job::Put { container: 4, items: vec![1] }, wrote(&[]));
+    let never_woken = ok(1..1_500, take, Saw { parked: true, ..Saw::default() });
+    assert_eq!(timed(&record([put, never_woken])), (vec![P4], 0));
+}
+
+#[test]
+fn only_the_troubles_that_the_promise_names_put_the_second_off() {
+    let judged = |scope, until| {
+        let mut record = record([raise(), waiter(3_000, 1)]);
+        record.attachments.insert(1, vec![(0, NodeId(1))]);
+        record.troubles = Some(vec![Trouble { scope, span: nanos(200..until) }]);
+        timed(&record).0
+    };
+    for scope in [Scope::Cluster, Scope::Process(1), Scope::Node(NodeId(1))] {
+        assert_eq!(judged(scope, 2_000), []);
+        assert_eq!(judged(scope, 1_999), [P4]);
+    }
+    for scope in [Scope::Failover, Scope::Process(2), Scope::Node(NodeId(2))] {
+        assert_eq!(judged(scope, 2_900), [P4]);
+    }
+}
+
+#[test]
+fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
+    let judged = |stall: Range<u64>| {
+        timed(&Record { stalls: vec![nanos(stall)], ..record([raise(), waiter(1_400, 1)]) })
+    };
+    assert_eq!(judged(500..800), (vec![], 1));
+    assert_eq!(judged(500..799), (vec![P4], 0));
+}
+
+#[test]
+fn nothing_wakes_no_one() {
+    let judged = |calls: &[Call]| broken(|findings| wakes::check_causes(&record(calls), findings));
+    let failed = ending(90..100, raise().job, wrote(&[0]), Ending::Failed(String::new()));
+    assert_eq!(judged(&[raise(), waiter(200, 1)]), []);
+    assert_eq!(judged(&[waiter(200, 0)]), [P4]);
+    assert_eq!(judged(&[failed, waiter(200, 0)]), [P4]);
+    let mut never_parked = waiter(200, 1);
+    never_parked.attempts[0].saw.parked = false;
+    assert_eq!(judged(&[never_parked]), [P4]);
+}
+
+fn bump(ms: Range<u64>) -> Call {
+    ok(ms, Job::Bump { long: false }, wrote(&[0]))
+}
+
+#[test]
+fn no_call_starves() {
+    assert_eq!(timed(&record([bump(0..2_000)])).0, []);
+    assert_eq!(timed(&record([bump(0..2_001)])).0, [P6]);
+    assert_eq!(timed(&record([bump(0..1_500), bump(1..2_201)])).0, [], "behind an older one");
+    assert_eq!(timed(&record([bump(0..1_500), bump(1..2_202)])).0, [P6], "a line that crawls");
+    assert_eq!(timed(&record([bump(0..50), bump(1..2_100)])).0, [P6], "stuck at its front");
+    assert_eq!(timed(&record([bump(2..1_500), bump(1..2_201)])).0, [P6], "overtaken");
+    let read = |ms, key| ok(ms, Job::Lists(vec![Step { key, append: None }]), Saw::default());
+    assert_eq!(timed(&record([read(0..1_500, 7), read(1..2_201, 7)])).0, []);
+    assert_eq!(timed(&record([read(0..1_500, 8), read(1..2_201, 7)])).0, [P6], "a stranger");
+    let after = |attempts| {
+        let mut call = bump(0..100);
+        call.attempts
+            .extend((1..attempts).map(|at| attempt(at..at, Reason::Conflict, wrote(&[0]))));
+        timed(&record([call])).0
+    };
+    assert_eq!(after(20), []);
+    assert_eq!(after(21), [P6]);
+}
+
+#[test]
+fn a_halted_holder_delays_others_briefly() {
+    let judged = |next| timed(&Record { halts: vec![0], ..record([bump(next - 1..next)]) }).0;
+    assert_eq!(judged(120), []);
+    assert_eq!(judged(600), [P6]);
+}
