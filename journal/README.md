@@ -19,6 +19,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling | partly: its windows were replaced by [overload](overload.md) |
 | [parking](parking.md) | waking thousands on time, without a stampede | current |
+| [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |

@@ -194,6 +194,27 @@ def test_each_kind_is_kept_while_python_holds_it_and_then_reclaimed(lone):
             t.import_(text[:-1] + ("1" if text.endswith("0") else "0"))
 
 
+def test_a_handle_outlasts_its_connection_and_later_ones_do_not_pile_up(lone):
+    def status():
+        return lone.ask("status")
+
+    def outlast_garbage():
+        with tessel.connect(lone.address) as t:
+            t.var("garbage")
+        eventually(lambda: status()["live_variables"] == 1)
+
+    with tessel.connect(lone.address) as t:
+        kept = t.var("kept")
+    for _ in range(3):
+        outlast_garbage()
+    for _ in range(20):
+        with tessel.connect(lone.address) as t:
+            assert t.atomically(kept.read) == "kept"
+    eventually(lambda: sum(node["workers"] for node in status()["nodes"]) <= 2)
+    del kept
+    eventually(lambda: status()["live_variables"] == 0)
+
+
 def test_a_deduction_that_is_short_takes_the_other_branch(t):
     stock = t.counter(3)
 
