@@ -202,6 +202,8 @@ rules! {
     /// A validation also revokes the registrations of connections that enrolled after the snapshot,
     /// whose gateways were not asked.
     LateEnrolmentsAreRevoked,
+    /// A firm registration is never revoked, so a collection that does not know of it keeps all that is older.
+    FirmRegistrationsKeep,
     /// A collection uses one snapshot of each host, from its first question to its validation.
     OneSnapshotPerHost,
     /// A host answers a validation only once it has shown that it still leads.

@@ -52,6 +52,9 @@ pub struct Enrolment {
     /// A sponsor logs the connection, and that it sponsors the session. Any other host logs only
     /// the sponsors, both of which must have logged the connection already.
     pub sponsors: Option<Sponsors>,
+    /// Asks for a *firm* registration, which no collection revokes. It is good only for a commit
+    /// whose references the connection has already.
+    pub is_firm: bool,
 }
 
 impl Enrolment {
@@ -250,6 +253,8 @@ pub struct Validated {
     pub snapshot: RequestId,
     /// The variables that transactions used at the host while the snapshot lasted.
     pub used: Bitmaps,
+    /// A commit that the collection does not know of may yet store any variable born up to this.
+    pub horizon: Timestamp,
     pub clock: Timestamp,
     /// The epoch of the map, if the host is the directory.
     pub epoch: u64,

@@ -78,6 +78,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     if options.sponsors {
         plan.hardware.nodes = plan.hardware.nodes.max(dice.pick(&[2, 4, 5, 6]));
         plan.hardware.direct_enrolments = Some(dice.pick(&[0, 0, 1, 2]));
+        plan.hardware.firm_after = dice.pick(&[None, None, Some(0), Some(1)]);
         plan.themes.extend([Theme::Handles; 3]);
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };

@@ -59,6 +59,7 @@ impl Plan {
             costs: Costs::default(),
             retention: Retention(dice.pick(&[0, 0, 1, 10])),
             direct_enrolments: None,
+            firm_after: None,
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -141,7 +141,9 @@ impl Babbler {
             3 => {
                 let (holder, adopted) = (self.holder(), self.some(2, |it| it.var(host)));
                 let sponsors = self.sponsors();
-                Query::Enrol(Enrolment { holder, adopted, sponsors }.into())
+                Query::Enrol(
+                    Enrolment { holder, adopted, sponsors, is_firm: self.rng.bool() }.into(),
+                )
             }
             _ => self.read(host),
         }

@@ -85,7 +85,8 @@ impl Holds {
     ) {
         if let Some(Held { holder: Some(holder), is_sponsored, .. }) = self.open.get_mut(&conn) {
             *is_sponsored |= sponsors.is_some();
-            self.unsent.add(host, Enrolment { holder: holder.clone(), adopted, sponsors });
+            self.unsent
+                .add(host, Enrolment { holder: holder.clone(), adopted, sponsors, is_firm: false });
         }
     }
 

@@ -188,11 +188,11 @@ impl Server {
     ) -> Option<Reply> {
         self.snapshots.get(&collection.0).filter(|it| it.collection == collection)?;
         let snapshot = self.snapshots.remove(&collection.0)?;
-        leader.participant().note_missing(snapshot.id, missing, step);
+        let horizon = leader.participant().note_missing(snapshot.id, missing, step);
         let (id, used) = (snapshot.id, VarSet::from_iter(snapshot.end(leader, out)?));
         let clock = leader.participant().log_time(step);
         let (used, epoch) = (used.blocks(..).collect(), epoch(host, step.speculative.state()));
-        Some(Reply::Validated(Validated { snapshot: id, used, clock, epoch }))
+        Some(Reply::Validated(Validated { snapshot: id, used, horizon, clock, epoch }))
     }
 }
 

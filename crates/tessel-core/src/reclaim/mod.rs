@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! Examine    read the subgraph, and each listed host's counts, from snapshots      collection, graph
-//! Roots      ask the gateways what the connections enrolled at those hosts hold    roots, holds
+//! Roots      ask gateways and sponsors what the connections enrolled there hold    roots, holds
 //! Validate   ask each host which variables were used since its snapshot            host
 //! Sweep      delete what nothing outside leads to, and spill what is only possibly live
 //! ```
@@ -25,13 +25,16 @@
 //!   declared its hold to its gateway, and is enrolled in that host's log. An enrolment lasts until
 //!   the session ends, or a later connection, which has declared every hold again, replaces it.
 //!   Until an adoption has been accepted, whoever gave the reference must keep its own.
+//! - **Sponsored.** In place of the connection, that host may list its two *sponsors*. The connection
+//!   was then enrolled at both before. A collection asks either one, after its snapshots.
 //! - **Horizon.** A connection has got no reference at a host to a variable that was born after its
 //!   *horizon* there. The horizon follows the host's clock at each such acceptance.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that such an
 //!   acceptance names. The record starts with those of the commits that are undecided.
 //! - **Registered.** A host accepts a part that stores or lists a reference only with a *registration*
 //!   that this leader gave to the connection. A validation revokes the registrations of all the
-//!   connections whose gateways did not report to that collection.
+//!   connections whose gateways did not report to that collection. It spares *firm* ones, which
+//!   were given when the connection had all the commit's references, and so are within its horizon.
 //!
 //! # Why what is deleted is garbage
 //!
@@ -44,14 +47,16 @@
 //!    counts are all accounted for by edges within `G` (Listed). A commit that was undecided at a
 //!    snapshot, or was accepted after it, would have kept what it stores (Barrier).
 //! 2. At `T`, no program has a reference to `G`. Take the first that one still has. If a host accepted
-//!    it before its snapshot, the snapshot names a connection whose gateway had the hold (Enrolled). The
-//!    gateway reported it, or else everything born before the connection's horizon was kept (Horizon).
+//!    it before its snapshot, the snapshot or a sponsor that it lists names a connection whose gateway
+//!    had the hold (Enrolled, Sponsored). The gateway reported it,
+//!    or else everything born before the connection's horizon was kept (Horizon).
 //!    If the host accepted it after the snapshot, it recorded the variable that was adopted or read from (Barrier).
 //! 3. No commit that is in flight at `T` stores one. It needs a registration at a host of the variable.
 //!    If the host accepts it before validating, the barrier has it. If later, the registration was not
 //!    revoked, so the commit's gateway reported. That gateway either had the commit, and reported its
 //!    references, or had not yet read it, and so still had the worker's holds on them. A registration
-//!    that is given after the validation is for a commit that its program sends after `T`.
+//!    that is given after the validation is for a commit that its program sends after `T`. A firm one
+//!    that the gateway did not report on kept everything within its horizon.
 //!
 //! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
 //! moves references within one host, and a batch stores none, so neither adds a case.

@@ -57,6 +57,8 @@ pub struct Call {
     kind: Kind,
     reason: Reason,
     attempts: u32,
+    /// How many of its commits were refused for their registrations.
+    revocations: u32,
     timestamp: Option<Timestamp>,
     /// The attempt that has begun. It has the locks meanwhile.
     tx: Option<Tx>,
@@ -108,6 +110,7 @@ impl Worker {
             kind,
             reason: Reason::First,
             attempts: 0,
+            revocations: 0,
             timestamp: None,
             tx: None,
             locks: None,
@@ -297,6 +300,10 @@ impl Call {
                 registration.enrolled_at = clock.unwrap_or_default();
             }
         }
+        if self.revocations >= self.worker.session().holds.enrolments.firm_after {
+            let &mut Locks { priority, attempt, .. } = self.locks();
+            Box::pin(self.worker.register_firmly(&mut parts, priority, attempt)).await?;
+        }
         for (host, conditions) in attempt.view.conditions() {
             let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
             parts.entry(host).or_default().conditions = conditions.collect();
@@ -329,6 +336,7 @@ impl Call {
                 Ok(Finish::Done)
             }
             Response::Refused(Refusal::NotEnrolled) => {
+                self.revocations += 1;
                 enrolled_at
                     .into_iter()
                     .for_each(|host| self.worker.session().holds.enrolments.revoke(host));

@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessel_wire::reclaim::Enrolment;
 use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
 
 use super::attempt::Attempt;
@@ -86,6 +87,37 @@ impl Worker {
     /// sponsors in a small cluster.
     pub fn limit_direct_enrolments(&self, hosts: usize) {
         self.session().holds.enrolments.direct_limit = hosts;
+    }
+
+    /// Has calls take firm registrations after this many refusals. Tests use it to meet more of those.
+    pub fn register_firmly_after(&self, refusals: u32) {
+        self.session().holds.enrolments.firm_after = refusals;
+    }
+
+    /// Gives each part that needs a registration one that no collection revokes. It covers only what
+    /// the session holds by now, so no other commit may use it.
+    pub(super) async fn register_firmly(
+        &self,
+        parts: &mut BTreeMap<HostId, Part>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let registered =
+            parts.iter_mut().filter_map(|(&host, part)| Some((host, part.registration.as_mut()?)));
+        let (hosts, registrations): (Vec<_>, Vec<_>) = registered.unzip();
+        let query = |host| {
+            let enrolment = self.session().holds.enrolments.apply(host, Use::Store, 0).enrolment;
+            (host, Query::Enrol(Enrolment { is_firm: true, ..enrolment }.into()))
+        };
+        let answers = self
+            .query(priority, attempt, hosts.into_iter().map(query).collect(), Vec::new())
+            .await?;
+        for (registration, answer) in registrations.into_iter().zip(answers) {
+            if let Answer::Holds { clock, .. } = answer {
+                registration.enrolled_at = clock;
+            }
+        }
+        Ok(())
     }
 
     /// Puts one query to one host, outside any transaction.

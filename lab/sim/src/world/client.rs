@@ -112,6 +112,7 @@ impl World {
         let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), process, ..Hooks::default() });
         let worker = Worker::new(self.dice.seed(), hooks.clone());
         self.hardware.direct_enrolments.inspect(|&hosts| worker.limit_direct_enrolments(hosts));
+        self.hardware.firm_after.inspect(|&refusals| worker.register_firmly_after(refusals));
         let share = Arc::new(());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),

@@ -35,6 +35,8 @@ pub struct Hardware {
     pub retention: Retention,
     /// How many hosts a worker may need before it takes sponsors, if fewer than as shipped.
     pub direct_enrolments: Option<usize>,
+    /// After how many refusals a call takes firm registrations, if sooner than as shipped.
+    pub firm_after: Option<u32>,
 }
 
 impl Hardware {
@@ -53,6 +55,7 @@ impl Hardware {
             costs: Costs::default(),
             retention: Retention::default(),
             direct_enrolments: None,
+            firm_after: None,
         }
     }
 }

@@ -112,30 +112,59 @@ fn silent_are_revoked() {
 
 /// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives up
 /// and moves to another node. So neither snapshot names the gateway that has the commit.
+fn late_enrolment(world: &mut World) -> Verdict {
+    share_through_b(world)?;
+    transact(world, 0, [Grab(B)])?;
+    transact(world, 0, [Pass(0, A), Discard(0)])?;
+    transact(world, 0, [Set(A)])?;
+    report_drops(world, 0);
+    hold_next(world, examines_host_2);
+    let examine = world.held().remove(0);
+    world.release();
+    let enrols = |it: &reclaim::Request| matches!(it, reclaim::Request::Enrol(_));
+    world.hold(move |it| is_slow_commit(it) || is_request(it, Party::Host(HostId(1)), enrols));
+    transact(world, 0, [Set(B)])?;
+    world.call_with(2, [Pass(0, A)], Patience::Deadline(ms(10)));
+    world.run_for(ms(15));
+    transact(world, 2, [Discard(0)])?;
+    world.direct(2, TWO);
+    world.inflict(Fault::Disconnect(2));
+    transact(world, 2, [Read(B)])?;
+    world.pass(examine);
+    world.run_for(ms(500));
+    deliver_slow_commit(world)
+}
+
 #[test]
 fn late_enrolments_are_revoked() {
-    needs(Rule::LateEnrolmentsAreRevoked, 3, |world| {
-        share_through_b(world)?;
-        transact(world, 0, [Grab(B)])?;
-        transact(world, 0, [Pass(0, A), Discard(0)])?;
-        transact(world, 0, [Set(A)])?;
-        report_drops(world, 0);
-        hold_next(world, examines_host_2);
-        let examine = world.held().remove(0);
-        world.release();
-        let enrols = |it: &reclaim::Request| matches!(it, reclaim::Request::Enrol(_));
-        world.hold(move |it| is_slow_commit(it) || is_request(it, Party::Host(HostId(1)), enrols));
-        transact(world, 0, [Set(B)])?;
-        world.call_with(2, [Pass(0, A)], Patience::Deadline(ms(10)));
-        world.run_for(ms(15));
-        transact(world, 2, [Discard(0)])?;
-        world.direct(2, TWO);
-        world.inflict(Fault::Disconnect(2));
-        transact(world, 2, [Read(B)])?;
-        world.pass(examine);
-        world.run_for(ms(500));
-        deliver_slow_commit(world)
-    });
+    needs(Rule::LateEnrolmentsAreRevoked, 3, late_enrolment);
+}
+
+#[test]
+fn firm_registrations_keep() {
+    let hardware = Hardware { firm_after: Some(0), ..Hardware::plain(3, 3) };
+    needs_on(Rule::FirmRegistrationsKeep, &hardware, late_enrolment);
+}
+
+/// Node 3 answers no collector, so each collection revokes its worker's registration. Each of that
+/// worker's commits is on its way for longer than a period.
+#[test]
+fn a_slow_commit_that_stores_a_reference_takes_three_attempts_at_most() {
+    let attempts = |firm_after| {
+        let mut world = World::ready_on(Hardware { firm_after, ..Hardware::plain(3, 3) }, 0)?;
+        make(&mut world, 2, 1)?;
+        world.hold(|it| is_slow_commit(it) || is_request(it, Party::Gateway(THREE), |_| true));
+        let call = world.call(2, [Pass(0, A)]);
+        for _ in 0..6 {
+            world.run_for(MINUTE);
+            if world.history().calls[call].end.is_some() {
+                return Ok(Some(world.history().calls[call].attempts.len()));
+            }
+            deliver_slow_commit(&mut world)?;
+        }
+        Verdict::Ok(None)
+    };
+    assert_eq!([None, Some(u32::MAX)].map(|it| attempts(it).unwrap()), [Some(3), None]);
 }
 
 fn examines_host_2(packet: &Packet) -> bool {

@@ -4,8 +4,10 @@
 //!   sponsored connection unless a collection finds it silent.
 //! - A registration is accepted only if this leader issued it, under the direct enrolment that now stands,
 //!   and only if every collection that has been validated since then heard from its gateway.
+//! - A *firm* registration needs no such word. A commit that has been refused twice takes one, so it gets
+//!   through however slow it is. The collections that miss it keep everything that it could store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Proposal;
@@ -17,10 +19,15 @@ use super::Participant;
 use crate::host::Step;
 use crate::rules::Rule;
 
+/// How many firm registrations a connection can have. Any older one is like an ordinary one.
+const MAX_FIRM: usize = 256;
+
 /// What this leader knows of the enrolments, besides what is logged.
 #[derive(Clone, Debug, Default)]
 pub struct Enrolments {
     direct: FxHashMap<SessionId, Direct>,
+    /// Each session's firm registrations in order, and how many snapshots had been taken at the last.
+    firm: BTreeMap<SessionId, (VecDeque<Timestamp>, u64)>,
     /// How many snapshots had been taken when a session of these sponsors last enrolled.
     sponsors: BTreeMap<Sponsors, u64>,
     /// The horizons of the sponsored sessions that are silent. Any other may have got anything.
@@ -40,7 +47,7 @@ struct Direct {
 impl Participant {
     /// The answer has the clock to register with, if the connection is now enrolled directly.
     pub fn enrol(&mut self, enrolment: &Enrolment, step: &mut Step) -> Answer {
-        let &Enrolment { ref holder, ref adopted, sponsors } = enrolment;
+        let &Enrolment { ref holder, ref adopted, sponsors, is_firm } = enrolment;
         let is_direct = enrolment.is_direct_at(self.host);
         match sponsors {
             Some(sponsors) if !is_direct => self.list_sponsors(sponsors, step),
@@ -54,13 +61,30 @@ impl Participant {
         // An old connection's enrolment may arrive after a later one's, and is good for nothing.
         let stands =
             is_direct && step.state().holders()[&holder.session].connection == holder.connection;
-        Answer::Holds { clock: if stands { clock } else { Timestamp::NEVER }, term: self.term }
+        let clock = match (stands, is_firm) {
+            (false, _) => Timestamp::NEVER,
+            (true, false) => clock,
+            (true, true) => self.register_firmly(holder.session, step),
+        };
+        Answer::Holds { clock, term: self.term }
+    }
+
+    /// Returns a timestamp that no other registration has, and that the session's horizon has reached.
+    fn register_firmly(&mut self, session: SessionId, step: &mut Step) -> Timestamp {
+        let [registration, _] = [(); 2].map(|()| self.next_registration(step));
+        self.note_contact(session);
+        let (all, snapshots_before) = self.enrolments.firm.entry(session).or_default();
+        all.drain(..all.len().saturating_sub(MAX_FIRM - 1));
+        all.push_back(registration);
+        *snapshots_before = self.barrier.taken();
+        registration
     }
 
     fn enrol_directly(&mut self, holder: &Holder, sponsors: Option<Sponsors>, step: &mut Step) {
         let (session, known) = (holder.session, step.state().holders().get(&holder.session));
         if known.is_none_or(|known| known.connection < holder.connection) {
             let is_new = known.is_none();
+            self.enrolments.firm.remove(&session);
             step.speculative.mutation(Mutation::Holder(session, Some(holder.clone())));
             let (snapshots_before, since) = (self.barrier.taken(), self.next_registration(step));
             if is_new {
@@ -91,6 +115,7 @@ impl Participant {
     pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
         for &session in sessions {
             self.enrolments.direct.remove(&session);
+            self.enrolments.firm.remove(&session);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
                 step.speculative.mutation(Mutation::EnrolledAt(session, None));
@@ -110,10 +135,16 @@ impl Participant {
         }
     }
 
-    /// Acts on what the collection with this snapshot has learnt from gateways and sponsors.
-    pub fn note_missing(&mut self, snapshot: RequestId, missing: &Missing, step: &mut Step) {
+    /// Acts on what the collection with this snapshot has learnt from gateways and sponsors. Returns
+    /// the horizon of the firm registrations that it does not know of.
+    pub fn note_missing(
+        &mut self,
+        snapshot: RequestId,
+        missing: &Missing,
+        step: &mut Step,
+    ) -> Timestamp {
         let opened = self.barrier.taken_at(snapshot);
-        self.revoke_unreported(opened, &missing.silent, step);
+        let unknown = self.revoke_unreported(opened, &missing.silent, step);
         let Enrolments { sponsors, silent, .. } = &mut self.enrolments;
         if let Some(sessions) = &missing.silent_sponsored {
             let horizon = |session| silent.get(session).copied().unwrap_or(self.clock.last());
@@ -126,19 +157,29 @@ impl Participant {
                 step.speculative.mutation(Mutation::Sponsors(*vacant, false));
             }
         }
+        unknown
     }
 
     /// Revokes the registrations of the connections whose commits in flight a collection cannot know
-    /// of: those that enrolled after its snapshot, and those of the `silent` sessions.
-    fn revoke_unreported(&mut self, opened: u64, silent: &[SessionId], step: &mut Step) {
-        let since = self.next_registration(step);
+    /// of: those that enrolled after its snapshot, and those of the `silent` sessions. Returns their
+    /// latest firm registration since the snapshot. The horizons in the snapshot cover earlier ones.
+    fn revoke_unreported(
+        &mut self,
+        opened: u64,
+        silent: &[SessionId],
+        step: &mut Step,
+    ) -> Timestamp {
+        let (since, mut latest) = (self.next_registration(step), Timestamp::NEVER);
         for (session, direct) in &mut self.enrolments.direct {
             if direct.snapshots_before >= opened && Rule::LateEnrolmentsAreRevoked.kept()
                 || silent.binary_search(session).is_ok() && Rule::SilentAreRevoked.kept()
             {
                 direct.since = since;
+                let firm = self.enrolments.firm.get(session).filter(|it| it.1 >= opened);
+                latest = firm.and_then(|it| it.0.back()).map_or(latest, |&at| latest.max(at));
             }
         }
+        latest
     }
 
     /// Moves the clock past every registration that has been issued, and returns it.
@@ -151,8 +192,11 @@ impl Participant {
     /// Whether the proposal has no registration, or one that is still good.
     pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
         part.registration.as_ref().is_none_or(|registration| {
+            let at = registration.enrolled_at;
+            let is_firm =
+                || self.enrolments.firm.get(&id.session).is_some_and(|it| it.0.contains(&at));
             step.state().holders().contains_key(&id.session)
-                && self.direct(id.session).since <= registration.enrolled_at
+                && (self.direct(id.session).since <= at || is_firm())
                 || !(Rule::LateRefsAreRefused.kept() && Rule::EnrolFirst.kept())
         })
     }

@@ -257,6 +257,9 @@ impl Collection {
             {
                 it.used.into_iter().for_each(|bitmap| _ = self.used.add(bitmap));
                 self.clock = self.clock.max(it.clock);
+                if it.horizon != Timestamp::NEVER && Rule::FirmRegistrationsKeep.kept() {
+                    peer.horizons.insert(Mark::Unsure, it.horizon);
+                }
             }
             (Request::Sweep(_), Some(Reply::Done)) => {}
             _ => {

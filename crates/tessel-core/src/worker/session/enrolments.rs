@@ -22,6 +22,10 @@ use crate::rules::Rule;
 /// session keeps garbage at every host that lists its sponsors, and not only at those that it used.
 const DIRECT_HOSTS: usize = 8;
 
+/// A call takes firm registrations once its ordinary ones have been refused this often. A new connection's
+/// first are often refused, and a firm one can make collections keep their garbage until the next.
+const FIRM_AFTER: u32 = 2;
+
 /// What a call is about to do with references at a host.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Use {
@@ -44,6 +48,7 @@ pub struct Enrolments {
     /// The clock in the first answer to a direct enrolment. The session's commits are born after it.
     pub first_enrolled_at: Option<Timestamp>,
     pub direct_limit: usize,
+    pub firm_after: u32,
     /// The hosts that may have the session enrolled directly. Those that have told a call that they have
     /// logged the latest connection have the term in which they did, and the clock to register commits with.
     direct: BTreeMap<HostId, Option<(Term, Timestamp)>>,
@@ -72,6 +77,7 @@ impl Enrolments {
             holder,
             first_enrolled_at: None,
             direct_limit: DIRECT_HOSTS,
+            firm_after: FIRM_AFTER,
             direct,
             offered,
             sponsors: None,
@@ -164,7 +170,8 @@ impl Enrolments {
             usage == Use::Get && self.is_sponsored() && !self.direct.contains_key(&host);
         let sponsors = self.sponsors.filter(|it| it.includes(host) || may_be_indirect);
         let adopted = self.adopted_at(host, count).take(BATCH).collect();
-        let enrolment = Enrolment { holder: self.holder.clone(), adopted, sponsors };
+        let enrolment =
+            Enrolment { holder: self.holder.clone(), adopted, sponsors, is_firm: false };
         if enrolment.is_direct_at(host) && !self.direct.contains_key(&host) {
             self.direct.insert(host, None);
             self.take_sponsors_if_over(self.direct.len());

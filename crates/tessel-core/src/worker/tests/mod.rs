@@ -324,8 +324,13 @@ impl<T> Script<T> {
             [(
                 A,
                 Query::Enrol(
-                    tessel_wire::reclaim::Enrolment { holder, adopted: Vec::new(), sponsors: None }
-                        .into()
+                    tessel_wire::reclaim::Enrolment {
+                        holder,
+                        adopted: Vec::new(),
+                        sponsors: None,
+                        is_firm: false
+                    }
+                    .into()
                 )
             )]
         );
