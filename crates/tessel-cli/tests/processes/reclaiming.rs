@@ -21,7 +21,8 @@ fn why(rig: &Rig, id: Id) -> Value {
     rig.tessel(&["why", "--json", &id.to_string()]).json()
 }
 
-/// Unlike the command, this takes a failover for one more reason to look again.
+/// Waits for a variable to reach `state`. Unlike the command, this keeps polling through a
+/// failover.
 #[track_caller]
 fn becomes(rig: &Rig, id: Id, state: Residence) {
     eventually(&format!("{id} is {state:?}"), || {
@@ -251,15 +252,16 @@ fn an_export_keeps_its_variable_for_its_time_and_no_other_text_leads_anywhere() 
     let (lasting, brief) = (exporter.var(7).unwrap(), exporter.var(8).unwrap());
     let text = exporter.export(&lasting, Duration::from_secs(3600)).unwrap();
     let expired = exporter.export(&brief, Duration::from_secs(1)).unwrap();
+    let [lasting, brief] = [lasting, brief].map(|var| var.id());
     exporter.close();
-    becomes(&rig, brief.id(), Gone);
+    becomes(&rig, brief, Gone);
     outlast_garbage(&rig, &tessel);
     let imported: TVar<u32> = tessel.import(&text).unwrap();
     assert_eq!(tessel.atomically(|tx| imported.read(tx).wait()).unwrap(), 7);
 
     assert!(tessel.import::<TVar<u32>>(&expired).unwrap_err().to_string().contains("has expired"));
     let (voucher, secret) = text.rsplit_once(':').unwrap();
-    let not_a_voucher = format!("export:{}:{secret}", lasting.id().variable());
+    let not_a_voucher = format!("export:{}:{secret}", lasting.variable());
     for wrong in
         [expired, format!("{voucher}:1"), not_a_voucher, "export:1.1.1:1".into(), "x".into()]
     {

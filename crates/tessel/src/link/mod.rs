@@ -10,9 +10,9 @@
 //! What it sends on one connection therefore goes out in order, and never on another.
 
 pub(crate) mod anchor;
+mod detour;
 mod dial;
 mod keeper;
-mod scout;
 mod shm;
 mod socket;
 pub(crate) mod task;
@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 use anchor::Anchor;
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
-use keeper::Errand;
+use keeper::Duty;
 use parking_lot::Mutex;
 use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
@@ -60,13 +60,13 @@ pub(crate) struct Link {
     started: Instant,
     outbox: Mutex<Outbox>,
     /// Notified when there is something to send, or the timer has moved.
-    stirred: Notify,
+    has_work: Notify,
     /// Notified when the socket did not accept all there was to send.
-    clogged: Notify,
+    is_backed_up: Notify,
     /// The host that a node last said it could not reach.
     unreachable: watch::Sender<HostId>,
     /// Whether the keeper has been asked to run the timers.
-    minded: AtomicBool,
+    keeper_runs_timers: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
     pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
     task: Mutex<Option<AbortHandle>>,
@@ -101,10 +101,10 @@ impl Link {
             liveness: liveness.map(Arc::new),
             started,
             outbox: Mutex::default(),
-            stirred: Notify::new(),
-            clogged: Notify::new(),
+            has_work: Notify::new(),
+            is_backed_up: Notify::new(),
             unreachable: watch::Sender::default(),
-            minded: AtomicBool::new(false),
+            keeper_runs_timers: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
             task: Mutex::default(),
             anchor: OnceLock::new(),
@@ -133,8 +133,8 @@ impl Link {
 
     /// The task will not run for a while, so the keeper must send whatever falls due.
     pub(crate) fn leave_unattended(self: &Arc<Self>) {
-        if !self.minded.swap(true, Ordering::SeqCst) {
-            keeper::ask(Errand::RunTimers, Arc::downgrade(self));
+        if !self.keeper_runs_timers.swap(true, Ordering::SeqCst) {
+            keeper::ask(Duty::RunTimers, Arc::downgrade(self));
         }
     }
 
@@ -163,7 +163,7 @@ impl Link {
     fn flush_soon(&self) {
         match self.outbox.try_lock().filter(|outbox| outbox.shm.is_some()) {
             Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
-            None => self.stirred.notify_one(),
+            None => self.has_work.notify_one(),
         }
     }
 
@@ -178,14 +178,14 @@ impl Link {
         } else if !outbox.write() {
             // A shared-memory channel's bell rings when there is room, and the task then flushes.
             if outbox.shm.is_none() {
-                self.clogged.notify_one();
+                self.is_backed_up.notify_one();
             }
         } else if outbox.closing {
             outbox.shut_down(Shutdown::Write);
         }
         if next.timer != outbox.alarm {
             outbox.alarm = next.timer;
-            self.stirred.notify_one();
+            self.has_work.notify_one();
         }
         next.timer
     }
@@ -293,7 +293,7 @@ impl Driver for Hooks {
     }
 
     fn wake_keeper(&self) {
-        keeper::ask(Errand::KeepAlive, self.link.clone());
+        keeper::ask(Duty::KeepAlive, self.link.clone());
     }
 
     fn process(&self) -> Process {
