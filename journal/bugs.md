@@ -213,7 +213,7 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and 100 nodes on a congested network no longer collapse. **Open** until it has been run on 1,000 nodes again. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
-| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | **Open.** [Collections are suspected](tail.md#a-second-set-of-machines-and-reference-lists). |
+| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | [Enrolments were suspected](tail.md#a-second-set-of-machines-and-reference-lists), and [no longer grow as workers times hosts](sponsors.md). **Open** until it has been run again. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -24,8 +24,9 @@ Reading the code showed a way for that to happen. All of admission's queues shar
 advanced. So a light session's request stood behind everything that a flood had left at a slow node's gate. A unit test
 shows this, and sessions now take turns from the front of each gate. We did not prove that it caused those two failures.
 
-**Open:** in 5 of those 15 runs with reference lists, garbage took 4.9 to 7.8 s to leave memory, against a limit of 3.75 s (P5).
-In the others it took at most 2.6 s, and without overload 0.4 s.
+In 5 of those 15 runs with reference lists, garbage took 4.9 to 7.8 s to leave memory, against a limit of 3.75 s (P5).
+In the others it took at most 2.6 s, and without overload 0.4 s. Collectors [gave way to calls for too long](reclaiming.md#under-overload).
+**Open** until these runs have been repeated.
 
 ## Large commits
 

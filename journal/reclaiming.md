@@ -72,6 +72,51 @@ and the garbage and the calls were measured one after the other. A collection th
 - *A node gives freed memory back.* It never had: the thread that did so had never allocated, and the allocator ignores such a thread.
 - Merging two sets of a million suspects was one step of every replica. We took it for the cause of stalls of 300 ms, and it is now no work at all.
 
+## Finishing the large heap
+
+These are single runs of `heap --variables 10000000 --restart-every 20` on 8 nodes. The first two were on 20 cores that other work
+kept at a load of 60 to 190, and the third on 32 quiet ones.
+
+| | before | after | after, quiet | aim |
+| --- | ---: | ---: | ---: | ---: |
+| bytes for each variable and replica | 202 | 130 | 134 | 160 |
+| until the new heap had been examined | 238 s | 102 s | 16 s | |
+| the slowest small cycle | 147 s | 81 s | 40 s | 300 s |
+| the list, once it had lost its name | 163 s | 104 s | 113 s | 300 s |
+| cores, under 100 calls a second | 0.75 | 0.57 | **1.77** | 0.3 |
+
+- **Memory.** A worker now numbers each host's variables in runs of 64, so blocks are full. A value that is little more than a handle takes 64 bytes, and not 80.
+  Ids no longer say which of two hosts' variables is older, so a worker sends a reference that may close a cycle as a write.
+  Our first try numbered each host from one. A restore that merges hosts then gave two variables one id, which the backup tests caught. The figures are from that try.
+- **Time.** The collector used about an eighth of a core, and spent the rest waiting to be scheduled after each slice. One that has been busy for half a period now stops resting.
+  Deleting a link also made a suspect of the next, already deleted, at another host. A sweep now ends by clearing those.
+- **The cores are still a miss.** In a profile of the first run, half of the time was in the kernel, mostly waking threads, and a fifth was the consistency check's hashing, which now runs a third as often.
+  `Reclaimer::poll` was 0.4%. We did not profile the quiet run. We suspect the event loop, which polls for 300 µs before it sleeps while its sleeps are short, and each of these calls reads ten variables in turn.
+
+On the quiet machine, `churn --seconds 100` with all its faults made 1.18 million references a minute, freed nothing in use and leaked nothing.
+The median time to reclaim was 20 s and the longest 113 s. Node CPU was 1,355 µs a commit there, and 518 on the loaded machine, where a profile was flat, with about a seventh in the state's trees.
+**`dispatch` beside it still misses its 20%:** at 45,000 a second its p99 went from 7.4 to 13.4 ms.
+
+## Under overload
+
+In 5 of 15 overloaded torture runs, garbage left memory late. While a gateway's budget was spent, its collector had one request outstanding
+and rested 10 ms between steps. A collection is some dozens of requests, each of which then takes 30 ms or more, and garbage can need
+three collections. A collector now gives way for only half of its period. `overload_does_not_make_collections_late` checks that in the simulator.
+We have not repeated those torture runs on quiet machines.
+
+## Slow commits
+
+A validation revokes the registrations of connections that its collection has not heard from. So while a gateway is too slow to answer collectors,
+a commit that takes longer than a period was refused at every attempt (P6). After two refusals a call now takes a *firm* registration, which is never revoked.
+It is taken after the body has run, so the connection's horizon covers all that the commit stores, and a collection that misses it keeps everything within that horizon.
+Making every registration firm would let a stream of new workers keep all garbage.
+
+## Handles that outlast their connections
+
+A handle stopped keeping its variable when its connection was closed, although its process was live. Handing its holds to another connection does not help if
+there is none. Closing without a goodbye would make every program that ends with a handle in scope look killed. So a handle now keeps its session: the library stays
+connected, and says goodbye when the last such handle is dropped or the process exits. Go runs no hook at exit, so there a node on the machine has to find that the process has gone.
+
 ## The first design: a trace of the whole cluster
 
 The rest of this page is from that time. Its rules for forks, clones, imports and dormant variables still stand. Outcomes are now dropped by each
