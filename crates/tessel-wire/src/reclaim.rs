@@ -52,6 +52,9 @@ pub struct Enrolment {
     /// A sponsor logs the connection, and that it sponsors the session. Any other host logs only
     /// the sponsors, both of which must have logged the connection already.
     pub sponsors: Option<Sponsors>,
+    /// Asks for a *firm* registration, which no collection revokes. It is good only for a commit
+    /// whose references the connection has already.
+    pub is_firm: bool,
 }
 
 impl Enrolment {
@@ -145,6 +148,8 @@ pub enum Sweep {
     Spill(Vec<VarId>),
     /// Brings spilled variables back into memory.
     Load(Vec<VarId>),
+    /// Stops suspecting variables that have been deleted, and that the host's own garbage referred to.
+    Forget(Vec<VarId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +255,8 @@ pub struct Validated {
     pub snapshot: RequestId,
     /// The variables that transactions used at the host while the snapshot lasted.
     pub used: Bitmaps,
+    /// A commit that the collection does not know of may yet store any variable born up to this.
+    pub horizon: Timestamp,
     pub clock: Timestamp,
     /// The epoch of the map, if the host is the directory.
     pub epoch: u64,

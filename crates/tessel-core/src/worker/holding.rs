@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessel_wire::reclaim::Enrolment;
 use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
 
 use super::attempt::Attempt;
@@ -26,7 +27,12 @@ impl Worker {
     /// variable already. Otherwise something else must keep the variable alive until
     /// [`Self::enrol_holds`] returns, or until a call that uses the variable does.
     pub fn hold(&self, var: VarId) -> Hold {
-        self.update(|session, _| session.holds.adopt(var))
+        self.update(|session, _| session.holds.adopt(var)).anchored(self.0.driver.anchor())
+    }
+
+    /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
+    pub fn is_sure_of(&self, var: VarId) -> bool {
+        self.session().holds.is_settled(var)
     }
 
     /// Makes the host keep `var`, which the caller holds, for at least `life`, even if no worker
@@ -84,6 +90,37 @@ impl Worker {
     /// sponsors in a small cluster.
     pub fn limit_direct_enrolments(&self, hosts: usize) {
         self.session().holds.enrolments.direct_limit = hosts;
+    }
+
+    /// Has calls take firm registrations after this many refusals. Tests use it to meet more of those.
+    pub fn register_firmly_after(&self, refusals: u32) {
+        self.session().holds.enrolments.firm_after = refusals;
+    }
+
+    /// Gives each part that needs a registration one that no collection revokes. It covers only what
+    /// the session holds by now, so no other commit may use it.
+    pub(super) async fn register_firmly(
+        &self,
+        parts: &mut BTreeMap<HostId, Part>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let registered =
+            parts.iter_mut().filter_map(|(&host, part)| Some((host, part.registration.as_mut()?)));
+        let (hosts, registrations): (Vec<_>, Vec<_>) = registered.unzip();
+        let query = |host| {
+            let enrolment = self.session().holds.enrolments.apply(host, Use::Store, 0).enrolment;
+            (host, Query::Enrol(Enrolment { is_firm: true, ..enrolment }.into()))
+        };
+        let answers = self
+            .query(priority, attempt, hosts.into_iter().map(query).collect(), Vec::new())
+            .await?;
+        for (registration, answer) in registrations.into_iter().zip(answers) {
+            if let Answer::Holds { clock, .. } = answer {
+                registration.enrolled_at = clock;
+            }
+        }
+        Ok(())
     }
 
     /// Puts one query to one host, outside any transaction.
