@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
 
-/// From this attempt on, every lock on a key that the call writes is exclusive, except on counts.
+/// From this attempt on, every lock is exclusive, except on counts, bags and queues.
 const SOLE_FROM: u32 = 4;
-/// From this attempt on, so are the locks on the keys that it only reads, and on the counts whose
-/// bounds it relies on. This comes later because shared users of a key mostly lose to exclusive
-/// locks, so on a busy key each such lock would drive many more calls to take one.
+/// From this attempt on, the counts whose bounds the call relies on are locked exclusively too.
+/// This comes later because changes to a count mostly lose to exclusive locks, so on a busy count
+/// each such lock would drive many more calls to take one.
 const SOLE_BOUNDS_FROM: u32 = 8;
 /// From this attempt on, so are the locks on the counts that it merely adds to, and on the bags and
 /// queues that it takes from. Those are seldom why it lost.
@@ -130,11 +130,6 @@ impl Locks {
             (2, Want::Item { .. }) => Lock::None,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
-            (..SOLE_BOUNDS_FROM, Want::Exact)
-                if self.saw_the_end && !self.changed.contains(&key) =>
-            {
-                Lock::Shared
-            }
             (SOLE_FROM.., _) => Lock::Exclusive,
             // Two calls that share a lock and then both write the key would only conflict again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,

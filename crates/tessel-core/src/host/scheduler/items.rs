@@ -59,15 +59,13 @@ impl Reservations {
     }
 }
 
-/// Until when a consumer that takes no other locks waits for a free item, rather than wound a holder
+/// Until when a consumer that has taken nothing waits for a free item, rather than wound a holder
 /// or leave a take unanswered. The holder is most likely about to commit. The query is attempted again
 /// as a whole, so the consumer takes from an earlier branch if that has gained an item meanwhile.
 pub fn free_item_deadline(query: &Query, arrived: Time) -> Option<Time> {
-    let is_patient = |ask: &&Ask| {
-        matches!(
-            (&ask.want, ask.lock),
-            (Want::SpeculativeTake, _) | (Want::Item { .. }, Lock::None)
-        )
+    let is_patient = |ask: &&Ask| match &ask.want {
+        Want::Item { taken } => ask.lock == Lock::None && taken == Taken::NONE,
+        want => *want == Want::SpeculativeTake,
     };
     query.asks().last().filter(is_patient).map(|_| arrived + timing::FREE_ITEM_TIMEOUT)
 }
