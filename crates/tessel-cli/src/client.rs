@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use tessel::{Attempt, Failure, Tessel, Tx};
+use anyhow::{Context, Result, anyhow};
+use tessel::{Attempt, ClusterMap, Failure, Tessel, Tx};
 use tessel_launch::Survey;
 
 use crate::settings::DEFAULT_ADDRESS;
@@ -42,6 +42,17 @@ impl Client {
             let result = work(&tessel).await;
             tessel.close().await;
             result
+        })
+    }
+
+    /// Changes the map within the time allowed, and returns it. `edit` must be safe to repeat.
+    pub fn amend_map(
+        &self,
+        edit: impl Fn(&mut ClusterMap) -> Result<(), String>,
+    ) -> Result<ClusterMap> {
+        self.with_cluster(async |tessel| {
+            let amended = tokio::time::timeout(self.timeout, tessel.amend_map(edit)).await;
+            Ok(amended.context("the directory did not answer; it is safe to repeat this")??)
         })
     }
 

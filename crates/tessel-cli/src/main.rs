@@ -24,6 +24,7 @@ mod settings;
 mod siblings;
 mod status;
 mod up;
+mod upgrade;
 mod variables;
 mod why;
 
@@ -87,9 +88,14 @@ enum Command {
     Override(overrule::Override),
     /// Declare a machine gone for good, so that what only its workers held is deleted
     Gone(gone::Gone),
+    /// Follow and finish an upgrade to a new release
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     /// Write one state of a running cluster to a file
     Backup(backup::Backup),
-    /// Found a new cluster from running nodes, with a backup's data
+    /// Print all the data of a running cluster, or of a backup, as lines of JSON
+    Dump(backup::Dump),
+    /// Found a new cluster from running nodes, with the data of a backup or a dump
     Restore(backup::Restore),
     /// Measure a workload, and check its answers
     Bench(Handover),
@@ -127,7 +133,9 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Remove(remove) => remove.run(),
         Command::Replace(replace) => replace.run(),
         Command::Override(order) => order.run(),
+        Command::Upgrade(upgrade) => upgrade.run(),
         Command::Backup(backup) => backup.run(),
+        Command::Dump(dump) => dump.run(),
         Command::Restore(restore) => restore.run(),
         Command::Completions { shell } => print_completions(shell),
     }

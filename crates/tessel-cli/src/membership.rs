@@ -6,7 +6,7 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_core::placement;
 use tessel_launch::Survey;
@@ -167,10 +167,7 @@ impl Subject {
             false if map.has_dismissed(node) => Ok(()),
             false => Err(format!("the cluster has no node {node}")),
         };
-        let mut map = self.client.with_cluster(async |tessel| {
-            let amended = tokio::time::timeout(self.client.timeout, tessel.amend_map(edit)).await;
-            Ok(amended.context("the directory did not answer; it is safe to repeat this")??)
-        })?;
+        let mut map = self.client.amend_map(edit)?;
         if !self.no_wait {
             map = self.watch(map);
         }

@@ -28,7 +28,7 @@ pub struct Up {
     /// How large each node's log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, value_name = "SIZE", value_parser = log_limit)]
     log_limit: Option<ByteSize>,
-    /// Start a new cluster with the data in this file, which `tessel backup` wrote
+    /// Start a new cluster with the data in this file, which `tessel backup` or `tessel dump` wrote
     #[arg(long, value_name = "FILE")]
     restore: Option<PathBuf>,
     /// Once ready, print one line of JSON

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Founding, Greeting, Hello, Rejection};
-use tessel_wire::{ClusterMap, limits};
+use tessel_wire::{ClusterMap, Format, limits};
 
 use crate::system;
 
@@ -25,7 +25,7 @@ pub enum CallError {
     /// It said no.
     #[error(transparent)]
     Rejected(#[from] Rejection),
-    /// It is not a node of this version.
+    /// It is not a node, or is of a release that is too old.
     #[error(transparent)]
     Garbled(#[from] FrameError),
     /// Its greeting does not go with the hello.
@@ -58,7 +58,11 @@ pub fn fetch_map(address: &str, timeout: Duration) -> Result<Arc<ClusterMap>, Ca
     }
 }
 
-pub(crate) struct Call(Stream);
+pub(crate) struct Call {
+    stream: Stream,
+    /// The newest format that the node knows.
+    pub format: Format,
+}
 
 impl Call {
     /// `timeout` applies to each step. A refusal is an error.
@@ -68,12 +72,13 @@ impl Call {
         timeout: Duration,
     ) -> Result<(Self, Greeting), CallError> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
-        let mut call = Self(Stream::new(connect(address, timeout)?, identity));
+        let stream = Stream::new(connect(address, timeout)?, identity);
+        let mut call = Self { stream, format: Format::OLDEST };
         let mut bytes = Vec::new();
         handshake::put(&hello, &mut bytes);
-        match call.exchange(&bytes, timeout, handshake::take)? {
-            Greeting::Refused(rejection) => Err(rejection.into()),
-            greeting => Ok((call, greeting)),
+        match call.exchange(&bytes, timeout, handshake::take_with_format)? {
+            (Greeting::Refused(rejection), _) => Err(rejection.into()),
+            (greeting, format) => Ok((Self { format, ..call }, greeting)),
         }
     }
 
@@ -86,8 +91,8 @@ impl Call {
     }
 
     pub fn send(&mut self, bytes: &[u8], timeout: Duration) -> Result<(), CallError> {
-        self.0.socket().set_write_timeout(Some(timeout))?;
-        Ok(self.0.write_all(bytes)?)
+        self.stream.socket().set_write_timeout(Some(timeout))?;
+        Ok(self.stream.write_all(bytes)?)
     }
 
     fn exchange<T>(
@@ -96,14 +101,14 @@ impl Call {
         timeout: Duration,
         take: fn(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
     ) -> Result<T, CallError> {
-        self.0.socket().set_read_timeout(Some(timeout))?;
+        self.stream.socket().set_read_timeout(Some(timeout))?;
         self.send(request, timeout)?;
         let (mut input, mut buffer) = (Vec::new(), [0; 4096]);
         loop {
             if let Some(answer) = take(&mut &*input, limits::FRAME_BYTES)? {
                 return Ok(answer);
             }
-            match self.0.read(&mut buffer) {
+            match self.stream.read(&mut buffer) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::ConnectionReset).into()),
                 Ok(count) => input.extend_from_slice(&buffer[..count]),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

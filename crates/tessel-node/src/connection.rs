@@ -23,7 +23,7 @@ use socket2::{Socket, TcpKeepalive};
 use tessel_shm::{Bell, Moved, NodeEnd};
 use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::{Role, handshake};
+use tessel_wire::{Format, Role, handshake};
 
 use crate::delayed_acks::DelayedAcks;
 use crate::reactor::{Owner, Registry};
@@ -71,6 +71,8 @@ pub struct Connection {
     sent: usize,
     /// How much was read up to the end of the hello or greeting.
     opening_bytes: usize,
+    /// See [`Self::format`].
+    format: Format,
     session: Option<Session>,
     /// Frames that the session has yet to seal into the outbox.
     unsealed: Vec<u8>,
@@ -100,6 +102,7 @@ impl Connection {
             outbox: Vec::new(),
             sent: 0,
             opening_bytes: 0,
+            format: Format::OLDEST,
             session: None,
             unsealed: Vec::new(),
             shm: None,
@@ -241,13 +244,21 @@ impl Connection {
             let flushed = self.flush();
             kept.and(flushed)?;
             let mut rest = &*self.partial;
-            if let Some(opening) = handshake::take(&mut rest, handshake::HELLO_BYTES)? {
+            if let Some((opening, format)) =
+                handshake::take_with_format(&mut rest, handshake::HELLO_BYTES)?
+            {
+                self.format = format;
                 self.partial = rest.to_vec();
                 self.readable |= !self.partial.is_empty();
                 return Ok(Some(opening));
             }
         }
         Ok(None)
+    }
+
+    /// The newest format that the other side knows, once its hello or greeting has been read.
+    pub fn format(&self) -> Format {
+        self.format
     }
 
     fn keep(&mut self, fresh: &[u8]) -> Result<(), Broken> {

@@ -104,6 +104,9 @@ impl Driver {
 
     /// Returns when the node must stop, if it is handing over, or why it stops now.
     fn check_ending(&mut self, now: Instant) -> Result<Option<Instant>, NodeError> {
+        if let Some(why) = self.core.outdated() {
+            return Err(NodeError::Outdated(why));
+        }
         if !self.core.is_retiring() {
             return Ok(None);
         }

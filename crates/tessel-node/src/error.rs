@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tessel_store::StoreError;
+use tessel_wire::format::Unsupported;
 use tessel_wire::{ClusterId, NodeId};
 
 /// Why a node did not start, or stopped.
@@ -43,6 +44,9 @@ pub enum NodeError {
          to add this machine back, empty the folder and join as a new node"
     )]
     Dismissed(NodeId),
+    /// The cluster has been upgraded to a format that this build does not know.
+    #[error("the cluster is in {0}")]
+    Outdated(Unsupported),
     /// The core that it was given is not one that it may use.
     #[error("the node cannot run on core {0}; give --core one that this machine lets it use")]
     NoSuchCore(usize),

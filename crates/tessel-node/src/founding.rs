@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use tessel_core::placement;
 use tessel_wire::handshake::{Charter, Founding, Greeting, Hello};
-use tessel_wire::{ClusterId, ClusterMap, Member};
+use tessel_wire::{ClusterId, ClusterMap, Format, Member};
 
 use crate::call::{Call, in_parallel};
 use crate::{CallError, system};
@@ -88,7 +88,8 @@ pub fn found_cluster(
     let members: Vec<_> = candidates.iter().map(|(.., member)| member.clone()).collect();
     let unfinished = unfinished(&founded, &members)?;
     failure.map_or(Ok(()), Err)?;
-    let map = unfinished.map_or_else(|| draw_up(members), Ok)?;
+    let format = common_format(candidates.iter().map(|(_, call, _)| call));
+    let map = unfinished.map_or_else(|| draw_up(members, format), Ok)?;
 
     let verdicts = in_parallel(candidates, |(address, call, member)| {
         let (&node, _) = (map.members.iter())
@@ -149,12 +150,18 @@ fn unfinished(
     Err(FoundError::AlreadyFounded { address: address.clone(), cluster: map.cluster })
 }
 
-pub(crate) fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {
+/// The newest format that this build and all these nodes know.
+pub(crate) fn common_format<'a>(calls: impl Iterator<Item = &'a Call>) -> Format {
+    calls.map(|call| call.format).fold(Format::NEWEST, Format::min)
+}
+
+pub(crate) fn draw_up(members: Vec<Member>, format: Format) -> Result<Arc<ClusterMap>, FoundError> {
     if members.is_empty() {
         return Err(FoundError::NoNodes);
     }
     check_distinct(members.iter().map(|member| &member.address))?;
-    Ok(Arc::new(placement::found(ClusterId(system::random()), members)))
+    let map = placement::found(ClusterId(system::random()), members);
+    Ok(Arc::new(ClusterMap { formats: format.into(), ..map }))
 }
 
 pub(crate) fn check_distinct<'a>(

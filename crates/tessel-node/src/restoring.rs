@@ -14,7 +14,7 @@ use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame};
 
 use crate::FoundError;
 use crate::call::{Call, in_parallel};
-use crate::founding::{Membership, check_distinct, draw_up, hold_all};
+use crate::founding::{Membership, check_distinct, common_format, draw_up, hold_all};
 
 /// A node writes all its replicas to disk before it answers its charter.
 const TIMEOUT: Duration = Duration::from_secs(3600);
@@ -44,7 +44,8 @@ impl Restoring {
                 Err(error) => return Err(FoundError::Unavailable(address, error)),
             }
         }
-        Ok(Self { map: draw_up(members)?, calls: (1..).map(NodeId).zip(calls).collect() })
+        let map = draw_up(members, common_format(calls.iter().map(|(_, call)| call)))?;
+        Ok(Self { map, calls: (1..).map(NodeId).zip(calls).collect() })
     }
 
     /// The map that the cluster will have.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, HostId, frame};
+use tessel_wire::{ClusterId, Format, HostId, frame};
 
 use crate::error::{Doing, Result, StoreError};
 use crate::file::{self, Owner, Reader, Writer};
@@ -26,18 +26,22 @@ pub struct Contents {
 pub type Part = (HostId, Vec<Mutation>);
 
 /// Writes a backup, which appears at `path` only once it is whole and durable. Returns its size.
+///
+/// `format` is the one that the cluster uses, so that any build which can run there can restore it.
 pub fn write<E: From<StoreError>>(
     path: &Path,
+    format: Format,
     contents: &Contents,
     parts: impl IntoIterator<Item = Result<Part, E>>,
 ) -> Result<u64, E> {
+    format.check().map_err(StoreError::ClusterFormat)?;
     let path = std::path::absolute(path).doing("find", path)?;
     let temporary = path.with_added_extension(format!("{:x}.partial", file::draw_for(&path)?));
     let file = file::private().create_new(true).open(&temporary).doing("create", &path)?;
     let temporary = scopeguard::guard(temporary, |temporary| _ = fs::remove_file(temporary));
 
     let owner = Owner { cluster: contents.cluster, ..Owner::default() };
-    let mut writer = Writer::start(&file, &temporary, owner)?;
+    let mut writer = Writer::start(&file, &temporary, owner, format)?;
     writer.put(&frame::encode(contents))?;
     for part in parts {
         writer.put(&frame::encode(&Some(part?)))?;
@@ -65,6 +69,11 @@ impl Archive {
             return Err(reader.damage("it is one of a node's files, not a backup"));
         }
         Ok(Self { contents: reader.value()?, reader })
+    }
+
+    /// The format of the cluster that it was taken from.
+    pub fn format(&self) -> Format {
+        self.reader.format
     }
 
     /// Nothing once the backup has proved whole.

@@ -3,9 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tessel_wire::format::Unsupported;
 use tessel_wire::{ClusterId, HostId, NodeId};
-
-use crate::file::VERSION;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -17,11 +16,10 @@ pub enum StoreError {
     InUse { path: PathBuf, pid: Option<u32> },
     #[error("{path} is not a Tessel folder (it holds {stranger}); choose a new or empty one")]
     NotTessel { path: PathBuf, stranger: String },
-    #[error(
-        "{path} is in version {found} of Tessel's disk format, and this is version {VERSION}; \
-         run the release that wrote it"
-    )]
-    Version { path: PathBuf, found: u32 },
+    #[error("nothing was changed, since {path} is in {why}")]
+    Format { path: PathBuf, why: Unsupported },
+    #[error("nothing was changed, since the cluster is in {0}")]
+    ClusterFormat(Unsupported),
     #[error(
         "{path} belongs to node {node} of cluster {cluster}, which this is not; \
          choose this node's own folder, or an empty one"

@@ -1,31 +1,32 @@
 //! The layout that every file starts with, and how one is replaced.
 //!
 //! ```text
-//! header   magic:8  version:4  cluster:8  node:4  crc:4
+//! header   magic:8  format:4  cluster:8  node:4  crc:4
 //! chunk    length:4  crc:4  body
 //! chunk    ...
 //! ```
 //!
-//! The header is the same in every version, and has its own checksum, so that a flipped bit is
-//! never taken for another version or owner. Each chunk's checksum continues the one before, so
+//! The header is the same in every format, and has its own checksum, so that a flipped bit is
+//! never taken for another format or owner. Each chunk's checksum continues the one before, so
 //! chunks cannot be dropped or reordered.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{ClusterId, NodeId, frame};
+use tessel_wire::{ClusterId, Format, NodeId, frame};
 
 use crate::error::{Doing, Result, StoreError};
 
-/// The version of the disk format. It covers the encoding of the map, the records and the mutations.
-pub const VERSION: u32 = 6;
-/// Later versions have only added to this one, so its files can still be read.
-const OLDEST_VERSION: u32 = 3;
+/// Every build reads every file from this format on, however old a cluster it will run in. A backup
+/// may be that old, and so may the snapshot of an idle host.
+const OLDEST_READABLE: Format = Format(3);
 
 const MAGIC: [u8; 8] = *b"TESSELDB";
 /// The extension of a file or folder that is not yet in its place.
@@ -48,15 +49,30 @@ pub struct Owner {
 pub struct OwnedDir {
     pub path: PathBuf,
     pub owner: Owner,
+    /// What files are written in. Clones share it, since a cluster is upgraded while it runs.
+    format: Arc<AtomicU16>,
 }
 
 impl OwnedDir {
+    /// Its files are written in the oldest format, until another is set.
+    pub fn new(path: impl Into<PathBuf>, owner: Owner) -> Self {
+        Self { path: path.into(), owner, format: Arc::new(Format::OLDEST.0.into()) }
+    }
+
+    pub fn format(&self) -> Format {
+        Format(self.format.load(Ordering::SeqCst))
+    }
+
+    pub fn set_format(&self, format: Format) {
+        self.format.store(format.0, Ordering::SeqCst);
+    }
+
     /// Replaces a file, all or nothing, with the chunks that `fill` puts. Returns its size.
     pub fn replace(&self, name: &str, fill: impl FnOnce(&mut Writer) -> Result<()>) -> Result<u64> {
         let path = self.path.join(name);
         let temporary = path.with_extension(UNFINISHED);
         let file = private().truncate(true).open(&temporary).doing("create", &temporary)?;
-        let mut writer = Writer::start(&file, &temporary, self.owner)?;
+        let mut writer = Writer::start(&file, &temporary, self.owner, self.format())?;
         fill(&mut writer)?;
         flush(&file, &temporary, File::sync_all)?;
         let old = File::options().write(true).open(&path);
@@ -91,9 +107,9 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn start(file: &'a File, path: &'a Path, owner: Owner) -> Result<Self> {
+    pub fn start(file: &'a File, path: &'a Path, owner: Owner, format: Format) -> Result<Self> {
         let (cluster, node) = (owner.cluster.0.to_le_bytes(), owner.node.0.to_le_bytes());
-        let fields = [&MAGIC[..], &VERSION.to_le_bytes(), &cluster, &node].concat();
+        let fields = [&MAGIC[..], &u32::from(format.0).to_le_bytes(), &cluster, &node].concat();
         let mut writer = Self { file, path, crc: crc32fast::hash(&fields), written: 0 };
         writer.write(&[&fields[..], &writer.crc.to_le_bytes()].concat())?;
         Ok(writer)
@@ -121,6 +137,7 @@ impl<'a> Writer<'a> {
 pub struct Reader {
     pub path: PathBuf,
     pub owner: Owner,
+    pub format: Format,
     file: File,
     crc: u32,
     buffer: Vec<u8>,
@@ -134,25 +151,32 @@ impl Reader {
             }
             opened => opened.doing("open", path)?,
         };
+        let (owner, format) = Default::default();
         let mut reader =
-            Self { path: path.into(), owner: Owner::default(), file, crc: 0, buffer: Vec::new() };
+            Self { path: path.into(), owner, format, file, crc: 0, buffer: Vec::new() };
         reader.read_header()?;
         Ok(reader)
     }
 
     fn read_header(&mut self) -> Result<()> {
-        let (magic, version) = (self.array::<8>()?, self.array()?);
+        let (magic, format) = (self.array::<8>()?, self.array()?);
         let (cluster, node) = (self.array()?, self.array()?);
-        self.crc = crc32fast::hash(&[&magic[..], &version, &cluster, &node].concat());
+        self.crc = crc32fast::hash(&[&magic[..], &format, &cluster, &node].concat());
         if magic != MAGIC || self.array()? != self.crc.to_le_bytes() {
             return Err(self.damage("its header is garbled"));
         }
         self.owner.cluster = ClusterId(u64::from_le_bytes(cluster));
         self.owner.node = NodeId(u32::from_le_bytes(node));
-        match u32::from_le_bytes(version) {
-            OLDEST_VERSION..=VERSION => Ok(()),
-            found => Err(StoreError::Version { path: self.path.clone(), found }),
+        self.format = Format(u32::from_le_bytes(format).try_into().unwrap_or(u16::MAX));
+        if (OLDEST_READABLE..=Format::NEWEST).contains(&self.format) {
+            return Ok(());
         }
+        self.expect_supported()
+    }
+
+    /// Fails unless this build can run in a cluster that has the file's format.
+    pub fn expect_supported(&self) -> Result<()> {
+        self.format.check().map_err(|why| StoreError::Format { path: self.path.clone(), why })
     }
 
     pub fn expect_owner(&self, owner: Owner) -> Result<()> {
@@ -274,7 +298,7 @@ pub fn draw_for(path: &Path) -> Result<u64> {
 #[test]
 fn replacing_a_file_leaves_another_link_to_it_whole() {
     let folder = tempfile::tempdir().unwrap();
-    let dir = OwnedDir { path: folder.path().into(), owner: Owner::default() };
+    let dir = OwnedDir::new(folder.path(), Owner::default());
     let long = vec![7_u8; 3 * STEP_BYTES];
     dir.save("file", &long).unwrap();
     fs::hard_link(dir.path.join("file"), dir.path.join("link")).unwrap();

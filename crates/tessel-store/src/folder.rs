@@ -21,7 +21,7 @@ const TOKEN: &str = "token";
 const BOOTS: &str = "boots";
 const STORE: &str = "store";
 const IDENTITY: &str = "identity";
-pub(crate) const MAP: &str = "map";
+const MAP: &str = "map";
 /// How many of its machine's boots a folder remembers.
 const MAX_BOOTS: usize = 64;
 
@@ -81,7 +81,7 @@ impl Folder {
         if let Some((identity, _)) = &self.membership {
             return Ok(identity.token);
         }
-        let dir = OwnedDir { path: self.path.clone(), owner: Owner::default() };
+        let dir = OwnedDir::new(&self.path, Owner::default());
         if let Ok(token) = survivable(dir.load(TOKEN))? {
             return Ok(token);
         }
@@ -93,7 +93,7 @@ impl Folder {
     /// Records that the folder is in use under this boot of this hardware. Returns the latest boots
     /// of the same hardware that it has been used under, this one included.
     pub fn record_boot(&self, hardware: u64, boot: u64) -> Result<Vec<u64>> {
-        let dir = OwnedDir { path: self.path.clone(), owner: Owner::default() };
+        let dir = OwnedDir::new(&self.path, Owner::default());
         let mut known: Vec<(u64, u64)> = survivable(dir.load(BOOTS))?.unwrap_or_default();
         if !known.contains(&(hardware, boot)) {
             known.insert(0, (hardware, boot));
@@ -124,11 +124,13 @@ impl Folder {
         map: &ClusterMap,
         founded: Vec<(HostId, Snapshot)>,
     ) -> Result<()> {
+        map.formats.check().map_err(StoreError::ClusterFormat)?;
         let dir = self.dir(identity, map);
         if is_occupied(&dir, !founded.is_empty())? {
             write_membership(&dir, identity, map)?;
         } else {
-            let temporary = OwnedDir { path: dir.path.with_extension(file::UNFINISHED), ..dir };
+            let mut temporary = dir.clone();
+            temporary.path.set_extension(file::UNFINISHED);
             file::remove_folder(&temporary.path)?;
             DirBuilder::new()
                 .mode(0o700)
@@ -173,7 +175,9 @@ impl Folder {
 
     fn dir(&self, identity: Identity, map: &ClusterMap) -> OwnedDir {
         let owner = Owner { cluster: map.cluster, node: identity.node };
-        OwnedDir { path: self.path.join(STORE), owner }
+        let dir = OwnedDir::new(self.path.join(STORE), owner);
+        dir.set_format(map.formats.required);
+        dir
     }
 }
 
@@ -229,11 +233,25 @@ fn refuse_strangers(path: &Path) -> Result<()> {
 fn read_membership(path: &Path) -> Result<(Identity, Arc<ClusterMap>)> {
     let mut reader = Reader::open(&path.join(IDENTITY))?;
     let identity = Identity { node: reader.owner.node, token: reader.value()? };
-    Ok((identity, OwnedDir { path: path.into(), owner: reader.owner }.load(MAP)?))
+    let mut reader = OwnedDir::new(path, reader.owner).open(MAP)?;
+    reader.expect_supported()?;
+    let map: Arc<ClusterMap> = reader.value()?;
+    map.formats.check().map_err(StoreError::ClusterFormat)?;
+    Ok((identity, map))
+}
+
+/// The map's header gives the folder's format. It is raised before that of any other file, so a
+/// build that is too old is refused before it reads or changes anything else.
+pub(crate) fn save_map(dir: &OwnedDir, map: &ClusterMap) -> Result<()> {
+    let raised = OwnedDir::new(&dir.path, dir.owner);
+    raised.set_format(map.formats.required);
+    raised.save(MAP, map)?;
+    dir.set_format(raised.format());
+    Ok(())
 }
 
 fn write_membership(dir: &OwnedDir, identity: Identity, map: &ClusterMap) -> Result<()> {
-    dir.save(MAP, map)?;
+    save_map(dir, map)?;
     dir.save(IDENTITY, &identity.token)
 }
 

@@ -23,7 +23,7 @@ use tessel_wire::{ClusterMap, HostId};
 use crate::dormant::SpillWriter;
 use crate::error::{Doing, Result, StoreError};
 use crate::file::OwnedDir;
-use crate::folder::{Lock, MAP};
+use crate::folder::{Lock, save_map};
 use crate::log::{Appender, Limit, Maintainer, SharedLedger};
 use crate::snapshot;
 
@@ -316,7 +316,7 @@ impl Shared {
                 }
             }
             if let Some(map) = newest {
-                self.dir.save(MAP, &map)?;
+                save_map(&self.dir, &map)?;
                 self.report([DiskEvent::MapSaved(map.epoch)]);
             }
             if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {

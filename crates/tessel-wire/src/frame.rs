@@ -2,13 +2,15 @@
 //!
 //! Each side of a connection first sends the [`preamble`], then frames: a little-endian `u32`
 //! length and that many bytes of one message.
+//!
+//! A preamble names the newest format that its sender knows. Only the newer side can tell whether the
+//! two are too far apart, so the older side accepts any newer one.
 
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The version of the wire format, and of the layout of a shared-memory channel's shared memory.
-pub const VERSION: u16 = 8;
+use crate::Format;
 
 const MAGIC: &[u8; 6] = b"TESSEL";
 pub const PREAMBLE_BYTES: usize = 8;
@@ -19,9 +21,10 @@ pub enum FrameError {
     #[error("the other side does not speak Tessel's protocol")]
     NotTessel,
     #[error(
-        "the other side speaks version {0} of Tessel's protocol, and this is version {VERSION}"
+        "one side speaks Tessel's format {0}, and the other needs {oldest} or later; upgrade the older one",
+        oldest = Format::OLDEST
     )]
-    Version(u16),
+    TooOld(Format),
     #[error("a frame of {size} bytes is over the limit of {limit}")]
     TooLarge { size: usize, limit: usize },
     #[error("a message could not be decoded: {0}")]
@@ -35,16 +38,17 @@ pub enum FrameError {
 pub fn preamble() -> [u8; PREAMBLE_BYTES] {
     let mut bytes = [0; PREAMBLE_BYTES];
     bytes[..MAGIC.len()].copy_from_slice(MAGIC);
-    bytes[MAGIC.len()..].copy_from_slice(&VERSION.to_le_bytes());
+    bytes[MAGIC.len()..].copy_from_slice(&Format::NEWEST.0.to_le_bytes());
     bytes
 }
 
-pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<(), FrameError> {
+/// Returns the newest format that the other side knows.
+pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<Format, FrameError> {
     let [magic @ .., low, high] = bytes;
-    match u16::from_le_bytes([low, high]) {
+    match Format(u16::from_le_bytes([low, high])) {
         _ if magic != *MAGIC => Err(FrameError::NotTessel),
-        VERSION => Ok(()),
-        other => Err(FrameError::Version(other)),
+        theirs if theirs < Format::OLDEST => Err(FrameError::TooOld(theirs)),
+        theirs => Ok(theirs),
     }
 }
 

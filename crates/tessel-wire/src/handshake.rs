@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
 use crate::log::Mutation;
-use crate::{ClusterId, ClusterMap, HostId, Member, NodeId, Role};
+use crate::{ClusterId, ClusterMap, Format, HostId, Member, NodeId, Role};
 
 /// The most that a node will read from a stranger.
 pub const HELLO_BYTES: usize = 256;
@@ -84,6 +84,8 @@ pub enum Rejection {
     NeedsTls,
     #[error("this needs a certificate with the role of {0}")]
     NeedsRole(Role),
+    #[error("the cluster's nodes must run release {0} or later")]
+    Outdated(Format),
 }
 
 /// What a founder sends to a candidate.
@@ -112,13 +114,21 @@ pub fn put<T: Serialize>(opening: &T, out: &mut Vec<u8>) {
 
 /// Takes the preamble and a [`Hello`] or [`Greeting`] off the front of `input`, if both are there.
 pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Option<T>, FrameError> {
+    Ok(take_with_format(input, limit)?.map(|(opening, _)| opening))
+}
+
+/// As [`take`], and also returns the newest format that the other side knows.
+pub fn take_with_format<T: DeserializeOwned>(
+    input: &mut &[u8],
+    limit: usize,
+) -> Result<Option<(T, Format)>, FrameError> {
     let Some((preamble, mut rest)) = input.split_first_chunk() else { return Ok(None) };
-    frame::check_preamble(*preamble)?;
+    let format = frame::check_preamble(*preamble)?;
     let opening = frame::take(&mut rest, limit)?;
     if opening.is_some() {
         *input = rest;
     }
-    Ok(opening)
+    Ok(opening.map(|opening| (opening, format)))
 }
 
 /// How many more bytes can be read after `input` without going past the hello or greeting.

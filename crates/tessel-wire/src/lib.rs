@@ -13,8 +13,7 @@
 //! - [`log`]: what a replica keeps on disk.
 //! - [`limits`]: how large any of it may be.
 //!
-//! The encoding is `postcard`, which goes by position. Raise [`frame::VERSION`] for any change that an
-//! older peer could be sent, and the store's own if what is on disk would no longer be read rightly.
+//! The encoding is `postcard`, which goes by position, so read [`format`](mod@format) before changing a type.
 //! No type here is recursive, so no input can exhaust a decoder's stack.
 
 // A field is documented when its name and its type's comment leave something unsaid.
@@ -25,6 +24,7 @@ pub mod backup;
 mod block;
 mod codec;
 pub mod consistency;
+pub mod format;
 pub mod frame;
 pub mod handshake;
 pub mod host;
@@ -45,6 +45,7 @@ mod value;
 pub mod worker;
 
 pub use block::Block;
+pub use format::{Format, Formats};
 pub use ids::*;
 pub use map::*;
 pub use role::Role;

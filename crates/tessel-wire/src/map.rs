@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Point;
-use crate::{ClusterId, HostId, Key, NodeId, VarId};
+use crate::{ClusterId, Formats, HostId, Key, NodeId, VarId};
 
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
+    /// It comes first, so that a later format can lay the rest out differently.
+    pub formats: Formats,
     pub cluster: ClusterId,
     /// One more with every change.
     pub epoch: u64,

@@ -4,11 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Histogram};
 use crate::reclaim::Progress;
-use crate::{HostId, NodeId, Term};
+use crate::{Format, HostId, NodeId, Term};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
+    pub release: Release,
+    /// The epoch of the map on the node's disk.
+    pub saved_epoch: u64,
     pub gateway: GatewayStatus,
     pub copies: Vec<CopyStatus>,
     pub activity: Activity,
@@ -18,6 +21,21 @@ pub struct NodeStatus {
     pub process: ProcessStatus,
     /// How long each write and flush of the log has taken. The core leaves this empty too.
     pub flushes: Histogram,
+}
+
+/// What a node runs. The default is this build.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// Such as `0.2.1`.
+    pub version: String,
+    /// The newest format that it knows.
+    pub newest: Format,
+}
+
+impl Default for Release {
+    fn default() -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), newest: Format::NEWEST }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

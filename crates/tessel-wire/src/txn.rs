@@ -303,7 +303,6 @@ pub struct Part {
     pub writes: Vec<Write>,
     /// A correct worker sets this if the part creates a variable, stores a reference, or is at the
     /// host of a variable that another part stores a reference to.
-    #[serde(with = "crate::codec::marked")]
     pub registration: Option<Box<Registration>>,
 }
 

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{frame, handshake, host, limits, log, peer, replica, worker};
+use tessel_wire::{Format, frame, handshake, host, limits, log, peer, replica, worker};
 
 /// A decoded byte can become a whole struct, in a vector that is nested in two others.
 const BYTES_PER_BYTE: usize = 512;
@@ -110,5 +110,8 @@ proptest! {
 /// Version 1 is the baseline's, whose messages would be misread.
 #[test]
 fn an_earlier_version_is_turned_away() {
-    assert_eq!(frame::check_preamble(*b"TESSEL\x01\x00"), Err(frame::FrameError::Version(1)));
+    assert_eq!(
+        frame::check_preamble(*b"TESSEL\x01\x00"),
+        Err(frame::FrameError::TooOld(Format(1)))
+    );
 }

@@ -9,8 +9,9 @@ pub use tessel_node::LivenessLock;
 use tessel_wire::{Key, Value};
 
 use crate::handle::EXTENSION;
+use crate::kinds::index_of;
 use crate::link::{Link, random};
-use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Tessel, Tx, value};
+use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
 ///
@@ -72,6 +73,16 @@ pub fn error_of(abort: Abort) -> Option<Error> {
 pub fn unheld(value: &Dynamic) -> Option<AnyHandle> {
     let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
     AnyHandle::unpack(data)
+}
+
+/// The handle that has this id in `cluster`. It keeps nothing from being reclaimed.
+pub fn handle(cluster: ClusterId, id: Id) -> AnyHandle {
+    AnyHandle::unheld(cluster, id)
+}
+
+/// Where a name is kept, in the table of names that has it.
+pub fn index_of_name(name: &str) -> Result<u64, Error> {
+    value::encode(name, ClusterId::default()).map(index_of)
 }
 
 /// A stored value, unless it is not MessagePack or is nested too deeply.

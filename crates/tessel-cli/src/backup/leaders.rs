@@ -10,11 +10,13 @@ use tessel_launch::{Line, Probe, Survey, in_plain_words, newest_map};
 use tessel_store::archive::Part;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, ClusterId, HostId, Priority, Query, Term, Timestamp};
+use tessel_wire::{Answer, ClusterId, Format, HostId, Priority, Query, Term, Timestamp};
 
 /// One state of a cluster, which its nodes keep for as long as this lives.
 pub struct Cut {
     pub cluster: ClusterId,
+    /// The format that the cluster was using once the images had been taken.
+    pub format: Format,
     /// From the first order to hold commits until the last host had released them.
     pub held: Duration,
     lines: BTreeMap<HostId, Line>,
@@ -29,7 +31,8 @@ impl Cut {
             let line = Probe { address, cluster: map.cluster, node, timeout }.open();
             lines.insert(host, line.map_err(lost(host))?);
         }
-        let mut cut = Self { cluster: map.cluster, held: Duration::ZERO, lines };
+        let mut cut =
+            Self { cluster: map.cluster, format: map.formats.in_use, held: Duration::ZERO, lines };
         backup::cut(&cut.hosts(), &mut cut)?;
 
         // The images may refer to variables of a host that joined after the survey.
@@ -38,7 +41,7 @@ impl Cut {
         let newest = newest_map(&addresses, timeout).context("the directory does not answer")?;
         match newest.hosts.keys().find(|host| !map.hosts.contains_key(host)) {
             Some(&host) => Err(Spoilt::Joined(host).into()),
-            None => Ok(cut),
+            None => Ok(Self { format: newest.formats.in_use, ..cut }),
         }
     }
 

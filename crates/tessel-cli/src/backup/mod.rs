@@ -1,12 +1,14 @@
-//! `tessel backup` and `tessel restore`.
+//! `tessel backup`, `dump` and `restore`.
 
+mod dump;
 mod leaders;
+mod source;
 mod transplant;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant, SystemTime};
+use std::{io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -16,6 +18,7 @@ use tessel_store::archive::{self, Archive, Contents};
 use tessel_wire::ClusterMap;
 
 use self::leaders::{Cut, is_forbidden};
+use self::source::Source;
 use self::transplant::Transplant;
 use crate::client::{Client, seconds};
 use crate::output::{counted, note, say};
@@ -37,11 +40,9 @@ impl Backup {
         if let Some(folder) = self.file.parent().filter(|it| !it.as_os_str().is_empty()) {
             ensure!(folder.is_dir(), "there is no folder {}; make it first", folder.display());
         }
-        let mut cut = self.cut().context("no backup was taken")?;
-        let taken_at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-        let contents = Contents { cluster: cut.cluster, hosts: cut.hosts(), taken_at };
+        let (mut cut, contents) = cut(&self.client).context("no backup was taken")?;
         let held_ms = cut.held.as_secs_f64() * 1e3;
-        let bytes = archive::write(&self.file, &contents, cut.parts())
+        let bytes = archive::write(&self.file, cut.format, &contents, cut.parts())
             .context("no backup was taken; try again")?;
 
         let (cluster, file) = (contents.cluster.to_string(), self.file.to_string_lossy());
@@ -55,24 +56,49 @@ impl Backup {
             ))
         }?)
     }
+}
 
-    fn cut(&self) -> Result<Cut> {
-        let deadline = Instant::now() + self.client.timeout;
-        loop {
-            match Cut::take(&self.client.survey()?, self.client.timeout) {
-                Err(why) if Instant::now() < deadline && !is_forbidden(&why) => {
-                    note(format_args!("Trying again, since {why}."));
-                    thread::sleep(RETRY_AFTER);
-                }
-                done => return done,
-            }
-        }
+#[derive(clap::Args)]
+pub struct Dump {
+    /// A file that `tessel backup` wrote [default: the running cluster]
+    backup: Option<PathBuf>,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Dump {
+    pub fn run(self) -> Result<()> {
+        let Some(file) = &self.backup else {
+            let (mut cut, contents) = cut(&self.client).context("nothing was dumped")?;
+            return dump::write(&contents, cut.parts(), io::stdout().lock());
+        };
+        let mut archive = Archive::open(file)?;
+        let contents = archive.contents.clone();
+        let parts = iter::from_fn(|| archive.next_part().map_err(Into::into).transpose());
+        dump::write(&contents, parts, io::stdout().lock())
     }
+}
+
+/// Takes one state of the cluster, trying again for as long as `client` allows.
+fn cut(client: &Client) -> Result<(Cut, Contents)> {
+    let deadline = Instant::now() + client.timeout;
+    let cut = loop {
+        match Cut::take(&client.survey()?, client.timeout) {
+            Err(why) if Instant::now() < deadline && !is_forbidden(&why) => {
+                note(format_args!("Trying again, since {why}."));
+                thread::sleep(RETRY_AFTER);
+            }
+            done => break done?,
+        }
+    };
+    let taken_at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    let contents = Contents { cluster: cut.cluster, hosts: cut.hosts(), taken_at };
+    Ok((cut, contents))
 }
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// What `tessel backup` wrote
+    /// What `tessel backup` or `tessel dump` wrote, in this release or any earlier one
     file: PathBuf,
     /// Every node of the new cluster, each running `tessel node` on an empty folder
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "check")]
@@ -92,9 +118,9 @@ impl Restore {
     pub fn run(self) -> Result<()> {
         let file = self.file.to_string_lossy();
         if self.check {
-            let mut archive = Archive::open(&self.file)?;
-            while archive.next_part()?.is_some() {}
-            let Contents { cluster, taken_at, .. } = archive.contents;
+            let mut source = Source::open(&self.file)?;
+            while source.next_part()?.is_some() {}
+            let (cluster, taken_at) = source.origin();
             return Ok(if self.json {
                 say(json!({ "cluster": cluster.to_string(), "taken_at": taken_at }))
             } else {
@@ -115,10 +141,16 @@ impl Restore {
 /// Founds a cluster of the nodes at `addresses`, with the backup's variables and names.
 pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<Arc<ClusterMap>> {
     const UNCHANGED: &str = "nothing was restored";
-    let mut archive = Archive::open(file).context(UNCHANGED)?;
+    let mut source = Source::open(file).context(UNCHANGED)?;
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
+    let (needed, known) = (source.format(), restoring.map().formats.in_use);
+    ensure!(
+        needed <= known,
+        "{UNCHANGED}, since {} is in format {needed}, and some of the nodes know none after {known}",
+        file.display()
+    );
     let mut transplant = Transplant::new(restoring.map().clone());
-    while let Some((_, mutations)) = archive.next_part().context(UNCHANGED)? {
+    while let Some(mutations) = source.next_part().context(UNCHANGED)? {
         for (host, mutations) in transplant.mutations(mutations) {
             restoring.stock(host, mutations)?;
         }

@@ -5,12 +5,14 @@ use tessel_wire::status::Hindrance;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use crate::output::listed;
+use crate::upgrade;
 
-/// Empty if no replica is moving, and no node is drained or leaving.
+/// Empty if no replica is moving, and no node is drained or leaving, and no upgrade has begun.
 pub fn find(survey: &Survey) -> Vec<String> {
     let map = &survey.map;
     let nodes = map.standings.iter().map(|(&node, &standing)| describe_node(map, node, standing));
-    nodes.chain(map.moves.iter().map(|(&host, order)| describe_move(survey, host, order))).collect()
+    let moves = map.moves.iter().map(|(&host, order)| describe_move(survey, host, order));
+    nodes.chain(moves).chain(upgrade::under_way(survey)).collect()
 }
 
 pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> String {

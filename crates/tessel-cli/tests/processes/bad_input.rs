@@ -67,7 +67,7 @@ fn garbage_ends_its_connection_and_leaves_the_node_up() {
     let (oversized, garbled) = (&[0xff; 4][..], &[3, 0, 0, 0, 0xff, 0xff, 0xff][..]);
     let inputs = [
         (b"GET / HTTP/1.1\r\n\r\n".to_vec(), "does not speak"),
-        (b"TESSEL\xff\xff".to_vec(), "version 65535"),
+        (b"TESSEL\x04\x00".to_vec(), "version 4"),
         ([&frame::preamble(), oversized].concat(), "over the limit"),
         ([&hello, oversized].concat(), "over the limit"),
         ([&hello, garbled].concat(), "could not be decoded"),

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use tessel_wire::format::Unsupported;
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
@@ -44,6 +45,12 @@ impl Node {
     /// Whether it has handed over its leads, and is leaving its workers' new commits unanswered.
     pub fn is_closed(&self) -> bool {
         self.retiring && !self.replicas.values().any(|hosted| hosted.replica.has_lead_to_give())
+    }
+
+    /// Why the node must stop at once, if it has heard of a map that requires a later build. It never
+    /// saves such a map, so the upgrade cannot be completed while it is a member.
+    pub fn outdated(&self) -> Option<Unsupported> {
+        self.outdated
     }
 
     /// Tries to change the map, if this node leads the directory. Only the map shows whether it did.
@@ -175,6 +182,9 @@ impl Node {
         let before = self.map().clone();
         if map.cluster != before.cluster || map.epoch <= before.epoch {
             return;
+        }
+        if let Err(why) = map.formats.check() {
+            return self.outdated = Some(why);
         }
         self.outbox.save(map.clone());
         // They were let in by the old map.

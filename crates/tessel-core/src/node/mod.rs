@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::activity::{self, Activity};
+use tessel_wire::format::Unsupported;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
@@ -57,6 +58,8 @@ pub struct Node {
     /// While this node leads the directory.
     controller: Option<PlacementController>,
     retiring: bool,
+    /// See [`Node::outdated`].
+    outdated: Option<Unsupported>,
     /// Of the map on this node's disk.
     saved_epoch: u64,
     /// When to ask again whether it has been dropped, once it holds nothing.
@@ -102,6 +105,7 @@ impl Node {
             discarding: BTreeSet::new(),
             controller: None,
             retiring: false,
+            outdated: None,
             saved_epoch,
             next_departure_check: now,
             outbox,
@@ -254,7 +258,15 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let replicas = self.replicas.values().map(HostedReplica::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
-        NodeStatus { node: self.id, gateway, copies: replicas, reclaiming, ..Default::default() }
+        let (node, saved_epoch) = (self.id, self.saved_epoch);
+        NodeStatus {
+            node,
+            saved_epoch,
+            gateway,
+            copies: replicas,
+            reclaiming,
+            ..Default::default()
+        }
     }
 
     /// Whether some replica here knows of no leader, or there is none to tell by.

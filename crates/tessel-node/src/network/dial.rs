@@ -18,9 +18,9 @@ use mio::Interest;
 use mio::event::Event;
 use socket2::{Domain, Socket, Type};
 use tessel_tls::Identity;
-use tessel_wire::NodeId;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::{Format, NodeId};
 
 use super::addresses::Addresses;
 use crate::connection::{Broken, Connection};
@@ -90,6 +90,8 @@ pub enum Progress {
     Refused,
     /// Messages for the peer have waited too long, and were dropped. Dialling goes on.
     Dropped,
+    /// The peer says that the cluster requires this format, which this build does not know.
+    Outdated(Format),
     /// There has been no traffic for a while.
     Unwanted,
 }
@@ -181,11 +183,15 @@ impl Dial {
             self.hellos += 1;
         }
         if let Some(connection) = &mut self.awaiting_greeting {
+            let required = dialler.addresses.map.formats.required;
             match connection.receive_opening()? {
                 None => {}
-                Some(Greeting::Peer(link)) => {
+                Some(Greeting::Peer(link)) if connection.format() >= required => {
                     let connection = self.awaiting_greeting.take().expect("it greeted");
                     return Ok(Progress::Linked(connection.into(), link));
+                }
+                Some(Greeting::Refused(Rejection::Outdated(required))) => {
+                    return Ok(Progress::Outdated(required));
                 }
                 // The peer's own dial is on its way.
                 Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(dialler, now),

@@ -8,6 +8,7 @@
 //! - A peer has a link, or a dial, or neither. With neither, or with an idle link, it costs nothing.
 //! - When dials cross, the lower node's wins if it has said hello, and otherwise the higher's.
 //!   Neither side has sent a message by then.
+//! - No link is made with a peer whose build is older than the map requires. It is told so when it dials.
 //! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
 //!   hello is the older of the two.
 
@@ -22,17 +23,18 @@ use rustc_hash::FxHashMap;
 use tessel_core::node::Input;
 use tessel_core::timing;
 use tessel_tls::Identity;
+use tessel_wire::format::Unsupported;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterId, ClusterMap, NodeId};
+use tessel_wire::{ClusterId, ClusterMap, Format, NodeId};
 
 use super::addresses::Addresses;
 use super::dial::{Dial, Dialler, Progress};
 use super::framing::Framing;
 use crate::connection::{Broken, Connection};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::{Owner, Registry};
-use crate::system;
+use crate::{NodeError, system};
 
 const READ_BYTES: usize = 256 << 10;
 /// Between dials that no message is waiting for. Every node may expect every other at one moment.
@@ -60,6 +62,7 @@ impl Link {
 
 pub struct Links {
     dialler: Dialler,
+    mailbox: Arc<Mailbox>,
     links: FxHashMap<NodeId, Link>,
     dials: FxHashMap<NodeId, Dial>,
     /// No dial is due before this.
@@ -85,13 +88,14 @@ impl Links {
         Self {
             dialler: Dialler {
                 me,
-                addresses: Addresses::new(map, mailbox),
+                addresses: Addresses::new(map, mailbox.clone()),
                 registry,
                 identity,
                 last_link,
                 slowdown: 1,
                 dials: 0,
             },
+            mailbox,
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
             dials_due: None,
@@ -136,8 +140,10 @@ impl Links {
         from: NodeId,
         to: NodeId,
         offered: LinkId,
+        format: Format,
     ) -> Result<(), Rejection> {
-        let (me, ours) = (self.dialler.me, self.map().cluster);
+        let (me, ours, required) =
+            (self.dialler.me, self.map().cluster, self.map().formats.required);
         let newer =
             |link: &Link| link.theirs.run == offered.run && link.theirs.serial > offered.serial;
         let outranked = me < from && self.has_said_hello(from);
@@ -145,6 +151,8 @@ impl Links {
             Err(Rejection::OtherCluster(ours))
         } else if to != me || from == me {
             Err(Rejection::OtherNode(me))
+        } else if format < required {
+            Err(Rejection::Outdated(required))
         } else if outranked || self.links.get(&from).is_some_and(newer) {
             Err(Rejection::Duplicate)
         } else {
@@ -267,6 +275,9 @@ impl Links {
             Progress::Pending => {}
             Progress::Refused => inputs.push(Input::PeerLost(peer)),
             Progress::Dropped => inputs.push(Input::LinkBroken(peer)),
+            Progress::Outdated(required) => {
+                self.mailbox.post(Mail::Stop(NodeError::Outdated(Unsupported::TooNew(required))))
+            }
             Progress::Unwanted => drop(self.dials.remove(&peer)),
             Progress::Linked(connection, theirs) => {
                 self.establish(peer, Link::new(*connection, theirs, true), inputs);

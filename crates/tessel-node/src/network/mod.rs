@@ -99,7 +99,7 @@ impl Network {
         match hello {
             Hello::Worker | Hello::LocalWorker => self.admit_worker(hello, caller),
             Hello::Peer { cluster, from, to, link } => {
-                match self.links.check(cluster, from, to, link) {
+                match self.links.check(cluster, from, to, link, caller.connection.format()) {
                     Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
                     Err(rejection) => self.acceptor.refuse(caller, rejection),
                 }

@@ -68,7 +68,7 @@ impl Segment {
         let path = dir.path.join(segment.name());
         let file = file::private().open(&path).doing("create", &path)?;
         resize(&file, &path, size)?;
-        Writer::start(&file, &path, dir.owner)?.put(&frame::encode(&segment))?;
+        Writer::start(&file, &path, dir.owner, dir.format())?.put(&frame::encode(&segment))?;
         file::flush(&file, &path, File::sync_all)?;
         file::sync_folder(&dir.path)?;
         Ok(segment)

@@ -70,7 +70,7 @@ fn the_entry_that_disagrees_with_a_leaders_snapshot_is_kept() {
 
 fn new_log() -> (TempDir, OwnedDir) {
     let root = TempDir::new().unwrap();
-    let dir = OwnedDir { path: root.path().into(), owner: Owner::default() };
+    let dir = OwnedDir::new(root.path(), Owner::default());
     super::create(&dir).unwrap();
     (root, dir)
 }

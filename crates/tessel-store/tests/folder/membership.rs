@@ -3,6 +3,9 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use tessel_wire::Format;
+use tessel_wire::format::Unsupported;
+
 use super::*;
 
 #[test]
@@ -37,20 +40,34 @@ fn someone_elses_folder_is_left_alone() {
 }
 
 #[test]
-fn another_format_version_is_refused() {
-    // Version 1 is the baseline's, whose ids and map are laid out differently.
-    for version in [1, 99] {
+fn a_folder_in_a_format_that_is_too_old_or_too_new_is_refused_unchanged() {
+    let later = Format(Format::NEWEST.0 + 1);
+    for (name, format, expected) in [
+        ("identity", Format(1), Unsupported::Unreleased(Format(1))),
+        ("identity", later, Unsupported::TooNew(later)),
+        ("map", Format(3), Unsupported::Unreleased(Format(3))),
+        ("map", later, Unsupported::TooNew(later)),
+    ] {
         let root = enrolled(&map(3));
-        let mut bytes = contents(&root).remove("identity").unwrap();
-        bytes[8] = version;
+        let mut bytes = contents(&root).remove(name).unwrap();
+        bytes[8..10].copy_from_slice(&format.0.to_le_bytes());
         let crc = crc32fast::hash(&bytes[..24]);
         bytes[24..28].copy_from_slice(&crc.to_le_bytes());
-        fs::write(stored_file(&root, "identity"), bytes).unwrap();
-        let opened = Folder::open(root.path());
-        assert!(
-            matches!(opened, Err(StoreError::Version { found, .. }) if found == version as u32)
-        );
+        fs::write(stored_file(&root, name), bytes).unwrap();
+        let (before, opened) = (contents(&root), Folder::open(root.path()));
+        assert!(matches!(opened, Err(StoreError::Format { why, .. }) if why == expected));
+        assert!(contents(&root) == before);
     }
+}
+
+#[test]
+fn a_folder_does_not_join_a_cluster_that_requires_a_later_format() {
+    let (root, mut map) = (TempDir::new().unwrap(), map(3));
+    map.formats.required = Format(Format::NEWEST.0 + 1);
+    let mut folder = Folder::open(root.path()).unwrap();
+    let enrolled = folder.enrol(Identity { node: NodeId(1), token: 1 }, &map, &[]);
+    assert!(matches!(enrolled, Err(StoreError::ClusterFormat(_))));
+    assert!(!root.path().join("store").exists());
 }
 
 #[test]

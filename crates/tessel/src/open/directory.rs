@@ -97,6 +97,7 @@ async fn change<T>(
             [] => ClusterMap::clone(&first),
             stored => frame::decode(stored)?,
         };
+        map.formats.check().map_err(|why| Abort::new(format!("the cluster is in {why}")))?;
         let epoch = map.epoch;
         let result = edit(&mut map)?;
         if map.epoch != epoch {

@@ -4,7 +4,7 @@ use socket2::SockFilter;
 use tessel_wire::handshake::{LinkId, Rejection};
 use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{HostId, RequestId};
+use tessel_wire::{Format, HostId, RequestId};
 
 use super::*;
 
@@ -104,6 +104,29 @@ fn of_two_hellos_in_flight_the_lower_nodes_wins() {
         let mut winner = if me < peer { rig.answer(&far, 2) } else { theirs };
         assert_eq!(winner.hear(&mut rig), PeerMessage::Epoch(1));
     }
+}
+
+#[test]
+fn a_peer_whose_build_is_too_old_for_the_cluster_gets_no_link_and_stops() {
+    let (first, second) = (listener(), listener());
+    let old_map = map_of(&[first.address(), second.address()]);
+    let mut new_map = ClusterMap::clone(&old_map);
+    new_map.formats.required = Format(Format::NEWEST.0 + 1);
+    let (mut new, mut old) =
+        (Rig::new(ONE, first, &new_map.into()), Rig::new(TWO, second, &old_map));
+
+    until(|| {
+        new.say(TWO, 1);
+        old.turn();
+        new.turn().lost() + new.linked() > 0
+    });
+    until(|| {
+        old.say(ONE, 2);
+        assert_eq!(new.turn().linked(), 0);
+        old.network.flush(Instant::now());
+        old.network.wait(Some(Instant::now())).unwrap();
+        matches!(old.network.receive(|_, _| {}), Err(crate::NodeError::Outdated(_)))
+    });
 }
 
 #[test]

@@ -1,0 +1,28 @@
+//! A dump: what a backup holds, as lines of JSON that people and other programs can read.
+//!
+//! ```text
+//! {"tessel_dump":1,"cluster":"5c0e1f6a9b7d3e21","taken_at":1798761600}
+//! {"name":"jobs","is":"queue:2.9f3a.1"}
+//! {"create":"2.9f3a.1","kind":"queue"}
+//! {"in":"2.9f3a.1","value":{"order":7}}
+//! {"end":true}
+//! ```
+//!
+//! A dump that is loaded gives back every value byte for byte. It leaves out versions, which mean
+//! nothing in another cluster. `docs/upgrading.md` specifies the lines.
+
+mod read;
+mod values;
+mod write;
+
+use serde_json::{Map, Value};
+
+pub use self::read::Reader;
+pub use self::write::write;
+
+/// The first key of the first line, and its value. Later releases may add kinds of line, and must
+/// raise the number if they change the meaning of any.
+const TITLE: &str = "tessel_dump";
+const VERSION: u64 = 1;
+
+type Line = Map<String, Value>;

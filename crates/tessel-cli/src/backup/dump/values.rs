@@ -1,0 +1,210 @@
+//! Stored values as JSON, with nothing lost.
+//!
+//! This extends the JSON that `tessel get` prints. Whatever JSON has no form for is an object whose
+//! first key begins with `$`. A value that would still not come back exactly is given in hexadecimal.
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Number, Value as Json, json};
+use tessel::{Dynamic, Id, binding};
+use tessel_wire::{ClusterId, Content, Value, VarId, limits};
+
+use super::Line;
+
+/// Converts the values of one cluster.
+#[derive(Clone, Copy)]
+pub struct Values(pub ClusterId);
+
+impl Values {
+    /// Adds `count` to a line; or `value` and perhaps `suffix`; or `raw` and perhaps `refs`.
+    pub fn put(self, content: &Content, line: &mut Line) {
+        line.extend(match content {
+            Content::Count(count) => Line::from_iter([("count".into(), json!(count))]),
+            Content::Value(value) => self.readable(value).unwrap_or_else(|| raw(value)),
+        })
+    }
+
+    /// Removes from a line what [`Self::put`] added.
+    pub fn take(self, line: &mut Line) -> Result<Content> {
+        match line.remove("count") {
+            Some(count) => Ok(Content::Count(natural(&count).context("`count` is not a count")?)),
+            None => self.take_value(line).map(Content::Value),
+        }
+    }
+
+    pub fn take_value(self, line: &mut Line) -> Result<Value> {
+        let value = match (line.remove("value"), line.remove("raw")) {
+            (Some(json), None) => {
+                let suffix = line.remove("suffix").as_ref().map(bytes).transpose()?;
+                self.encode(&json, &suffix.unwrap_or_default())?
+            }
+            (None, Some(digits)) => {
+                let refs = line.remove("refs").unwrap_or(json!([]));
+                let refs = refs.as_array().context("`refs` is not a list")?.iter().map(variable);
+                Value::new(&bytes(&digits)?, refs.collect::<Result<_>>()?)
+            }
+            _ => bail!("it needs either `value` or `raw`"),
+        };
+        ensure!(value.weight() <= limits::VALUE_BYTES, "its value is too large");
+        Ok(value)
+    }
+
+    pub fn encode(self, json: &Json, suffix: &[u8]) -> Result<Value> {
+        let (mut bytes, mut refs) = (Vec::new(), Vec::new());
+        rmpv::encode::write_value(&mut bytes, &self.to_dynamic(json, &mut refs)?)?;
+        bytes.extend(suffix);
+        refs.sort_unstable();
+        refs.dedup();
+        Ok(Value::new(&bytes, refs))
+    }
+
+    /// The readable form, if reading its text gives the same value back.
+    fn readable(self, value: &Value) -> Option<Line> {
+        let mut suffix = value.bytes();
+        let dynamic = rmpv::decode::read_value(&mut suffix).ok()?;
+        let mut line = Line::from_iter([("value".into(), to_json(&dynamic))]);
+        line.extend((!suffix.is_empty()).then(|| ("suffix".into(), json!(hex::encode(suffix)))));
+        let mut reread = serde_json::from_str(&serde_json::to_string(&line).ok()?).ok()?;
+        (self.take_value(&mut reread).ok()? == *value).then_some(line)
+    }
+
+    fn to_dynamic(self, json: &Json, refs: &mut Vec<VarId>) -> Result<Dynamic> {
+        let mut convert = |json| self.to_dynamic(json, refs);
+        Ok(match json {
+            Json::Null => Dynamic::Nil,
+            Json::Bool(truth) => (*truth).into(),
+            Json::Number(number) => (number.as_u64().map(Dynamic::from))
+                .or(number.as_i64().map(Dynamic::from))
+                .unwrap_or(number.as_f64().unwrap_or(f64::NAN).into()),
+            Json::String(text) => text.as_str().into(),
+            Json::Array(items) => Dynamic::Array(items.iter().map(convert).collect::<Result<_>>()?),
+            Json::Object(fields) if fields.keys().any(|key| key.starts_with('$')) => {
+                self.special(fields, refs)?
+            }
+            Json::Object(fields) => {
+                let entries =
+                    fields.iter().map(|(key, it)| Ok((key.as_str().into(), convert(it)?)));
+                Dynamic::Map(entries.collect::<Result<_>>()?)
+            }
+        })
+    }
+
+    fn special(self, fields: &Line, refs: &mut Vec<VarId>) -> Result<Dynamic> {
+        let mut fields: Vec<_> = fields.iter().map(|(key, it)| (key.as_str(), it)).collect();
+        fields.sort_by_key(|&(key, _)| key);
+        Ok(match fields[..] {
+            [("$ref", id)] => {
+                let id: Id = text(id)?.parse()?;
+                refs.push(id.variable());
+                binding::handle(self.0, id).to_dynamic()
+            }
+            [("$bytes", digits)] => Dynamic::Binary(bytes(digits)?),
+            [("$bytes", digits), ("$extension", kind)] => {
+                Dynamic::Ext(serde_json::from_value(kind.clone())?, bytes(digits)?)
+            }
+            [("$f32", number)] => Dynamic::F32(text(number)?.parse()?),
+            [("$f64", number)] => Dynamic::F64(text(number)?.parse()?),
+            [("$map", Json::Array(pairs))] => {
+                let entry = |pair: &Json| match pair.as_array().map(Vec::as_slice) {
+                    Some([key, it]) => {
+                        Ok((self.to_dynamic(key, refs)?, self.to_dynamic(it, refs)?))
+                    }
+                    _ => bail!("{pair} is not a key and a value"),
+                };
+                Dynamic::Map(pairs.iter().map(entry).collect::<Result<_>>()?)
+            }
+            _ => bail!("`{}` has no meaning here; write such a key inside a `$map`", fields[0].0),
+        })
+    }
+}
+
+fn to_json(value: &Dynamic) -> Json {
+    let is_plain = |key: &Dynamic| key.as_str().is_some_and(|key| !key.starts_with('$'));
+    match value {
+        Dynamic::F32(number) => json!({ "$f32": number.to_string() }),
+        Dynamic::F64(number) if Number::from_f64(*number).is_none() => {
+            json!({ "$f64": number.to_string() })
+        }
+        Dynamic::Array(items) => items.iter().map(to_json).collect(),
+        Dynamic::Map(entries) if entries.iter().all(|(key, _)| is_plain(key)) => {
+            entries.iter().filter_map(|(key, it)| Some((key.as_str()?, to_json(it)))).collect()
+        }
+        Dynamic::Map(entries) => {
+            let pairs = entries.iter().map(|(key, it)| json!([to_json(key), to_json(it)]));
+            json!({ "$map": pairs.collect::<Json>() })
+        }
+        simple => crate::json::to_json(simple),
+    }
+}
+
+fn raw(value: &Value) -> Line {
+    let mut line = Line::from_iter([("raw".into(), json!(hex::encode(value.bytes())))]);
+    if !value.refs().is_empty() {
+        line.insert("refs".into(), value.refs().iter().map(ToString::to_string).collect());
+    }
+    line
+}
+
+pub fn text(json: &Json) -> Result<&str> {
+    json.as_str().with_context(|| format!("{json} is not text"))
+}
+
+pub fn natural(json: &Json) -> Result<i64> {
+    json.as_i64().filter(|&number| number >= 0).with_context(|| format!("{json} is not from 0 up"))
+}
+
+/// A variable is written as the middle part of a handle's id.
+pub fn variable(json: &Json) -> Result<VarId> {
+    let id = format!("var:{}", text(json)?).parse::<Id>().ok();
+    id.map(Id::variable).with_context(|| format!("{json} is not a variable, such as 1.9f3a61c0.7"))
+}
+
+fn bytes(json: &Json) -> Result<Vec<u8>> {
+    hex::decode(text(json)?).with_context(|| format!("{json} is not hexadecimal"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALUES: Values = Values(ClusterId(7));
+
+    /// The line that stands for a value, which must give that value back.
+    fn dumped(value: Value) -> Json {
+        let (content, mut line) = (Content::Value(value), Line::new());
+        VALUES.put(&content, &mut line);
+        let mut reread: Line = serde_json::from_str(&json!(line).to_string()).unwrap();
+        assert_eq!(VALUES.take(&mut reread).unwrap(), content);
+        assert!(reread.is_empty());
+        line.into()
+    }
+
+    #[test]
+    fn what_json_has_no_form_for_is_still_readable() {
+        let json = json!([
+            { "$ref": "queue:2.a1.7:300" },
+            { "$bytes": "00ff" },
+            { "$extension": 5, "$bytes": "01" },
+            { "$f32": "0.1" },
+            { "$f64": "-inf" },
+            { "$map": [[1, "one"], ["$ref", "not a handle"]] },
+            { "z": u64::MAX, "a": [1.0, 1, -0.0, 0.1 + 0.2, null] },
+        ]);
+        let value = VALUES.encode(&json, &[0, 9]).unwrap();
+        assert_eq!(value.refs().len(), 1);
+        assert_eq!(dumped(value), json!({ "value": json, "suffix": "0009" }));
+    }
+
+    #[test]
+    fn any_bytes_come_back_exactly() {
+        let wide_one = Value::from(&[0xcd, 0, 1][..]);
+        assert_eq!(dumped(wide_one), json!({ "raw": "cd0001" }));
+        dumped(Value::from(&[0x91; 1 << 19][..]));
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let bytes: Vec<_> = (0..random.usize(..24)).map(|_| random.u8(..)).collect();
+            let refs =
+                (0..random.u32(..8) / 7).map(|serial| VarId { serial, ..VarId::root(1.into()) });
+            dumped(Value::new(&bytes, refs.collect()));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Writing a dump, from the mutations that a backup is made of.
+
+use std::collections::HashMap;
+use std::io::{BufWriter, Write};
+
+use anyhow::{Context, Result, bail};
+use serde_json::{Value as Json, json};
+use tessel::AnyHandle;
+use tessel_store::archive::{Contents, Part};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId};
+
+use super::values::Values;
+use super::{Line, TITLE, VERSION};
+
+/// The last line is written only if every part could be read.
+pub fn write(
+    contents: &Contents,
+    parts: impl Iterator<Item = Result<Part>>,
+    out: impl Write,
+) -> Result<()> {
+    let values = Values(contents.cluster);
+    let mut writer = Writer { out: BufWriter::new(out), values, shapes: HashMap::new() };
+    let (cluster, taken_at) = (contents.cluster.to_string(), contents.taken_at);
+    writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
+    for part in parts {
+        part?.1.into_iter().try_for_each(|mutation| writer.mutation(mutation))?;
+    }
+    writer.line(json!({ "end": true }), None)?;
+    Ok(writer.out.flush()?)
+}
+
+struct Writer<W: Write> {
+    out: BufWriter<W>,
+    values: Values,
+    /// The shape of each host's latest variable. A variable's cells come straight after it.
+    shapes: HashMap<HostId, Shape>,
+}
+
+impl<W: Write> Writer<W> {
+    fn mutation(&mut self, mutation: Mutation) -> Result<()> {
+        match mutation {
+            Mutation::Create(var, shape, _) => {
+                self.shapes.insert(var.host, shape.clone());
+                if var.is_inborn() { Ok(()) } else { self.create(var, shape) }
+            }
+            Mutation::Cell(key, cell) => self.cell(key, cell.content),
+            Mutation::Cells(first, cells) => (first.index..)
+                .zip(cells)
+                .try_for_each(|(index, cell)| self.cell(first.var.at(index), cell.content)),
+            Mutation::Item(key, Some(item)) => {
+                self.line(json!({ "in": key.var.to_string() }), Some(Content::Value(item)))
+            }
+            Mutation::TimestampBound(_) => Ok(()),
+            other => bail!("a dump has no line for {other:?}"),
+        }
+    }
+
+    fn create(&mut self, var: VarId, shape: Shape) -> Result<()> {
+        let (mut line, capacity) = (json!({ "create": var.to_string() }), shape.capacity());
+        line["kind"] = json!(match shape {
+            Shape::One(_) => "cell",
+            Shape::Array { .. } => "array",
+            Shape::Bag | Shape::BoundedBag { .. } => "bag",
+            Shape::Queue { .. } => "queue",
+            Shape::Table => "map",
+            Shape::Timer(_) => "timer",
+        });
+        if let Some(capacity) = capacity {
+            line["capacity"] = json!(capacity);
+        }
+        let content = match shape {
+            Shape::One(content) => Some(content),
+            Shape::Array { len, fill } => {
+                line["len"] = json!(len);
+                Some(fill)
+            }
+            Shape::Timer(cell) => Delivery::of(&cell).map(|delivery| {
+                line["due_us"] = json!(delivery.schedule.time().0);
+                line["target"] = json!(delivery.target.to_string());
+                Content::Value(delivery.item)
+            }),
+            _ => None,
+        };
+        self.line(line, content)
+    }
+
+    fn cell(&mut self, Key { var, index }: Key, content: Content) -> Result<()> {
+        let is_empty = content == Content::Value(Value::default());
+        let at = match (self.shapes.get(&var.host), &content) {
+            (_, Content::Value(entry)) if var == VarId::names(var.host) && !is_empty => {
+                return self.names(entry);
+            }
+            _ if var.is_inborn() => return Ok(()),
+            (Some(Shape::Array { .. }), _) => json!(index),
+            // Many readers of JSON would round so large a number.
+            (Some(Shape::Table), _) if !is_empty => json!(format!("{index:x}")),
+            // It is an entry that was removed, or the length of a bag or queue.
+            _ => return Ok(()),
+        };
+        self.line(json!({ "in": var.to_string(), "at": at }), Some(content))
+    }
+
+    fn names(&mut self, entry: &Value) -> Result<()> {
+        let names: Vec<(String, AnyHandle)> =
+            rmp_serde::from_slice(entry.bytes()).context("a name is not stored as one")?;
+        names.into_iter().try_for_each(|(name, handle)| {
+            self.line(json!({ "name": name, "is": handle.id().to_string() }), None)
+        })
+    }
+
+    fn line(&mut self, start: Json, content: Option<Content>) -> Result<()> {
+        let mut line: Line = serde_json::from_value(start)?;
+        content.inspect(|content| self.values.put(content, &mut line));
+        Ok(writeln!(self.out, "{}", Json::Object(line))?)
+    }
+}

@@ -1,0 +1,269 @@
+//! `tessel upgrade status`, `wait` and `finalise`.
+//!
+//! The operator replaces the nodes one at a time. Meanwhile they all keep to the cluster's format, so
+//! any of them can go back. Finalising raises the [`Formats`] by two transactions on the map:
+//!
+//! 1. The new format is *required*. A node that saves this map has a folder that older builds refuse.
+//!    A node that was put back on an older build at the last moment stops instead of saving it.
+//! 2. Once every node has saved that map, the new format is put *in use*.
+//!
+//! Each step is safe to repeat, so the command can be interrupted and run again.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use serde_json::{Value, json};
+use tessel_launch::Survey;
+use tessel_wire::status::{NodeStatus, Role};
+use tessel_wire::{ClusterMap, Format, Formats, NodeId};
+
+use crate::client::Client;
+use crate::output::{listed, say, table};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Subcommand)]
+pub enum Upgrade {
+    /// Show each node's release, the cluster's format, and what to do next
+    Status(Client),
+    /// Wait until every node is up and has caught up, so that the next one can be stopped
+    Wait(Client),
+    /// Start using the new release's format. No node can go back afterwards
+    #[command(alias = "finalize")]
+    Finalise(Client),
+}
+
+impl Upgrade {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Status(client) => print_status(&client.survey()?, client.json),
+            Self::Wait(client) => {
+                wait_until(&client, check_caught_up)?;
+                let words = "Every node is up and has caught up. One can be stopped.";
+                Ok(if client.json { say(json!({ "ready": true })) } else { say(words) }?)
+            }
+            Self::Finalise(client) => finalise(&client),
+        }
+    }
+}
+
+/// How far an upgrade has got.
+#[derive(Debug, PartialEq)]
+enum Stage {
+    /// No node that answered knows a later format than the one in use.
+    Current,
+    /// Some nodes know this format. Those that are listed do not, or did not answer.
+    Mixed(Format, Vec<NodeId>),
+    /// Every node knows this format.
+    Ready(Format),
+    /// This format is required, and not yet in use.
+    Finalising(Format),
+}
+
+impl Stage {
+    fn of(survey: &Survey) -> Self {
+        let Formats { in_use, required } = survey.map.formats;
+        let newest = |node| survey.report(node).map(|report| report.release.newest);
+        let target = members(survey).filter_map(newest).max().unwrap_or(in_use);
+        let behind: Vec<_> = members(survey).filter(|&node| newest(node) < Some(target)).collect();
+        if in_use < required {
+            Self::Finalising(required)
+        } else if target <= in_use {
+            Self::Current
+        } else if behind.is_empty() {
+            Self::Ready(target)
+        } else {
+            Self::Mixed(target, behind)
+        }
+    }
+
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Current => "current",
+            Self::Mixed(..) => "mixed",
+            Self::Ready(_) => "ready",
+            Self::Finalising(_) => "finalising",
+        }
+    }
+
+    /// What to do next, if an upgrade is under way.
+    fn advice(&self) -> Option<String> {
+        Some(match self {
+            Self::Current => return None,
+            Self::Mixed(target, behind) => format!(
+                "An upgrade to format {target} is under way, and waits for {}. Until it is \
+                 finalised, any node can go back.",
+                listed("node", behind)
+            ),
+            Self::Ready(target) => format!(
+                "Every node knows format {target}. `tessel upgrade finalise` starts using it, and \
+                 until then any node can go back."
+            ),
+            Self::Finalising(target) => format!(
+                "The upgrade to format {target} is half finalised, so no node can go back. Run \
+                 `tessel upgrade finalise` again once every node is up."
+            ),
+        })
+    }
+}
+
+/// A line for `tessel status`, if an upgrade is under way.
+pub fn under_way(survey: &Survey) -> Option<String> {
+    Stage::of(survey).advice()
+}
+
+/// No one listens to a node that was declared gone, so it has no say.
+fn members(survey: &Survey) -> impl Iterator<Item = NodeId> {
+    survey.map.members.keys().copied().filter(|&node| !survey.map.has_dismissed(node))
+}
+
+fn print_status(survey: &Survey, as_json: bool) -> Result<()> {
+    let (stage, format) = (Stage::of(survey), survey.map.formats.in_use);
+    let nodes = members(survey).map(|node| {
+        (node, &survey.map.members[&node].address, survey.report(node).map(|it| &it.release))
+    });
+    if as_json {
+        let nodes = nodes.map(|(node, address, release)| {
+            json!({
+                "node": node,
+                "address": address,
+                "release": release.map(|release| &release.version),
+                "newest_format": release.map(|release| release.newest.to_string()),
+            })
+        });
+        let nodes: Value = nodes.collect();
+        return Ok(say(
+            json!({ "format": format.to_string(), "stage": stage.name(), "nodes": nodes }),
+        )?);
+    }
+    say(format_args!("Cluster {} uses format {format}.\n", survey.map.cluster))?;
+    let rows = nodes.map(|(node, address, release)| match release {
+        Some(release) => format!("{node}\t{address}\t{}\t{}", release.version, release.newest),
+        None => format!("{node}\t{address}\tdown\t-"),
+    });
+    table(["node\taddress\trelease\tnewest format".to_owned()].into_iter().chain(rows))?;
+    let advice = stage.advice().unwrap_or_else(|| "There is nothing to finalise.".to_owned());
+    Ok(say(format_args!("\n{advice}"))?)
+}
+
+fn finalise(client: &Client) -> Result<()> {
+    let survey = client.survey()?;
+    let format = match Stage::of(&survey) {
+        Stage::Current => survey.map.formats.in_use,
+        Stage::Mixed(target, behind) => bail!(
+            "nothing was changed, since {} must first be up and know format {target}; see \
+             `tessel upgrade status`, and `tessel remove --gone` for a node that is lost",
+            listed("node", behind)
+        ),
+        Stage::Ready(target) | Stage::Finalising(target) => raise(client, target)?,
+    };
+    Ok(match client.json {
+        true => say(json!({ "format": format.to_string() })),
+        false => say(format_args!("Cluster {} uses format {format}.", survey.map.cluster)),
+    }?)
+}
+
+/// Takes the two steps that the [module](self) describes, and returns the format that is then in use.
+fn raise(client: &Client, target: Format) -> Result<Format> {
+    target.check().map_err(|why| anyhow!("nothing was changed, since the nodes know {why}"))?;
+    let marked = client.amend_map(|map| {
+        map.formats.required = map.formats.required.max(target);
+        Ok(())
+    })?;
+    wait_until(client, |survey| check_saved(survey, &marked))
+        .map_err(|why| anyhow!("the upgrade is half finalised ({why}); run this again"))?;
+    let raised = client.amend_map(|map| {
+        map.formats.in_use = map.formats.in_use.max(target);
+        Ok(())
+    })?;
+    Ok(raised.formats.in_use)
+}
+
+/// Surveys the cluster until `check` passes or the time is up. The node that is asked may be restarting.
+fn wait_until(client: &Client, check: impl Fn(&Survey) -> Result<()>) -> Result<()> {
+    let deadline = Instant::now() + client.timeout;
+    loop {
+        let began = Instant::now();
+        match client.survey().and_then(|survey| check(&survey)) {
+            // Surveying a large cluster without pause would slow it.
+            Err(_) if Instant::now() < deadline => thread::sleep(began.elapsed().max(LOOK_EVERY)),
+            done => return done.map_err(|why| anyhow!("the time ran out, and {why}")),
+        }
+    }
+}
+
+/// Whether every node has saved `map`, or a later one. A node that joins later starts with such a map.
+fn check_saved(survey: &Survey, map: &ClusterMap) -> Result<()> {
+    if survey.map.epoch < map.epoch {
+        bail!("the new map has not spread");
+    }
+    check_all(survey, "has not saved the new map", |_, report| report.saved_epoch >= map.epoch)
+}
+
+fn check_caught_up(survey: &Survey) -> Result<()> {
+    check_all(survey, "has not caught up", |node, _| {
+        survey.map.replicas_on(node).all(|host| {
+            let role = survey.replica(host, node).map(|hosted| &hosted.replica.role);
+            matches!(role, Some(Role::Leader | Role::Follower)) && survey.leader(host).is_some()
+        })
+    })
+}
+
+fn check_all(
+    survey: &Survey,
+    complaint: &str,
+    passes: impl Fn(NodeId, &NodeStatus) -> bool,
+) -> Result<()> {
+    members(survey).try_for_each(|node| match &survey.nodes[&node] {
+        Err(why) => bail!("node {node} does not answer ({why})"),
+        Ok(report) if !passes(node, report) => bail!("node {node} {complaint}"),
+        Ok(_) => Ok(()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_core::placement;
+    use tessel_wire::status::Release;
+    use tessel_wire::{ClusterId, Member, Standing};
+
+    use super::*;
+
+    const OLD: Format = Format::V0_2;
+    const NEW: Format = Format::of_release(0, 3);
+
+    /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its map.
+    fn cluster(newest: [Option<Format>; 3]) -> Survey {
+        let map = placement::found(ClusterId(1), vec![Member::default(); 3]);
+        let report = |newest| {
+            let release = Release { newest, ..Release::default() };
+            NodeStatus { release, saved_epoch: map.epoch, ..NodeStatus::default() }
+        };
+        let reports = newest.map(|newest| newest.map(report).ok_or_else(String::new));
+        let nodes = (1..).map(NodeId).zip(reports).collect();
+        Survey { map: ClusterMap { formats: OLD.into(), ..map }.into(), nodes }
+    }
+
+    #[test]
+    fn a_node_that_is_old_or_down_holds_an_upgrade_back_unless_it_is_gone() {
+        assert_eq!(Stage::of(&cluster([Some(OLD), Some(OLD), None])), Stage::Current);
+        assert_eq!(Stage::of(&cluster([Some(NEW); 3])), Stage::Ready(NEW));
+        for third in [Some(OLD), None] {
+            let mut survey = cluster([Some(NEW), Some(NEW), third]);
+            assert_eq!(Stage::of(&survey), Stage::Mixed(NEW, vec![NodeId(3)]));
+            std::sync::Arc::make_mut(&mut survey.map).standings.insert(NodeId(3), Standing::Gone);
+            assert_eq!(Stage::of(&survey), Stage::Ready(NEW));
+        }
+    }
+
+    #[test]
+    fn a_format_is_not_used_until_every_node_has_saved_the_map_that_requires_it() {
+        let mut survey = cluster([Some(NEW); 3]);
+        let map = survey.map.clone();
+        assert!(check_saved(&survey, &map).is_ok());
+        assert!(check_saved(&cluster([Some(NEW), Some(NEW), None]), &map).is_err());
+        survey.nodes.get_mut(&NodeId(2)).unwrap().as_mut().unwrap().saved_epoch -= 1;
+        assert!(check_saved(&survey, &map).is_err());
+    }
+}

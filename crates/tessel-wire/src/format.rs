@@ -1,0 +1,105 @@
+//! Formats: what lets one release read another's folders, and talk to its nodes and clients.
+//!
+//! One [`Format`] covers everything that is sent or stored. A later format only adds to an earlier
+//! one, so each build has one set of decoders, and nothing is translated on the way in or out:
+//!
+//! - A released type never changes, except that an enum may gain variants at its end.
+//! - A node sends another a new variant, or logs it, only once [`Formats::in_use`] has reached it.
+//! - A node or a worker sends the other a new variant only if the other's preamble has reached it.
+//! - A file is laid out as its own header says, and a node writes files in [`Formats::required`].
+//!
+//! This is CockroachDB's cluster version. `docs/upgrading.md` says how to change a format.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A version of all that Tessel sends and stores. It is named after the release that introduced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u16);
+
+impl Format {
+    pub const V0_2: Self = Self::of_release(0, 2);
+
+    /// The oldest format of the clusters that this build runs in, and of the clients that it serves.
+    pub const OLDEST: Self = Self::V0_2;
+    /// The newest format that this build knows.
+    pub const NEWEST: Self = Self::V0_2;
+
+    /// The numbers under 256 were used by the builds before release 0.2.
+    pub const fn of_release(major: u8, minor: u8) -> Self {
+        Self(u16::from_be_bytes([major + 1, minor]))
+    }
+
+    /// Whether this build can run in a cluster that has this format.
+    pub fn check(self) -> Result<(), Unsupported> {
+        if self > Self::NEWEST {
+            Err(Unsupported::TooNew(self))
+        } else if self < Self::V0_2 {
+            Err(Unsupported::Unreleased(self))
+        } else if self < Self::OLDEST {
+            Err(Unsupported::TooOld(self))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Default for Format {
+    fn default() -> Self {
+        Self::NEWEST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.0.to_be_bytes() {
+            [0, version] => write!(f, "0.1 (version {version})"),
+            [major, minor] => write!(f, "{}.{minor}", major - 1),
+        }
+    }
+}
+
+/// How far a cluster has been upgraded. The two differ only while an upgrade is being finalised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats {
+    /// What nodes may send each other and log. It rises only once every node has saved a map that
+    /// requires it, so an older build never takes a newer record in its folder for damage.
+    pub in_use: Format,
+    /// A build that does not know this format may not be a node.
+    pub required: Format,
+}
+
+impl Formats {
+    /// Whether this build may be a node of the cluster, or change its map.
+    pub fn check(self) -> Result<(), Unsupported> {
+        self.required.check().and(self.in_use.check())
+    }
+}
+
+impl From<Format> for Formats {
+    fn from(format: Format) -> Self {
+        Self { in_use: format, required: format }
+    }
+}
+
+/// Why this build cannot use a cluster or a file. Each message goes after "it is in".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsupported {
+    #[error(
+        "format {0}, and this build knows none after {newest}; run release {0} or later",
+        newest = Format::NEWEST
+    )]
+    TooNew(Format),
+    #[error(
+        "format {0}, and this build needs {oldest} or later; upgrade one release at a time, and \
+         end each step with `tessel upgrade finalise`",
+        oldest = Format::OLDEST
+    )]
+    TooOld(Format),
+    #[error(
+        "format {0}, from before the first release; run `tessel backup` with the build that wrote \
+         it, and `tessel restore` with this one"
+    )]
+    Unreleased(Format),
+}
