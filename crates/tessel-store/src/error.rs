@@ -16,9 +16,9 @@ pub enum StoreError {
     InUse { path: PathBuf, pid: Option<u32> },
     #[error("{path} is not a Tessel folder (it holds {stranger}); choose a new or empty one")]
     NotTessel { path: PathBuf, stranger: String },
-    #[error("nothing was changed, since {path} is in {why}")]
+    #[error("{path} is in {why}")]
     Format { path: PathBuf, why: Unsupported },
-    #[error("nothing was changed, since the cluster is in {0}")]
+    #[error("the cluster is in {0}")]
     ClusterFormat(Unsupported),
     #[error(
         "{path} belongs to node {node} of cluster {cluster}, which this is not; \

@@ -20,6 +20,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+#[cfg(next_format)]
+use tessel_wire::next;
 use tessel_wire::{ClusterId, Format, NodeId, frame};
 
 use crate::error::{Doing, Result, StoreError};
@@ -102,20 +104,29 @@ impl OwnedDir {
 pub struct Writer<'a> {
     file: &'a File,
     path: &'a Path,
+    format: Format,
     crc: u32,
     written: usize,
 }
 
 impl<'a> Writer<'a> {
     pub fn start(file: &'a File, path: &'a Path, owner: Owner, format: Format) -> Result<Self> {
-        let (cluster, node) = (owner.cluster.0.to_le_bytes(), owner.node.0.to_le_bytes());
-        let fields = [&MAGIC[..], &u32::from(format.0).to_le_bytes(), &cluster, &node].concat();
-        let mut writer = Self { file, path, crc: crc32fast::hash(&fields), written: 0 };
-        writer.write(&[&fields[..], &writer.crc.to_le_bytes()].concat())?;
+        let mut writer = Self { file, path, format, crc: 0, written: 0 };
+        writer.write_header(owner)?;
         Ok(writer)
     }
 
+    fn write_header(&mut self, owner: Owner) -> Result<()> {
+        let (cluster, node) = (owner.cluster.0.to_le_bytes(), owner.node.0.to_le_bytes());
+        let fields =
+            [&MAGIC[..], &u32::from(self.format.0).to_le_bytes(), &cluster, &node].concat();
+        self.crc = crc32fast::hash(&fields);
+        self.write(&[&fields[..], &self.crc.to_le_bytes()].concat())
+    }
+
     pub fn put(&mut self, body: &[u8]) -> Result<()> {
+        #[cfg(next_format)]
+        let body = &if self.format < next::FORMAT { body.to_vec() } else { next::pack(body) };
         let length = u32::try_from(body.len()).expect("a chunk is small").to_le_bytes();
         self.crc = chain(self.crc, length, body);
         self.write(&[length, self.crc.to_le_bytes()].concat())?;
@@ -193,6 +204,10 @@ impl Reader {
         self.crc = chain(self.crc, length, &self.buffer);
         if crc != self.crc.to_le_bytes() {
             return Err(self.damage("a checksum is wrong"));
+        }
+        #[cfg(next_format)]
+        if self.format >= next::FORMAT {
+            self.buffer = next::unpack(&self.buffer).map_err(|error| self.damage(error))?;
         }
         Ok(&self.buffer)
     }

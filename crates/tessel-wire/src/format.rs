@@ -24,7 +24,10 @@ impl Format {
     /// The oldest format of the clusters that this build runs in, and of the clients that it serves.
     pub const OLDEST: Self = Self::V0_2;
     /// The newest format that this build knows.
+    #[cfg(not(next_format))]
     pub const NEWEST: Self = Self::V0_2;
+    #[cfg(next_format)]
+    pub const NEWEST: Self = crate::next::FORMAT;
 
     /// The numbers under 256 were used by the builds before release 0.2.
     pub const fn of_release(major: u8, minor: u8) -> Self {

@@ -33,6 +33,8 @@ pub mod inspect;
 pub mod limits;
 pub mod log;
 mod map;
+#[cfg(next_format)]
+pub mod next;
 pub mod peer;
 pub mod reclaim;
 pub mod replica;

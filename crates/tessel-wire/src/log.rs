@@ -54,6 +54,9 @@ pub enum Mutation {
     Suspects(Suspicion),
     /// The host's clock when a session enrolled, for as long as it stays enrolled on any connection.
     EnrolledAt(SessionId, Option<Timestamp>),
+    /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
+    #[cfg(next_format)]
+    Packed(Bytes),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

@@ -164,6 +164,9 @@ pub enum Response {
     Later,
     /// Unprompted, and says nothing but its [`ToWorker::credits`].
     Credits,
+    /// Another response, compressed.
+    #[cfg(next_format)]
+    Packed(bytes::Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

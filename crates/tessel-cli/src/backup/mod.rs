@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use tessel_node::Restoring;
+use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
 use tessel_wire::ClusterMap;
 
@@ -83,7 +84,9 @@ impl Dump {
 fn cut(client: &Client) -> Result<(Cut, Contents)> {
     let deadline = Instant::now() + client.timeout;
     let cut = loop {
-        match Cut::take(&client.survey()?, client.timeout) {
+        let survey = client.survey()?;
+        survey.map.formats.in_use.check().map_err(StoreError::ClusterFormat)?;
+        match Cut::take(&survey, client.timeout) {
             Err(why) if Instant::now() < deadline && !is_forbidden(&why) => {
                 note(format_args!("Trying again, since {why}."));
                 thread::sleep(RETRY_AFTER);

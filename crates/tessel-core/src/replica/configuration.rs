@@ -17,7 +17,7 @@
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tessel_wire::log::{Configuration, Mutation, Point};
 use tessel_wire::replica::KnownReplicas;
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, Format, HostId, NodeId};
 
 use super::witness::{Seeds, Witnesses};
 use super::{Lead, Replica, codec};
@@ -29,6 +29,8 @@ use crate::{Time, timing};
 pub struct Assignment {
     /// The map's.
     pub epoch: u64,
+    /// The format that entries and messages must keep to.
+    pub format: Format,
     /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
     /// Where they should be, the home first.
@@ -45,6 +47,7 @@ impl Assignment {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
         Self {
             epoch: map.epoch,
+            format: map.formats.in_use,
             settled: Configuration {
                 at,
                 voters: map.hosts[&host].clone(),

@@ -237,6 +237,8 @@ impl Replica {
         let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
         assert!(leader_state.serving, "only a serving leader makes mutations");
+        #[cfg(next_format)]
+        let data = super::unpack::pack(data, self.assignment.format);
         let bytes = data.len();
         leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };

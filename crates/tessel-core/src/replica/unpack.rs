@@ -55,5 +55,20 @@ impl Unpacker {
 }
 
 fn decode(data: &[u8]) -> Result<Vec<Mutation>, FrameError> {
-    if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
+    let mutations: Vec<_> = if data.is_empty() { Vec::new() } else { frame::decode(data)? };
+    #[cfg(next_format)]
+    if let [Mutation::Packed(packed)] = &mutations[..] {
+        return frame::decode(&tessel_wire::next::unpack(packed)?);
+    }
+    Ok(mutations)
+}
+
+/// An entry's data, in the format that the cluster uses.
+#[cfg(next_format)]
+pub fn pack(data: Vec<u8>, format: tessel_wire::Format) -> Vec<u8> {
+    use tessel_wire::next;
+    if format < next::FORMAT {
+        return data;
+    }
+    frame::encode(&vec![Mutation::Packed(next::pack(&data).into())])
 }

@@ -242,6 +242,8 @@ impl State {
         self.index_timer(&mutation);
         use std::mem::replace;
         let inverse = match mutation {
+            #[cfg(next_format)]
+            Mutation::Packed(_) => unreachable!("an entry is expanded as it is decoded"),
             Mutation::Create(var, shape, timestamp) => {
                 let live =
                     Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };

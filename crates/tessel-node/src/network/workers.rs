@@ -166,6 +166,8 @@ impl Workers {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
+        #[cfg(next_format)]
+        let message = &*pack(message, worker.connection.format());
         let is_behind = worker.connection.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
         frame::put(lighter.as_ref().unwrap_or(message), worker.connection.outbox());
@@ -214,6 +216,18 @@ impl Workers {
         worker.seat.into_iter().for_each(|seat| self.shm_channels.close(seat));
         inputs.push(Input::WorkerLeft(id));
     }
+}
+
+/// A message, as it is sent to a worker that knows `format`.
+#[cfg(next_format)]
+fn pack(message: &ToWorker, format: tessel_wire::Format) -> std::borrow::Cow<'_, ToWorker> {
+    use std::borrow::Cow;
+    use tessel_wire::next;
+    if format < next::FORMAT || !matches!(message.response, Response::Rerun(..)) {
+        return Cow::Borrowed(message);
+    }
+    let response = Response::Packed(next::pack(&frame::encode(&message.response)).into());
+    Cow::Owned(ToWorker { response, ..*message })
 }
 
 fn receive(

@@ -136,11 +136,20 @@ async fn seldom<T>(work: impl Future<Output = T>) -> T {
     FuturesUnordered::from_iter([work]).next().await.expect("there is one")
 }
 
+#[cfg(next_format)]
+fn unpack(message: ToWorker) -> Result<ToWorker, tessel_wire::frame::FrameError> {
+    use tessel_wire::{frame, next};
+    let Response::Packed(packed) = &message.response else { return Ok(message) };
+    Ok(ToWorker { response: frame::decode(&next::unpack(packed)?)?, ..message })
+}
+
 /// Returns why the connection ended.
 async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallible> {
     loop {
         link.then_flush(|| {
             while let Some(message) = connection.take::<ToWorker>()? {
+                #[cfg(next_format)]
+                let message = unpack(message).map_err(io::Error::other)?;
                 if let Response::Unreachable(host) = message.response {
                     link.unreachable.send_replace(host);
                 }
