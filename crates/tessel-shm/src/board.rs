@@ -46,3 +46,10 @@ impl Board {
         words.filter(|(_, word)| word.load(SeqCst) != 0)
     }
 }
+
+/// See the test of the rings' layout.
+#[test]
+fn the_layout_is_that_of_release_0_2() {
+    assert_eq!((std::mem::offset_of!(Board, marks), size_of::<Board>()), (8, 2056));
+    assert_eq!(crate::DESCRIPTORS, 5);
+}

@@ -205,3 +205,14 @@ fn copy(from: &[u8], to: &mut [u8]) {
         _ => to.copy_from_slice(from),
     }
 }
+
+/// A worker of another release maps the same memory. Another layout needs a greeting of its own.
+#[test]
+fn the_layout_is_that_of_release_0_2() {
+    use std::mem::offset_of;
+    let counts =
+        [offset_of!(Counts, written), offset_of!(Counts, read), offset_of!(Counts, origin)];
+    let flags = [offset_of!(Counts, alerted), offset_of!(Counts, wants_room)];
+    assert_eq!((counts, flags, size_of::<Counts>()), ([0, 8, 16], [24, 28], 64));
+    assert_eq!((offset_of!(Rings, stripes), STRIPE, size_of::<Rings>()), (128, 1024, 65_664));
+}

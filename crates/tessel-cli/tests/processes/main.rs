@@ -18,6 +18,7 @@ mod programs;
 mod raw;
 mod reclaiming;
 mod recovery;
+mod releases;
 mod rig;
 mod siblings;
 mod starting;

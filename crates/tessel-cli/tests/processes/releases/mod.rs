@@ -1,0 +1,205 @@
+//! What every release wrote and spoke, against this build. `scripts/test-upgrade` has the rolling upgrade.
+//!
+//! Each folder of `tests/releases` is from one release, and `scripts/freeze-release` wrote it:
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `folders.tar.gz` | the data folders of three nodes, which were killed with the [`sample`] in them |
+//! | `backup`, `dump.jsonl` | the same data, as `tessel backup` and `tessel dump` wrote it |
+//! | `formats.json` | the release's [`Fingerprint`] |
+//!
+//! The folder `0.1` has only the first two files. The binary of commit c7ac247 wrote them.
+
+mod fingerprint;
+mod freeze;
+mod sample;
+mod schema;
+mod tracer;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+use tessel::Tessel;
+use tessel_wire::Format;
+
+use self::fingerprint::Fingerprint;
+use crate::rig::{Process, Rig, Up, eventually, in_time, tessel, text};
+
+/// A folder remembers its node's address, so the stored clusters always run at these.
+const ADDRESSES: [&str; 3] = ["127.84.0.1:7400", "127.84.0.2:7400", "127.84.0.3:7400"];
+
+struct Release {
+    /// Its major and minor numbers.
+    number: (u8, u8),
+    path: PathBuf,
+}
+
+impl Release {
+    fn root() -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
+    }
+
+    fn named(name: &str) -> Self {
+        let mut numbers = name.split('.').map(|number| number.parse().unwrap());
+        let number = (numbers.next().unwrap(), numbers.next().unwrap());
+        Self { number, path: Self::root().join(format!("{}.{}", number.0, number.1)) }
+    }
+
+    fn this() -> Self {
+        Self::named(env!("CARGO_PKG_VERSION"))
+    }
+
+    /// Oldest first.
+    fn all() -> Vec<Self> {
+        let names = fs::read_dir(Self::root()).unwrap().map(|entry| entry.unwrap().file_name());
+        let mut all: Vec<_> = names.map(|name| Self::named(name.to_str().unwrap())).collect();
+        all.sort_by_key(|release| release.number);
+        assert_eq!(all.last().unwrap().number, Self::this().number, "run scripts/freeze-release");
+        all
+    }
+
+    fn fingerprint(&self) -> Option<Fingerprint> {
+        let read = || fs::read(self.path.join("formats.json")).unwrap();
+        (self.number >= (0, 2)).then(|| serde_json::from_slice(&read()).unwrap())
+    }
+
+    /// Whether this build should run on its folders.
+    fn is_recent(&self) -> bool {
+        self.fingerprint().is_some_and(|frozen| frozen.format >= Format::OLDEST)
+    }
+
+    fn unpack_folders(&self) -> TempDir {
+        let (dir, archive) = (tempfile::tempdir().unwrap(), self.path.join("folders.tar.gz"));
+        let tar = ["--extract", "--file", text(&archive), "--directory", text(dir.path())];
+        Process::start(Command::new("tar").args(tar)).ok();
+        dir
+    }
+
+    async fn audit(&self, addresses: &[String]) {
+        println!("auditing the data of release {:?}", self.number);
+        let tessel = Tessel::connect(addresses).await.unwrap();
+        in_time(sample::audit_0_1(&tessel)).await.unwrap();
+        if self.number >= (0, 2) {
+            in_time(sample::audit_0_2(&tessel)).await.unwrap();
+        }
+    }
+}
+
+/// Keeps other tests, in any process, off [`ADDRESSES`] until it is dropped.
+fn claim_addresses() -> UnixListener {
+    let name = SocketAddr::from_abstract_name("tessel-stored-releases").unwrap();
+    eventually("the addresses are free", || UnixListener::bind_addr(&name).ok())
+}
+
+fn folder_of(dir: &Path, index: usize) -> PathBuf {
+    dir.join(format!("node-{}", index + 1))
+}
+
+fn start_node(dir: &Path, index: usize) -> Process {
+    let folder = folder_of(dir, index);
+    let flags = ["--log-limit", "1MiB", "--machine", "sample"];
+    tessel(&[&["node", "--dir", text(&folder), "--listen", ADDRESSES[index]], &flags[..]].concat())
+}
+
+/// Starts a command that is pointed at [`ADDRESSES`].
+fn operate(args: &[&str]) -> Process {
+    tessel(&[args, &["--address", &ADDRESSES.join(","), "--timeout", "50"]].concat())
+}
+
+fn files_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder.join("store")).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn no_released_format_has_changed_without_a_new_one() {
+    for release in Release::all() {
+        let Some(frozen) = release.fingerprint() else { continue };
+        let violations = frozen.violations(&release);
+        assert!(
+            violations.is_empty(),
+            "This build does not keep to the format of release {:?}:\n  {}\nIf CHANGELOG.md gives \
+             that release no date yet, run scripts/freeze-release. Otherwise see docs/upgrading.md.",
+            release.number,
+            violations.join("\n  ")
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_folders_of_each_release_are_served_or_else_refused_unchanged() {
+    let (releases, _claim) = (Release::all(), claim_addresses());
+    let mut last_two = releases.iter().rev().take(2);
+    assert!(last_two.all(|it| it.is_recent() || it.number < (0, 2)), "one step must be possible");
+    for release in releases {
+        let dir = release.unpack_folders();
+        if release.is_recent() {
+            let _nodes = [0, 1, 2].map(|index| start_node(dir.path(), index));
+            operate(&["upgrade", "wait"]).ok();
+            release.audit(&ADDRESSES.map(String::from)).await;
+        } else {
+            let before = files_of(&folder_of(dir.path(), 0));
+            let way_in = if release.number < (0, 2) { "tessel backup" } else { "one release at a" };
+            start_node(dir.path(), 0).fails_with(way_in);
+            assert!(files_of(&folder_of(dir.path(), 0)) == before);
+        }
+    }
+}
+
+async fn restore_and_audit(release: &Release, file: &Path, nodes: usize) {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::with_flags(dir.path(), nodes, &["--restore", text(file)]);
+    release.audit(&up.addresses()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_backup_and_the_dump_of_each_release_are_restored() {
+    for release in Release::all() {
+        restore_and_audit(&release, &release.path.join("backup"), 3).await;
+        if release.number >= (0, 2) {
+            restore_and_audit(&release, &release.path.join("dump.jsonl"), 2).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_backup_of_each_release_can_be_dumped_read_and_loaded() {
+    for release in Release::all() {
+        let dump = tessel(&["dump", text(&release.path.join("backup"))]).ok();
+        let readable = [r#"{"name":"hall","is":"var:"#, r#""at":700,"value":"péché"}"#];
+        assert!(readable.iter().all(|words| dump.contains(words)), "{dump}");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, dump).unwrap();
+        restore_and_audit(&release, file.path(), 1).await;
+    }
+}
+
+/// This is a node that was put back on its old build just as the upgrade was finalised.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_stops_rather_than_save_a_map_that_requires_a_later_format() {
+    let mut rig = Rig::new(1);
+    let operator = rig.worker(0).await;
+    let require = operator.amend_map(|map| {
+        map.formats.required = Format(Format::NEWEST.0 + 1);
+        Ok(())
+    });
+    // The node may stop before it answers.
+    let stopped = async {
+        while rig.node_mut(0).exit_status().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    let never = async { (require.await, std::future::pending::<()>().await) };
+    in_time(async {
+        tokio::select! { _ = never => {}, () = stopped => {} }
+    })
+    .await;
+    let log = fs::read_to_string(rig.node(0).log()).unwrap();
+    assert!(log.contains("error: the cluster is in format"), "{log}");
+    assert!(tessel_store::Folder::open(rig.node(0).dir()).unwrap().membership().is_some());
+}
