@@ -33,6 +33,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [python](python.md) | the package, and the kinds of variable that came with it |
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes |
+| [upgrades](upgrades.md) | one format that only grows, finalising in two steps, a second build to test with, and dumps |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness |
 

@@ -14,8 +14,8 @@ A commit that read and wrote two array elements is a frame of 115 bytes. It take
 encode and 0.32 µs to decode. Encoding through `to_extend` rather than `to_io` was no faster at best.
 
 The price is a format that goes by position. A field cannot be added quietly, so the version is in the
-preamble and a mismatch is refused. Upgrading one node at a time will need a node that speaks two
-versions. `tests/decoders.rs` gives each decoder noise and mutated messages, and bounds what it allocates.
+preamble. [Upgrades](upgrades.md) says how two versions now work
+together. `tests/decoders.rs` gives each decoder noise and mutated messages, and bounds what it allocates.
 
 ## Between nodes: at most once, and maybe never
 
