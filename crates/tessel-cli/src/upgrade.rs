@@ -12,7 +12,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
 use tessel_launch::Survey;
 use tessel_wire::status::{NodeStatus, Role};
@@ -27,7 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 pub enum Upgrade {
     /// Show each node's release, the cluster's format, and what to do next
     Status(Client),
-    /// Wait until every node is up and has caught up, so that the next one can be stopped
+    /// Wait until every replica is up and has caught up, so that the next node can be stopped
     Wait(Client),
     /// Start using the new release's format. No node can go back afterwards
     #[command(alias = "finalize")]
@@ -40,7 +40,7 @@ impl Upgrade {
             Self::Status(client) => print_status(&client.survey()?, client.json),
             Self::Wait(client) => {
                 wait_until(&client, check_caught_up)?;
-                let words = "Every node is up and has caught up. One can be stopped.";
+                let words = "Every replica is up and has caught up, so a node can be stopped.";
                 Ok(if client.json { say(json!({ "ready": true })) } else { say(words) }?)
             }
             Self::Finalise(client) => finalise(&client),
@@ -195,31 +195,34 @@ fn wait_until(client: &Client, check: impl Fn(&Survey) -> Result<()>) -> Result<
 
 /// Whether every node has saved `map`, or a later one. A node that joins later starts with such a map.
 fn check_saved(survey: &Survey, map: &ClusterMap) -> Result<()> {
-    if survey.map.epoch < map.epoch {
-        bail!("the new map has not spread");
-    }
-    check_all(survey, "has not saved the new map", |_, report| report.saved_epoch >= map.epoch)
+    ensure!(survey.map.epoch >= map.epoch, "the new map has not spread");
+    members(survey).try_for_each(|node| {
+        ensure!(
+            report(survey, node)?.saved_epoch >= map.epoch,
+            "node {node} has not saved the new map"
+        );
+        Ok(())
+    })
 }
 
+/// Whether every replica takes part. A node that has none may be down.
 fn check_caught_up(survey: &Survey) -> Result<()> {
-    check_all(survey, "has not caught up", |node, _| {
-        survey.map.replicas_on(node).all(|host| {
+    for &host in survey.map.hosts.keys() {
+        for node in survey.map.holders(host) {
+            report(survey, node)?;
             let role = survey.replica(host, node).map(|hosted| &hosted.replica.role);
-            matches!(role, Some(Role::Leader | Role::Follower)) && survey.leader(host).is_some()
-        })
-    })
+            ensure!(
+                matches!(role, Some(Role::Leader | Role::Follower)),
+                "node {node} has not caught up"
+            );
+        }
+        ensure!(survey.leader(host).is_some(), "host {host} is not served");
+    }
+    Ok(())
 }
 
-fn check_all(
-    survey: &Survey,
-    complaint: &str,
-    passes: impl Fn(NodeId, &NodeStatus) -> bool,
-) -> Result<()> {
-    members(survey).try_for_each(|node| match &survey.nodes[&node] {
-        Err(why) => bail!("node {node} does not answer ({why})"),
-        Ok(report) if !passes(node, report) => bail!("node {node} {complaint}"),
-        Ok(_) => Ok(()),
-    })
+fn report(survey: &Survey, node: NodeId) -> Result<&NodeStatus> {
+    survey.nodes[&node].as_ref().map_err(|why| anyhow!("node {node} does not answer ({why})"))
 }
 
 #[cfg(test)]

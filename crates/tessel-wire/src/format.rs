@@ -36,11 +36,15 @@ impl Format {
 
     /// Whether this build can run in a cluster that has this format.
     pub fn check(self) -> Result<(), Unsupported> {
-        if self > Self::NEWEST {
+        self.check_within(Self::OLDEST, Self::NEWEST)
+    }
+
+    fn check_within(self, oldest: Self, newest: Self) -> Result<(), Unsupported> {
+        if self > newest {
             Err(Unsupported::TooNew(self))
         } else if self < Self::V0_2 {
             Err(Unsupported::Unreleased(self))
-        } else if self < Self::OLDEST {
+        } else if self < oldest {
             Err(Unsupported::TooOld(self))
         } else {
             Ok(())
@@ -105,4 +109,15 @@ pub enum Unsupported {
          it, and `tessel restore` with this one"
     )]
     Unreleased(Format),
+}
+
+#[test]
+fn a_build_runs_only_in_its_own_format_and_the_one_before() {
+    let [two, three, four, one_zero] =
+        [(0, 2), (0, 3), (0, 4), (1, 0)].map(|(major, minor)| Format::of_release(major, minor));
+    let check = |format: Format| format.check_within(three, four);
+    assert_eq!((check(three), check(four)), (Ok(()), Ok(())));
+    assert_eq!(check(two), Err(Unsupported::TooOld(two)));
+    assert_eq!(check(one_zero), Err(Unsupported::TooNew(one_zero)));
+    assert_eq!(check(Format(8)), Err(Unsupported::Unreleased(Format(8))));
 }

@@ -203,3 +203,17 @@ async fn a_node_stops_rather_than_save_a_map_that_requires_a_later_format() {
     assert!(log.contains("error: the cluster is in format"), "{log}");
     assert!(tessel_store::Folder::open(rig.node(0).dir()).unwrap().membership().is_some());
 }
+
+#[test]
+fn waiting_to_stop_the_next_node_ends_only_once_the_last_is_back() {
+    let mut rig = Rig::new(3);
+    rig.node_mut(2).stop();
+    rig.tessel(&["upgrade", "wait", "--timeout", "1"]).fails_with("the time ran out");
+    let waiting = rig.tessel(&["upgrade", "wait", "--timeout", "50"]);
+    rig.node_mut(2).restart().unwrap();
+    waiting.ok();
+    assert_eq!(
+        rig.tessel(&["upgrade", "status", "--json"]).json()["nodes"][2]["release"],
+        env!("CARGO_PKG_VERSION")
+    );
+}
