@@ -58,7 +58,7 @@ enum Command {
     Node(node::Node),
     /// Make the certificates for TLS
     Certs(certs::Certs),
-    /// Found a cluster from running nodes, once
+    /// Found a cluster from running nodes. Do this only once
     Init(init::Init),
     /// Show each node and host, and what is wrong
     Status(status::Status),
@@ -76,7 +76,7 @@ enum Command {
     Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
     Resolve(variables::Resolve),
-    /// Move a node's leads and replicas elsewhere, so that it can be stopped for maintenance
+    /// Move a node's replicas elsewhere, so that it can be stopped for maintenance
     Drain(membership::Drain),
     /// Undo a drain, or a removal that has not finished
     Undrain(membership::Undrain),
@@ -86,12 +86,12 @@ enum Command {
     Replace(membership::Replace),
     /// Make restarted replicas stop waiting for a node that is gone for good
     Override(overrule::Override),
-    /// Declare a machine gone for good, so that what only its workers held is deleted
+    /// Declare a machine gone for good, so that variables which only its workers held are deleted
     Gone(gone::Gone),
     /// Follow and finish an upgrade to a new release
     #[command(subcommand)]
     Upgrade(upgrade::Upgrade),
-    /// Write one state of a running cluster to a file
+    /// Write a consistent snapshot of a running cluster to a file
     Backup(backup::Backup),
     /// Print all the data of a running cluster, or of a backup, as lines of JSON
     Dump(backup::Dump),

@@ -1,10 +1,11 @@
 //! `tessel upgrade status`, `wait` and `finalise`.
 //!
-//! The operator replaces the nodes one at a time. Meanwhile they all keep to the cluster's format, so
-//! any of them can go back. Finalising raises the [`Formats`] by two transactions on the map:
+//! The operator replaces the nodes one at a time. Meanwhile they all keep to the cluster's format,
+//! so any of them can go back. Finalising raises the [`Formats`] by two transactions on the map:
 //!
-//! 1. The new format is *required*. A node that saves this map has a folder that older builds refuse.
-//!    A node that was put back on an older build at the last moment stops instead of saving it.
+//! 1. The new format is *required*. A node that saves this map has a folder that older builds
+//!    refuse. A node that was put back on an older build at the last moment stops instead of saving
+//!    it.
 //! 2. Once every node has saved that map, the new format is put *in use*.
 //!
 //! Each step is safe to repeat, so the command can be interrupted and run again.
@@ -164,7 +165,8 @@ fn finalise(client: &Client) -> Result<()> {
     }?)
 }
 
-/// Takes the two steps that the [module](self) describes, and returns the format that is then in use.
+/// Takes the two steps that the [module](self) describes, and returns the format that is then in
+/// use.
 fn raise(client: &Client, target: Format) -> Result<Format> {
     target.check().map_err(|why| anyhow!("nothing was changed, since the nodes know {why}"))?;
     let marked = client.amend_map(|map| {
@@ -180,7 +182,8 @@ fn raise(client: &Client, target: Format) -> Result<Format> {
     Ok(raised.formats.in_use)
 }
 
-/// Surveys the cluster until `check` passes or the time is up. The node that is asked may be restarting.
+/// Surveys the cluster until `check` passes or the time is up. The node that is asked may be
+/// restarting.
 fn wait_until(client: &Client, check: impl Fn(&Survey) -> Result<()>) -> Result<()> {
     let deadline = Instant::now() + client.timeout;
     loop {
@@ -193,7 +196,8 @@ fn wait_until(client: &Client, check: impl Fn(&Survey) -> Result<()>) -> Result<
     }
 }
 
-/// Whether every node has saved `map`, or a later one. A node that joins later starts with such a map.
+/// Whether every node has saved `map`, or a later one. A node that joins later starts with such a
+/// map.
 fn check_saved(survey: &Survey, map: &ClusterMap) -> Result<()> {
     ensure!(survey.map.epoch >= map.epoch, "the new map has not spread");
     members(survey).try_for_each(|node| {
@@ -236,7 +240,8 @@ mod tests {
     const OLD: Format = Format::V0_2;
     const NEW: Format = Format::of_release(0, 3);
 
-    /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its map.
+    /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its
+    /// map.
     fn cluster(newest: [Option<Format>; 3]) -> Survey {
         let map = placement::found(ClusterId(1), vec![Member::default(); 3]);
         let report = |newest| {

@@ -1,5 +1,5 @@
-//! A backup's file: a chunk with its [`Contents`], chunks of each host's mutations, and one that says
-//! that it is whole. It is checksummed and versioned like a data folder's files.
+//! A backup's file: a chunk with its [`Contents`], chunks of each host's mutations, and one that
+//! says that it is whole. It is checksummed and versioned like a data folder's files.
 
 use std::fs;
 use std::path::Path;
@@ -11,7 +11,7 @@ use tessel_wire::{ClusterId, Format, HostId, frame};
 use crate::error::{Doing, Result, StoreError};
 use crate::file::{self, Owner, Reader, Writer};
 
-/// What a backup is of.
+/// A backup's table of contents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The cluster that it was taken from.
@@ -55,7 +55,7 @@ pub fn write<E: From<StoreError>>(
 
 /// A backup that is being read.
 pub struct Archive {
-    /// What it is of.
+    /// The backup's table of contents.
     pub contents: Contents,
     reader: Reader,
 }
@@ -71,12 +71,12 @@ impl Archive {
         Ok(Self { contents: reader.value()?, reader })
     }
 
-    /// The format of the cluster that it was taken from.
+    /// The format of the cluster that the backup was taken from.
     pub fn format(&self) -> Format {
         self.reader.format
     }
 
-    /// Nothing once the backup has proved whole.
+    /// The next part, or `None` once the end of a complete backup has been reached.
     pub fn next_part(&mut self) -> Result<Option<Part>> {
         self.reader.value()
     }

@@ -21,7 +21,8 @@ pub struct Format(pub u16);
 impl Format {
     pub const V0_2: Self = Self::of_release(0, 2);
 
-    /// The oldest format of the clusters that this build runs in, and of the clients that it serves.
+    /// The oldest format of the clusters that this build runs in, and of the clients that it
+    /// serves.
     pub const OLDEST: Self = Self::V0_2;
     /// The newest format that this build knows.
     #[cfg(not(next_format))]

@@ -1,8 +1,8 @@
 //! A rehearsal of the next release's format, which only `--cfg next_format` compiles.
 //!
-//! `scripts/test-upgrade` upgrades a cluster to such a build. A build without the flag has none of this
-//! code, so it cannot read anything that is sent or stored this way. The format compresses three
-//! things, one for each [rule](crate::format) that says when something new may be used:
+//! `scripts/test-upgrade` upgrades a cluster to such a build. A build without the flag has none of
+//! this code, so it cannot read anything that is sent or stored this way. The format compresses
+//! three things, one for each [rule](crate::format) that says when something new may be used:
 //!
 //! | what | as | once |
 //! | --- | --- | --- |
@@ -10,7 +10,8 @@
 //! | a wakeup | `Response::Packed` | the worker's preamble names it |
 //! | each chunk of a snapshot, map, manifest or backup | its whole body | the file's header names it |
 //!
-//! It compresses them even when that saves nothing, so that any load soon meets a rule that is broken.
+//! It compresses them even when that saves nothing, so that any load soon meets a rule that is
+//! broken.
 
 use crate::frame::FrameError;
 use crate::{Format, limits};

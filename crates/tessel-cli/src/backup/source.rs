@@ -38,7 +38,7 @@ impl Source {
         }
     }
 
-    /// Nothing once the file has proved whole.
+    /// The next part, or `None` once the end of a complete file has been reached.
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         match self {
             Self::Backup(archive) => Ok(archive.next_part()?.map(|(_, mutations)| mutations)),

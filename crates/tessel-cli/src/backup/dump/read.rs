@@ -1,7 +1,7 @@
 //! Reading a dump back, as the mutations that a backup is made of.
 //!
-//! A person may have edited it, and a host applies mutations without checking them. So every line is
-//! checked here, and one that does not fit is an error.
+//! A person may have edited it, and a host applies mutations without checking them. So every line
+//! is checked here, and one that does not fit is an error.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -75,7 +75,7 @@ impl Reader {
         Ok(Some(reader))
     }
 
-    /// Nothing once the dump has proved whole.
+    /// The next part, or `None` once the end of a complete dump has been reached.
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         let mut part = Vec::new();
         self.bytes_in_part = 0;

@@ -1,7 +1,8 @@
 //! Stored values as JSON, with nothing lost.
 //!
 //! This extends the JSON that `tessel get` prints. Whatever JSON has no form for is an object whose
-//! first key begins with `$`. A value that would still not come back exactly is given in hexadecimal.
+//! first key begins with `$`. A value that would still not come back exactly is given in
+//! hexadecimal.
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Number, Value as Json, json};

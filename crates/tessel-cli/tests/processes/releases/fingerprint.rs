@@ -76,7 +76,8 @@ fn ids_and_frames() -> BTreeMap<String, String> {
     ])
 }
 
-/// Replicas compare digests, so one whose build hashed a state differently would be found divergent.
+/// Replicas compare digests, so one whose build hashed a state differently would be found
+/// divergent.
 fn digests(release: &Release) -> Vec<(String, String)> {
     let dir = release.unpack_folders();
     let opened = Folder::open(&folder_of(dir.path(), 0)).and_then(|folder| folder.start(drop));

@@ -1,4 +1,5 @@
-//! What every release wrote and spoke, against this build. `scripts/test-upgrade` has the rolling upgrade.
+//! What every release wrote and spoke, against this build. `scripts/test-upgrade` has the rolling
+//! upgrade.
 //!
 //! Each folder of `tests/releases` is from one release, and `scripts/freeze-release` wrote it:
 //!

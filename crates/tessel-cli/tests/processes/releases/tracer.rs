@@ -1,7 +1,7 @@
 //! Finds how types are encoded, by decoding made-up values and noting what each decoder asks for.
 //!
-//! The `serde-reflection` crate does this too, but it knows types by their bare names, and several of
-//! ours share one.
+//! The `serde-reflection` crate does this too, but it knows types by their bare names, and several
+//! of ours share one.
 
 use std::any::type_name;
 use std::collections::BTreeMap;

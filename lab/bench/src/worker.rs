@@ -1,0 +1,322 @@
+//! A worker process: it makes calls as it is ordered to, and writes down what each one did.
+//!
+//! It keeps no figures, so it stays small however long it runs. Every call that it records has a
+//! known outcome: one that is in doubt when the run stops is resolved first.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::future::pending;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustix::process::{Signal, getpid, kill_process};
+use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
+use tessel_torture::RunQueue;
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::arrivals::{Arrivals, closed_loop};
+use crate::clock::{Micros, now, until};
+use crate::options::Cores;
+use crate::plan::{Assignment, Configuration, CpuPolicy, EncodedWork, Order, Plan, Round};
+use crate::pool::{fork_each, receive, send};
+use crate::record::{Call, Operation, Outcome, Record, Serial, Timing};
+use crate::testbed::Endpoint;
+
+/// How long to wait before trying an unreachable host again.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The timers of the workers on one core go off together, since each interrupt is dear. A call may
+/// therefore be made this much after it is due, and is still timed from when it was.
+const CROWD_GRAIN: Micros = 500;
+/// What an open call holds on the heap, beside its future. Dispatch's were measured at 2.5 KiB.
+const CALL_HEAP_BYTES: u64 = 3 << 10;
+const MIN_OPEN_CALLS: u64 = 64;
+const RESOLVING: Duration = Duration::from_secs(30);
+
+/// A scenario's part in a worker process.
+pub trait Workload: Sized + 'static {
+    /// Decodes what the scenario's controller sent.
+    fn decode(work: &EncodedWork) -> Result<Self>;
+
+    /// Makes one worker's calls until the run stops.
+    async fn run(&self, worker: &Rc<Worker>) -> Result<()>;
+}
+
+/// What the workers of one process share.
+struct Process {
+    seed: u64,
+    configuration: Configuration,
+    records: RefCell<Vec<Record>>,
+    /// There are records. A worker with none sets no timer, and so costs nothing while it waits.
+    written: Notify,
+    /// The controller is waiting for one of the records.
+    urgent: Notify,
+    round: watch::Sender<Option<Round>>,
+    stop: CancellationToken,
+    run_queue: RunQueue,
+    grain: Micros,
+    /// What the open calls of each worker may take.
+    backlog_bytes: u64,
+    used_serials: u32,
+}
+
+/// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
+pub const NICENESS: i32 = 10;
+const NICEST: i32 = 19;
+
+pub fn main<W: Workload>() -> Result<()> {
+    let Some(link) = fork_each()? else { return Ok(()) };
+    rustix::process::nice(NICENESS)?;
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    runtime.block_on(async {
+        link.set_nonblocking(true)?;
+        let (mut from, to) = UnixStream::from_std(link)?.into_split();
+        let assignment: Assignment = receive(&mut from).await?;
+        if let Some(cores) = assignment.cores.clone() {
+            Cores(cores).pin().context("--worker-cores")?;
+        }
+        give_way(assignment.cpu_policy).context("lowering a worker's priority")?;
+        let (process, workload) = {
+            let Plan { work, seed, configuration } = receive(&mut from).await?;
+            (Rc::new(Process::new(seed, configuration, &assignment)), Rc::new(W::decode(&work)?))
+        };
+        let first = assignment.workers.first().map_or(0, |(number, _)| *number);
+        for (number, endpoint) in assignment.workers {
+            spawn_local(process.clone().work(workload.clone(), number, endpoint));
+        }
+        // Either ends only when the controller has gone, and then no one is left to tell.
+        tokio::select! {
+            _ = process.obey(from) => Ok(()),
+            _ = process.report(to, first) => Ok(()),
+        }
+    })
+}
+
+#[allow(unsafe_code)]
+fn give_way(cpu_policy: CpuPolicy) -> std::io::Result<()> {
+    let policy = match cpu_policy {
+        CpuPolicy::Nice => return Ok(()),
+        CpuPolicy::Batch => rustix::process::nice(NICEST - NICENESS).map(|_| libc::SCHED_BATCH)?,
+        CpuPolicy::Idle => libc::SCHED_IDLE,
+    };
+    // SAFETY: the parameters are plain numbers, for which zero is right.
+    match unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
+}
+
+impl Process {
+    fn new(
+        seed: u64,
+        configuration: Configuration,
+        &Assignment { cpu_policy, backlog_bytes, used_serials, .. }: &Assignment,
+    ) -> Self {
+        let (records, written, urgent, round, stop) = Default::default();
+        let grain = if matches!(cpu_policy, CpuPolicy::Batch) { CROWD_GRAIN } else { 1 };
+        let run_queue = RunQueue::of_this_thread();
+        Self {
+            seed,
+            configuration,
+            records,
+            written,
+            urgent,
+            round,
+            stop,
+            run_queue,
+            grain,
+            backlog_bytes,
+            used_serials,
+        }
+    }
+
+    async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
+        loop {
+            match receive(&mut from).await? {
+                Order::Run(round) => drop(self.round.send_replace(Some(round))),
+                Order::Stop => self.stop.cancel(),
+            }
+        }
+    }
+
+    /// Each process reports at its own point in the period, so that they do not all at once.
+    async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
+        let configuration = &self.configuration;
+        let period = configuration.report_period();
+        let phase = period * Micros::from(first_worker) / Micros::from(configuration.clients());
+        loop {
+            self.written.notified().await;
+            let next = ((now() - phase) / period + 1) * period + phase;
+            let _ = timeout(until(next), self.urgent.notified()).await;
+            let records = self.records.take();
+            send(&mut to, &records).await?;
+            if records.iter().any(|record| matches!(record, Record::Dying(_))) {
+                kill_process(getpid(), Signal::KILL)?;
+            }
+        }
+    }
+
+    async fn work(self: Rc<Self>, workload: Rc<impl Workload>, number: u32, endpoint: Endpoint) {
+        let work = async {
+            let worker = Rc::new(Worker::connect(self.clone(), number, &endpoint).await?);
+            workload.run(&worker).await?;
+            Rc::into_inner(worker).context("a task outlived its worker")?.tessel.close().await;
+            anyhow::Ok(())
+        };
+        self.announce(match work.await {
+            Ok(()) => Record::Stopped,
+            Err(error) => Record::Failed(format!("worker {number}: {error:#}")),
+        });
+    }
+
+    fn write(&self, record: Record) {
+        let mut records = self.records.borrow_mut();
+        if records.is_empty() {
+            self.written.notify_one();
+        }
+        records.push(record);
+    }
+
+    fn announce(&self, record: Record) {
+        self.write(record);
+        self.urgent.notify_one();
+    }
+}
+
+/// One worker, with a connection of its own.
+pub struct Worker {
+    pub number: u32,
+    pub tessel: Tessel,
+    process: Rc<Process>,
+    rng: RefCell<SmallRng>,
+    serials: Cell<u32>,
+}
+
+impl Worker {
+    async fn connect(process: Rc<Process>, number: u32, endpoint: &Endpoint) -> Result<Self> {
+        let tessel = endpoint.connect().await?;
+        let serials = Cell::new(process.used_serials);
+        let seed = (process.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
+        let rng = RefCell::new(SmallRng::seed_from_u64(seed));
+        Ok(Self { number, tessel, process, rng, serials })
+    }
+
+    pub fn configuration(&self) -> &Configuration {
+        &self.process.configuration
+    }
+
+    /// How long its process has waited for a core so far.
+    pub fn waited_for_core(&self) -> Option<Micros> {
+        self.process.run_queue.waited().map(|waited| waited.as_micros() as Micros)
+    }
+
+    /// Makes a random choice, by the run's seed.
+    pub fn draw<T>(&self, choose: impl FnOnce(&mut SmallRng) -> T) -> T {
+        choose(&mut self.rng.borrow_mut())
+    }
+
+    /// A name for a job or an item that no other has.
+    pub fn serial(&self) -> Serial {
+        Serial { worker: self.number, count: self.serials.replace(self.serials.get() + 1) }
+    }
+
+    /// Says that it is ready, and then plays each round that is ordered, until the run stops.
+    pub async fn rounds(&self, play: impl AsyncFn(&Round) -> Result<()>) -> Result<()> {
+        let mut rounds = self.process.round.subscribe();
+        // A replacement is sent its round at once, and may have been slower to connect.
+        if rounds.borrow().is_some() {
+            rounds.mark_changed();
+        }
+        self.process.announce(Record::Ready);
+        while self.process.stop.run_until_cancelled(rounds.changed()).await.is_some() {
+            let round = rounds.borrow_and_update().clone().context("a round was ordered")?;
+            play(&round).await?;
+            self.process.announce(Record::Quiet);
+        }
+        Ok(())
+    }
+
+    /// Makes this worker's calls of `round`. All workers' together are `share` of its rate.
+    pub async fn offer<F>(
+        &self,
+        round: &Round,
+        share: f64,
+        call: impl FnMut(Micros) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let span = round.span.clone();
+        let Some(rate) = round.rate else { return closed_loop(span, call).await };
+        let per_second = rate * share / f64::from(self.configuration().workers);
+        let fit = self.process.backlog_bytes / (size_of::<F>() as u64 + CALL_HEAP_BYTES);
+        let (grain, max_open) = (self.process.grain, fit.max(MIN_OPEN_CALLS) as usize);
+        let arrivals = Arrivals { span, per_second, burst: round.burst, grain, max_open };
+        self.record(Record::Offered(arrivals.offer(self.draw(SmallRng::from_rng), call).await?));
+        Ok(())
+    }
+
+    /// Runs `body` until it commits, or the run stops and it is known that it never will.
+    pub async fn call<T>(
+        &self,
+        due: Micros,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<(Option<T>, Timing)> {
+        let timing = &RefCell::new(Timing { due, sent: due, ..Timing::default() });
+        // Kept on the side, because a commit that was in doubt returns no value.
+        let last = &Cell::new(None);
+        let observed = async move |tx: &Tx| {
+            timing.borrow_mut().attempts += 1;
+            timing.borrow_mut().wakes += u32::from(tx.reason() == Reason::Woken);
+            last.set(Some(body(tx).await?));
+            timing.borrow_mut().sent = now();
+            Ok(())
+        };
+        let stop = &self.process.stop;
+        let committed = loop {
+            if stop.is_cancelled() {
+                break false;
+            }
+            match self.tessel.atomically_until(stop.cancelled(), observed.clone()).await {
+                Ok(()) => break true,
+                Err(Failure::NotApplied(Error::Cancelled)) => break false,
+                Err(Failure::NotApplied(Error::Unreachable(_) | Error::Disconnected)) => {
+                    timing.borrow_mut().errors += 1;
+                    sleep(RETRY_PAUSE).await;
+                }
+                Err(Failure::NotApplied(error)) => bail!(error),
+                Err(Failure::InDoubt(id)) => {
+                    let outcome = timeout(RESOLVING, self.tessel.resolve(&id)).await;
+                    let outcome = outcome.with_context(|| format!("{id} stays in doubt"))??;
+                    anyhow::ensure!(outcome != tessel::Outcome::Forgotten, "{id} was forgotten");
+                    break outcome == tessel::Outcome::Committed;
+                }
+            }
+        };
+        Ok((last.take().filter(|_| committed), Timing { ended: now(), ..timing.take() }))
+    }
+
+    /// Has this worker's process killed, once its records are sent. No call may be open.
+    pub async fn die(&self) -> Infallible {
+        self.process.announce(Record::Dying(self.serials.get()));
+        pending().await
+    }
+
+    pub fn record(&self, record: Record) {
+        self.process.write(record);
+    }
+
+    /// Records a call that ended with `outcome`, or else never.
+    pub fn record_call(&self, operation: Operation, outcome: Option<Outcome>, timing: Timing) {
+        let outcome = outcome.unwrap_or(Outcome::Never);
+        self.record(Record::Call(Call { worker: self.number, operation, outcome, timing }));
+    }
+}

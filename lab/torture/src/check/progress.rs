@@ -1,0 +1,113 @@
+//! P6: every call commits or parks soon, in few attempts, whoever is paused or killed.
+
+use std::mem;
+use std::ops::Range;
+
+use super::health::{Health, Limit};
+use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::findings::{Findings, Promise, Violation};
+use crate::journal::Job;
+use crate::record::{Call, Record};
+
+/// From a call's start or wakeup until it returns or parks, or moves up in its [`Queue`]. It leaves
+/// room for one failover.
+const CALL: Limit =
+    Limit { promise: Promise::P6, most: 2 * SECOND, figure: "longest_standstill_ms" };
+/// The whole of that wait may be longer by this much for each commit ahead of it. So a line that
+/// crawls fails, as well as one that stands still.
+const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
+/// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
+/// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
+const HANDOVER: Limit =
+    Limit { promise: Promise::P6, most: 500 * MILLISECOND, figure: "slowest_handover_ms" };
+/// A rerun loses only to an older transaction, and few are older.
+const ATTEMPTS: u64 = 20;
+
+pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
+    let line = Queue::of(record);
+    for call in &record.calls {
+        check_call(call, &line, health, findings);
+    }
+    let bumps: Vec<_> =
+        record.committed().filter(|call| matches!(call.job, Job::Bump { .. })).collect();
+    for &halt in &record.halts {
+        let later =
+            bumps.iter().filter(|call| call.attempts.last().is_some_and(|last| last.end > halt));
+        let Some(next) = later.map(|call| call.known).min() else { continue };
+        findings.count("handovers");
+        let what = || format!("a holder that halted at {halt} kept everyone from the hot variable");
+        health.time(halt..next, &health.unsettled, &HANDOVER, findings, what);
+    }
+}
+
+/// The commits that their callers were told of, in order. A call may wait for the older ones in its line, so long as they keep
+/// committing. A younger one's commit is no excuse, and nor is a stranger's.
+struct Queue<'a>(Vec<&'a Call>);
+
+impl<'a> Queue<'a> {
+    fn of(record: &'a Record) -> Self {
+        let mut commits: Vec<_> =
+            record.committed().filter(|call| call.doubt().is_none()).collect();
+        commits.sort_by_key(|call| call.known);
+        Self(commits)
+    }
+
+    /// Cuts a call's wait at each commit of one that was ahead of it.
+    fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
+        let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
+        let meanwhile = later.iter().take_while(|other| other.known < wait.end);
+        let ahead =
+            meanwhile.filter(|other| other.start < call.start && contend(&call.job, &other.job));
+        let mut start = wait.start;
+        let ends = ahead.map(|other| other.known).chain([wait.end]);
+        ends.map(|end| mem::replace(&mut start, end)..end).collect()
+    }
+}
+
+fn contend(one: &Job, other: &Job) -> bool {
+    // Long transactions join all the accounts and the hot variable in one line.
+    let joined =
+        |job: &Job| matches!(job, Job::Transfer { .. } | Job::Audit { .. } | Job::Bump { .. });
+    match (one, other) {
+        (Job::Lists(one), Job::Lists(other)) => {
+            one.iter().any(|a| other.iter().any(|b| a.key == b.key))
+        }
+        _ => joined(one) && joined(other),
+    }
+}
+
+fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
+    let excuses = health.excuses(call.process);
+    let time = |wait: Range<Nanos>, findings: &mut Findings| {
+        let places = line.split(call, wait.clone());
+        let ahead = places.len() as u64 - 1;
+        if ahead > 0 {
+            let most = CALL.most + ahead * PER_COMMIT_AHEAD;
+            let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
+            health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
+        }
+        for wait in places {
+            health.time(wait, excuses, &CALL, findings, || format!("{call} made no progress"));
+        }
+    };
+    if call.attempts.is_empty() {
+        time(call.start..call.ended(), findings);
+    }
+    for (place, run) in call.attempts.split_inclusive(|attempt| attempt.saw.parked).enumerate() {
+        let (first, last) = (&run[0], &run[run.len() - 1]);
+        let start = if place == 0 { call.start } else { first.start };
+        time(start..if last.saw.parked { last.end } else { call.ended() }, findings);
+
+        // An attempt that a fault or a stall met may have lost its turns through no one's failing.
+        let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
+        let disturbances = [excuses, &health.unsettled, &health.stalls];
+        let attempts = 1 + lost
+            .filter(|span| !disturbances.iter().any(|spans| spans.touches(span)))
+            .count() as u64;
+        findings.most("most_attempts", attempts);
+        if attempts > ATTEMPTS {
+            let what = format!("{call} took {attempts} attempts in calm");
+            findings.violations.push(Violation { promise: Promise::P6, timed: true, what });
+        }
+    }
+}
