@@ -92,7 +92,7 @@ class Cluster:
 
 
 class Load:
-    """Runs of `dispatch` by one build's clients. A run has a fixed length, so there may be several."""
+    """Runs of `dispatch` by one build's clients. Each has a set length, so it may take a few."""
 
     def __init__(self, name, build, cluster, options):
         self.name, self.cluster, self.options = name, cluster, options
@@ -247,7 +247,7 @@ class Upgrade:
         expect(cluster.ask(old, "get", "motto")["value"] == "keep going", "old clients are served")
 
     def check_backups(self):
-        """A backup fits the builds that could run in its cluster, and later ones. A dump fits any."""
+        """A backup fits the builds that know its format. A dump fits any build."""
         before, after = self.folder / "before.backup", self.folder / "after.backup"
         dump = self.folder / "after.jsonl"
         dump.write_text(self.cluster.tessel(self.new, "dump", after).stdout)
