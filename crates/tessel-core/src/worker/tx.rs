@@ -52,12 +52,17 @@ pub(super) struct State {
     /// What to fetch ahead once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
     /// What the attempt is expected to do. Only its first round of reads depends on this.
-    pub expected: Pattern,
+    pub expected: Option<Pattern>,
+    /// The queue that this first round popped from, if it did.
+    pub first_pop: Option<Key>,
     /// Whether the body has turned to a queue for an item.
     pub wants_queue: bool,
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
+    /// Whether a batch has answered it. The batch then holds the locks, and is waiting for the body, so
+    /// no time is spent on waking the keeper.
+    pub is_in_batch: bool,
     /// Each ask for an item lists those before it, so a bag has one such ask out at a time.
     consumers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
 }
@@ -208,7 +213,7 @@ impl Tx {
         reason: Reason,
         home: HostId,
         locks: Locks,
-        expected: Pattern,
+        expected: Option<Pattern>,
     ) -> Self {
         let priority = locks.priority;
         let state = State {
@@ -224,7 +229,9 @@ impl Tx {
             wants_queue: false,
             rounds_done: 0,
             rounds_open: 0,
+            first_pop: None,
             running: None,
+            is_in_batch: false,
             consumers: BTreeMap::new(),
         };
         Self(Arc::new(Shared { worker, reason, priority, home, state: Mutex::new(Some(state)) }))
