@@ -132,6 +132,7 @@ class Load:
         expect(output, f"the {self.name} clients report: {''.join(self.said)}")
         report = json.loads(output.splitlines()[-1])
         self.reports.append(report)
+        (self.cluster.folder / f"{self.name}-{len(self.reports)}.json").write_text(output)
         # A backlog says only that the machine is too slow, so it matters only in a timed run.
         for check in report["checks"]:
             excused = check["of_backlog"] and not self.options.limit_ms

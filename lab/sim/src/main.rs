@@ -17,7 +17,7 @@ struct Arguments {
     /// How many seeds to run
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them
+    /// The first seed
     #[arg(long, default_value_t = 0)]
     start: u64,
     /// Run this one seed instead
@@ -44,6 +44,9 @@ struct Arguments {
     /// Add programs that use timers and leases, and in half of the seeds wall clocks that jump
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     timers: bool,
+    /// Have workers take sponsors, as they would in a large cluster
+    #[arg(long)]
+    sponsors: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         restores: arguments.restore,
         large: arguments.large,
         timers: arguments.timers,
+        sponsors: arguments.sponsors,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));
@@ -89,7 +93,7 @@ fn run_watched(seed: u64, options: Options) -> Report {
     report
 }
 
-/// Made-up time stands still inside one step, so only real time can show that a step never ends.
+/// Simulated time stands still inside one step, so only real time can show that a step never ends.
 fn stop_runaways(limit: Duration) {
     loop {
         std::thread::sleep(RUNAWAY / 20);

@@ -20,7 +20,8 @@ async fn killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_part
     for _ in 0..3 {
         let ledger = Ledger::start(&up.addresses()).await;
         ledger.expect_progress();
-        // Frozen first, or `up` would see the deaths, and the nodes would see its.
+        // The processes are frozen first. Otherwise `up` would see the nodes die, and they would
+        // see it die.
         signal(up.process.pid(), Signal::STOP);
         up.nodes.iter().for_each(|node| signal(node.pid, Signal::KILL));
         drop(up);
@@ -89,7 +90,7 @@ async fn each_node_in_turn_is_rebuilt_after_its_command_restarts_it_on_an_emptie
         assert!(survey().unwrap().report(id).is_none(), "a node that dies stays dead");
 
         restarted.push(Process::start(Command::new(&node.command[0]).args(&node.command[1..])));
-        eventually("it is refilled", || {
+        eventually("it is rebuilt", || {
             survey().filter(|now| now.report(id).is_some() && now.is_settled())
         });
     }

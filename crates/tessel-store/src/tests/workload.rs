@@ -13,7 +13,7 @@ pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
 #[derive(Clone)]
 pub struct Workload(BTreeMap<HostId, Story>);
 
-/// What one replica has asked for, and been told.
+/// What one replica has asked the store for, and what the store has reported.
 #[derive(Clone)]
 struct Story {
     /// How its log stood after each append, by the append's number.
@@ -67,7 +67,8 @@ impl Workload {
     pub fn check(&self, stored: &Stored) -> Result<(), String> {
         self.0.iter().try_for_each(|(host, story)| {
             let replica = &stored[host];
-            let Snapshot { point, state } = replica.snapshot.as_ref().ok_or("a copy is blank")?;
+            let Snapshot { point, state } =
+                replica.snapshot.as_ref().ok_or("a replica is blank")?;
             let fits =
                 |log: &Log| log.ballot == replica.ballot && log.after(*point) == replica.entries;
             let good = *point >= story.saved

@@ -1,8 +1,8 @@
 //! The least time that a replicated commit on several hosts can take on these machines, right now.
 //!
-//! A **bare commit** is the packets and flushes of a transfer among 2 to 8 hosts, with no other work
-//! and none of Tessel's code. The caller asks each host's machine at once. Each of those flushes a
-//! page, tells the next two machines to do the same, and answers once one of them has.
+//! A **bare commit** is just the packets and flushes of a transfer among 2 to 8 hosts, without any
+//! of Tessel's code. The caller sends a request to each host's machine at once. Each of those
+//! flushes a page, tells the next two machines to do the same, and answers once one of them has.
 //!
 //! Machines differ from hour to hour, so a run's tail is judged as a multiple of a bare commit's.
 
@@ -25,11 +25,11 @@ use crate::clock::{Micros, SECOND, now, until};
 
 /// How many bare commits each machine makes in a second.
 const RATE: Micros = 8;
-/// A machine calls on this many others at most, since each link takes a thread at both ends.
+/// A machine connects to at most this many others, since each link takes a thread at both ends.
 const NEIGHBOURS: usize = 80;
 /// The time that all machines have to make their links, before any is timed.
 const LINKING: Micros = SECOND;
-/// An answer that has not come by then is counted as if it had.
+/// An answer that takes longer than this is counted as taking this long.
 const PATIENCE: Duration = Duration::from_secs(5);
 const FRAME_BYTES: usize = 200;
 
@@ -47,15 +47,16 @@ pub struct Probe {
 
 struct Machine {
     log: File,
-    /// The mirrors have links of their own, so a flush never queues behind a request that waits for it.
-    mirrors: OnceLock<Vec<Link>>,
+    /// Requests to followers have their own links, so that a flush never queues behind a request
+    /// that is waiting for it.
+    followers: OnceLock<Vec<Link>>,
 }
 
 impl Probe {
     /// Listens at `address`, and flushes in `dir`.
     pub fn listen(address: IpAddr, dir: &Path) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
-        let machine = Machine { log: tempfile::tempfile_in(dir)?, mirrors: OnceLock::new() };
+        let machine = Machine { log: tempfile::tempfile_in(dir)?, followers: OnceLock::new() };
         let (listener, machine) = (TcpListener::bind((address, 0))?, Arc::new(machine));
         let (accepting, server) = (listener.try_clone()?, machine.clone());
         thread::spawn(move || {
@@ -81,8 +82,8 @@ impl Probe {
         let (machine, start) = (self.machine.clone(), now() + LINKING);
         machines.rotate_left(place);
         let timing = tokio::task::spawn_blocking(move || {
-            let mirrors = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
-            machine.mirrors.get_or_init(|| mirrors);
+            let followers = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
+            machine.followers.get_or_init(|| followers);
             let hosts = Link::dial_all(machines.iter().take(NEIGHBOURS))?;
             Ok(time_commits(&hosts, start, seconds))
         });
@@ -94,7 +95,7 @@ impl Drop for Probe {
     /// Ends the threads here, and those that serve this machine elsewhere.
     fn drop(&mut self) {
         _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
-        self.machine.mirrors.get_or_init(Vec::new).iter().for_each(Link::close);
+        self.machine.followers.get_or_init(Vec::new).iter().for_each(Link::close);
     }
 }
 
@@ -125,7 +126,10 @@ impl Machine {
             link.read_exact(&mut frame)?;
             let (flushed, first_mirror) = channel();
             if frame[0] == Request::FlushWithMirror as u8 {
-                self.mirrors.wait().iter().for_each(|it| it.send(Request::Flush, flushed.clone()));
+                self.followers
+                    .wait()
+                    .iter()
+                    .for_each(|it| it.send(Request::Flush, flushed.clone()));
             }
             drop(flushed);
             self.log.write_all_at(&[1; 4096], 0)?;

@@ -54,14 +54,15 @@ impl Demand {
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
-            Request::Enrol(host, adopted) => {
-                (demand.max_host, demand.keys) = (*host, adopted.len())
+            Request::Enrol(host, adopted, sponsors) => {
+                demand.max_host = *host;
+                demand.add_enrolment(adopted, *sponsors)
             }
             Request::Return(_, key) => demand.max_host = key.host(),
             _ => {}
         }
         at_most(demand.keys, limits::KEYS, "keys in one request")?;
-        require(demand.max_timestamp < Timestamp::LIMIT, "a stamp is out of range")?;
+        require(demand.max_timestamp < Timestamp::LIMIT, "a timestamp is out of range")?;
         Ok(demand)
     }
 
@@ -114,14 +115,19 @@ impl Demand {
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }
-                Query::Enrol(holder, adopted) => {
-                    self.keys += adopted.len();
-                    check_holder(holder)?
+                Query::Enrol(enrolment) => {
+                    self.add_enrolment(&enrolment.adopted, enrolment.sponsors);
+                    check_holder(&enrolment.holder)?
                 }
                 Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }
         self.add_hosts(queries.iter().map(|(host, _)| *host))
+    }
+
+    fn add_enrolment(&mut self, adopted: &[VarId], sponsors: Option<reclaim::Sponsors>) {
+        self.keys += adopted.len();
+        self.max_host = sponsors.into_iter().flat_map(|it| it.0).fold(self.max_host, HostId::max);
     }
 
     fn add_ask(&mut self, ask: &Ask) -> Verdict {
@@ -135,7 +141,7 @@ impl Demand {
     fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {
         let only_reads =
             |(_, query): &(_, Query)| matches!(query, Query::Read { at: Timestamp::NEVER, .. });
-        require(prefetch.iter().all(only_reads), "a forecast must be of first reads")?;
+        require(prefetch.iter().all(only_reads), "a prefetch may have only first reads")?;
         require(!reads.is_empty(), "a park must name a variable")?;
         self.keys += reads.len();
         self.max_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();

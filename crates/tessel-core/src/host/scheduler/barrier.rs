@@ -1,13 +1,15 @@
 //! Read barriers, which let a busy counter be read exactly.
 //!
 //! A busy counter always has intents, so its reader would wait for ever. But a reader may pass the
-//! intents of transactions that have not voted. So a blocked reader raises a barrier, in two stages:
+//! intents of transactions that have not voted. So a blocked reader raises a barrier, in two
+//! stages:
 //!
-//! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that have
-//!    voted are decided. Nothing is refused, and the held prepares are being flushed meanwhile.
-//! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its counts are
-//!    also closed to new locks, and to prepares that have no lock. This is the last resort, since each
-//!    refused prepare comes back as three requests.
+//! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that
+//!    have voted are decided. Nothing is refused, and the held prepares are being flushed
+//!    meanwhile.
+//! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its
+//!    counts are also closed to new locks, and to prepares that have no lock. This is the last
+//!    resort, since each refused prepare comes back as three requests.
 //!
 //! A busy counter is also notified thousands of times a second. So while it has intents, a large
 //! number of blocked requests is retried only as often as the host can afford.
@@ -30,10 +32,11 @@ use crate::{Time, timing};
 /// Up to this many requests blocked on a key are retried whenever the key is notified.
 const MAX_UNPACED_BLOCKED: usize = 16;
 
-/// When a transaction left its gateway, as nearly as all its hosts can agree.
+/// The time at which a transaction left its gateway, as nearly as all its hosts can agree on it.
 ///
-/// It is the later of the id's time and the priority's. Either alone can predate the barrier and let a
-/// new commit through: an id may have waited for admission, and a retry keeps its first priority.
+/// It is the later of the id's time and the priority's. Either alone can predate the barrier and
+/// let a new commit through: an id may have waited for admission, and a rerun keeps its first
+/// priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct SendOrder(Timestamp, TxId);
 
@@ -181,7 +184,7 @@ impl Barriers {
         true
     }
 
-    /// Has `key` come back from [`Self::next_retry`] at `time`, unless it is to come back already.
+    /// Makes [`Self::next_retry`] return `key` at `time`, unless a retry is scheduled already.
     #[cfg(feature = "sabotage")]
     pub fn retry_later(&mut self, key: Key, time: Time) {
         if self.retries.iter().all(|&(_, other)| other != key) {

@@ -42,6 +42,8 @@ pub struct Waiters {
     /// The requests whose first attempt is delayed, and until when.
     delayed: BTreeMap<(Time, Asker), Work>,
     swept_at: Time,
+    /// Whether a request has waited long for a lock since the detector was last told.
+    has_waited_long: bool,
 }
 
 impl Waiters {
@@ -63,7 +65,7 @@ impl Waiters {
         self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
     }
 
-    /// The queries that have been blocked for too long. No lease ends these.
+    /// The queries that have been blocked for too long. No lease covers these.
     fn timed_out(&mut self, now: Time) -> Vec<Asker> {
         if now < self.next_sweep() {
             return Vec::new();
@@ -84,7 +86,8 @@ pub struct Pass(Option<(Key, Stage)>);
 enum Stage {
     /// Retrying the requests that are blocked on the key's intents.
     Blocked(btree_set::IntoIter<Asker>),
-    /// Retrying the readers that votes are being held for, even if the other blocked requests are not.
+    /// Retrying the readers that votes are being held for, even if the other blocked requests are
+    /// not.
     Readers(std::vec::IntoIter<Asker>),
     /// Retrying the wait queue. Whatever stops the oldest request with some access also stops the
     /// younger ones, so that access is `stuck` and they are not tried.
@@ -92,7 +95,7 @@ enum Stage {
 }
 
 impl Scheduler {
-    /// Takes in a new request, and returns it if it is to be attempted now.
+    /// Receives a new request, and returns it if it is to be attempted now.
     pub fn submit(&mut self, asker: Asker, work: Work, now: Time) -> Option<Pending> {
         if let Some(delay) = self.push_delay(&work) {
             self.waiters.delayed.insert((now + delay, asker), work);
@@ -106,14 +109,15 @@ impl Scheduler {
             }
             None
         } else if self.waiters.by_asker.contains_key(&asker) {
-            // A gateway repeats its queries after a broken link. The first copy is still waiting.
+            // A gateway repeats its queries after a broken link. The original query is still
+            // waiting.
             None
         } else {
             Some(Pending { asker, work, arrived: now, waited: None })
         }
     }
 
-    /// Notes that a request has been answered, or else has it wait at `wait`.
+    /// Records that a request has been answered, or else makes it wait at `wait`.
     pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, now: Time) {
         let Pending { asker, work, arrived, waited } = pending;
         let priority = priority_of(&work);
@@ -127,6 +131,8 @@ impl Scheduler {
             self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
         }
         let Some(waited) = waited else { return };
+        self.waiters.has_waited_long |=
+            matches!(waited, Wait::Queued(..)) && now - arrived >= timing::CONTENDED_WAIT;
         if wait != Some(waited) {
             self.notify(waited.key());
         }
@@ -204,9 +210,12 @@ impl Scheduler {
         tidied
     }
 
-    /// Ends the leases and the waits that have run out. A gateway that still wants a request that
-    /// is dropped sends it again, and its priority gets it its place back.
+    /// Ends the leases and the waits that have expired. If a gateway still wants a dropped request
+    /// it sends it again, and the request's priority restores its position.
     pub fn expire(&mut self, detector: &mut Detector, now: Time) {
+        if std::mem::take(&mut self.waiters.has_waited_long) {
+            detector.note_contention(now);
+        }
         self.waiters.timed_out(now).into_iter().for_each(|asker| self.cancel(asker));
         let Sweep { expired, reminders } = self.leases.sweep(detector, now);
         expired.into_iter().for_each(|priority| self.release(priority));
@@ -216,7 +225,8 @@ impl Scheduler {
         }
     }
 
-    /// The next request whose deadline has come or whose delay is over, or a large commit whose turn it is.
+    /// The next request whose deadline has come or whose delay is over, or a large commit that may
+    /// now be logged.
     pub fn next_due(&mut self, now: Time) -> Option<Pending> {
         if let Some(&(deadline, asker)) = self.waiters.deadlines.first()
             && deadline <= now
