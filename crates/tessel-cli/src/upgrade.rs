@@ -10,14 +10,15 @@
 //!
 //! Each step is safe to repeat, so the command can be interrupted and run again.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
 use tessel_launch::Survey;
 use tessel_wire::status::{NodeStatus, Role};
-use tessel_wire::{ClusterMap, Format, Formats, NodeId};
+use tessel_wire::{ClusterMap, Format, Formats, HostId, NodeId};
 
 use crate::client::Client;
 use crate::output::{listed, say, table};
@@ -40,7 +41,8 @@ impl Upgrade {
         match self {
             Self::Status(client) => print_status(&client.survey()?, client.json),
             Self::Wait(client) => {
-                wait_until(&client, check_caught_up)?;
+                let mut goals = BTreeMap::new();
+                wait_until(&client, |survey| check_caught_up(survey, &mut goals))?;
                 let words = "Every replica is up and has caught up, so a node can be stopped.";
                 Ok(if client.json { say(json!({ "ready": true })) } else { say(words) }?)
             }
@@ -184,7 +186,7 @@ fn raise(client: &Client, target: Format) -> Result<Format> {
 
 /// Surveys the cluster until `check` passes or the time is up. The node that is asked may be
 /// restarting.
-fn wait_until(client: &Client, check: impl Fn(&Survey) -> Result<()>) -> Result<()> {
+fn wait_until(client: &Client, mut check: impl FnMut(&Survey) -> Result<()>) -> Result<()> {
     let deadline = Instant::now() + client.timeout;
     loop {
         let began = Instant::now();
@@ -209,20 +211,30 @@ fn check_saved(survey: &Survey, map: &ClusterMap) -> Result<()> {
     })
 }
 
-/// Whether every replica takes part. A node that has none may be down.
-fn check_caught_up(survey: &Survey) -> Result<()> {
-    for &host in survey.map.hosts.keys() {
-        for node in survey.map.holders(host) {
+/// Whether every replica takes part, and has reached its host's goal. A node that has no replica
+/// may be down.
+///
+/// A replica that stopped cleanly takes part at once, however much it has missed, and under load
+/// a follower is always a little behind. So the goal is the entry that the leader had applied when
+/// all of the host's replicas were first seen to take part.
+fn check_caught_up(survey: &Survey, goals: &mut BTreeMap<HostId, u64>) -> Result<()> {
+    let check_host = |&host: &HostId| {
+        let replica = |node| {
             report(survey, node)?;
-            let role = survey.replica(host, node).map(|hosted| &hosted.replica.role);
-            ensure!(
-                matches!(role, Some(Role::Leader | Role::Follower)),
-                "node {node} has not caught up"
-            );
-        }
-        ensure!(survey.leader(host).is_some(), "host {host} is not served");
-    }
-    Ok(())
+            let replica = survey.replica(host, node).map(|hosted| &hosted.replica);
+            (replica.filter(|replica| matches!(replica.role, Role::Leader | Role::Follower)))
+                .with_context(|| format!("node {node} is not yet taking part"))
+        };
+        survey.map.holders(host).try_for_each(|node| replica(node).map(drop))?;
+        let leader = survey.leader(host).with_context(|| format!("host {host} is not served"))?;
+        let goal = *goals.entry(host).or_insert(replica(leader)?.applied_index);
+        survey.map.holders(host).try_for_each(|node| {
+            ensure!(replica(node)?.applied_index >= goal, "node {node} has not caught up");
+            Ok(())
+        })
+    };
+    // Every host is looked at, so that all the goals are set as early as they can be.
+    survey.map.hosts.keys().map(check_host).fold(Ok(()), Result::and)
 }
 
 fn report(survey: &Survey, node: NodeId) -> Result<&NodeStatus> {
@@ -232,7 +244,7 @@ fn report(survey: &Survey, node: NodeId) -> Result<&NodeStatus> {
 #[cfg(test)]
 mod tests {
     use tessel_core::placement;
-    use tessel_wire::status::Release;
+    use tessel_wire::status::{CopyStatus, Release, ReplicaStatus};
     use tessel_wire::{ClusterId, Member, Standing};
 
     use super::*;
@@ -263,6 +275,28 @@ mod tests {
             std::sync::Arc::make_mut(&mut survey.map).standings.insert(NodeId(3), Standing::Gone);
             assert_eq!(Stage::of(&survey), Stage::Ready(NEW));
         }
+    }
+
+    #[test]
+    fn a_follower_has_caught_up_once_it_is_where_its_leader_was_when_it_came_back() {
+        let survey = |applied: [u64; 3]| {
+            let mut survey = cluster([Some(OLD); 3]);
+            for ((node, report), applied_index) in survey.nodes.iter_mut().zip(applied) {
+                let replica = |&host: &HostId| {
+                    let (role, voters) = (Role::Follower, survey.map.hosts[&host].clone());
+                    let replica =
+                        ReplicaStatus { role, voters, applied_index, ..Default::default() };
+                    let leader = (*node == NodeId(1)).then(Default::default);
+                    CopyStatus { host, replica, leader, ..Default::default() }
+                };
+                report.as_mut().unwrap().copies = survey.map.hosts.keys().map(replica).collect();
+            }
+            survey
+        };
+        let mut goals = BTreeMap::new();
+        assert!(check_caught_up(&survey([100, 100, 7]), &mut goals).is_err());
+        assert!(check_caught_up(&survey([120, 115, 99]), &mut goals).is_err());
+        assert!(check_caught_up(&survey([140, 135, 130]), &mut goals).is_ok());
     }
 
     #[test]

@@ -8,6 +8,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, Format};
 
 use super::dump;
+use crate::output::note;
 
 pub enum Source {
     Backup(Archive),
@@ -42,7 +43,15 @@ impl Source {
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         match self {
             Self::Backup(archive) => Ok(archive.next_part()?.map(|(_, mutations)| mutations)),
-            Self::Dump(reader) => reader.next_part(),
+            Self::Dump(reader) => {
+                let part = reader.next_part()?;
+                if part.is_none()
+                    && let Some(warning) = reader.warning()
+                {
+                    note(warning);
+                }
+                Ok(part)
+            }
         }
     }
 }

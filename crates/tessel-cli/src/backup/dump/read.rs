@@ -19,6 +19,7 @@ use tessel_wire::{
 
 use super::values::{Values, natural, text, variable};
 use super::{Line, TITLE, VERSION};
+use crate::output::counted;
 
 /// A part ends with the first line that takes it past this much text.
 const PART_BYTES: usize = 128 << 10;
@@ -36,6 +37,10 @@ pub struct Reader {
     bytes_in_part: usize,
     has_ended: bool,
     variables: HashMap<VarId, Room>,
+    /// The variables that have been referred to and not yet created, each with the first such line.
+    dangling: HashMap<VarId, u64>,
+    /// The targets of the armed timers.
+    targets: Vec<VarId>,
     /// The names that share each index, with their handles.
     names: BTreeMap<u64, BTreeMap<String, Id>>,
     /// The version of the latest item. An item's index is its version.
@@ -68,6 +73,8 @@ impl Reader {
             bytes_in_part: 0,
             has_ended: false,
             variables: HashMap::new(),
+            dangling: HashMap::new(),
+            targets: Vec::new(),
             names: BTreeMap::new(),
             clock: FIRST,
         };
@@ -123,12 +130,20 @@ impl Reader {
         } else if let Some(var) = line.remove("in") {
             self.fill(variable(&var)?, line, part)?;
         } else if let Some(name) = line.remove("name") {
-            let (name, id) = (text(&name)?, text(&field(line, "is")?)?.parse()?);
+            let (name, id) = (text(&name)?, text(&field(line, "is")?)?.parse::<Id>()?);
+            self.refer_to(&[id.variable()]);
             let sharers = self.names.entry(binding::index_of_name(name)?).or_default();
             ensure!(sharers.insert(name.into(), id).is_none(), "that name is given twice");
         } else {
             line.remove("end").context("it has none of `create`, `in`, `name` and `end`")?;
             ensure!(self.input.fill_buf()?.is_empty(), "there is more after the end");
+            for target in &self.targets {
+                let is_wrong = self
+                    .variables
+                    .get(target)
+                    .is_some_and(|room| !matches!(room, Room::Items { .. }));
+                ensure!(!is_wrong, "{target} is a timer's target, and is not a bag or queue");
+            }
             part.push(Mutation::TimestampBound(self.clock));
             self.has_ended = true;
         }
@@ -137,6 +152,11 @@ impl Reader {
 
     fn create(&mut self, var: VarId, line: &mut Line) -> Result<Mutation> {
         let shape = self.shape(var, line)?;
+        self.refer_to(shape.refs());
+        self.dangling.remove(&var);
+        if let Shape::Timer(cell) = &shape {
+            self.targets.extend(cell.refs().first());
+        }
         let room = match &shape {
             Shape::One(_) | Shape::Timer(_) => Room::None,
             Shape::Array { len, fill } => Room::Array { len: *len, of_counts: is_count(fill) },
@@ -176,6 +196,7 @@ impl Reader {
 
     fn fill(&mut self, var: VarId, line: &mut Line, part: &mut Vec<Mutation>) -> Result<()> {
         let content = self.values().take(line)?;
+        self.refer_to(content.refs());
         let room =
             self.variables.get_mut(&var).with_context(|| format!("{var} is not yet created"))?;
         let (index, fits) = match (room, &content) {
@@ -202,6 +223,22 @@ impl Reader {
         Ok(())
     }
 
+    fn refer_to(&mut self, vars: &[VarId]) {
+        for var in vars.iter().filter(|var| !self.variables.contains_key(var)) {
+            self.dangling.entry(*var).or_insert(self.lines_read);
+        }
+    }
+
+    /// A sentence about references that lead nowhere, once the dump has been read. They are no
+    /// error, since a cluster can hold such a reference too.
+    pub fn warning(&self) -> Option<String> {
+        let (var, line) = self.dangling.iter().min_by_key(|&(var, line)| (line, var))?;
+        let missing = counted(self.dangling.len() as u64, "variable");
+        Some(format!(
+            "The dump refers to {missing} that it never creates, such as {var} on line {line}."
+        ))
+    }
+
     fn values(&self) -> Values {
         Values(self.cluster)
     }
@@ -225,9 +262,18 @@ fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("{start}\n{rest}")).unwrap();
         let mut reader = Reader::open(file.path())?.unwrap();
-        std::iter::from_fn(|| reader.next_part().transpose()).try_for_each(|part| part.map(drop))
+        std::iter::from_fn(|| reader.next_part().transpose())
+            .try_for_each(|part| part.map(drop))?;
+        anyhow::Ok(reader.warning())
     };
-    load(r#"{"end":true}"#).unwrap();
+    let ending = |line: &str| load(&format!("{line}\n{{\"end\":true}}"));
+    let timer = |target| {
+        format!(r#"{{"create":"1.a.3","kind":"timer","due_us":1,"target":"{target}","value":1}}"#)
+    };
+    assert_eq!(ending(&timer("1.a.2")).unwrap(), None);
+    assert!(format!("{:#}", ending(&timer("1.a.1")).unwrap_err()).contains("not a bag or queue"));
+    let warning = ending(r#"{"name":"a","is":"var:1.a.9"}"#).unwrap().unwrap();
+    assert!(warning.ends_with("such as 1.a.9 on line 5."), "{warning}");
     for (line, complaint) in [
         ("", "cut short"),
         ("{\"end\":true}\n{}", "more after the end"),
