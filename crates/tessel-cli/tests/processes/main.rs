@@ -1,8 +1,10 @@
 //! The shipped binary and the public library, on real processes, sockets and disks.
 
+mod addresses;
 mod backup;
 mod bad_input;
 mod browser;
+mod clocks;
 mod commands;
 mod divergence;
 mod hostile;

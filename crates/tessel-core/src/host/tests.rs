@@ -321,6 +321,28 @@ fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
     assert!(HOLDER_LOOKUPS.get() < 3 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
 }
 
+/// The scheduler looks only at the first item, so this is the kernel's own check.
+#[test]
+fn a_read_of_a_queues_front_waits_for_an_undecided_take_of_any_item_in_it() {
+    let items_shown = || {
+        let (mut b, shape) = (Bench::new(), Shape::Queue { capacity: None });
+        b.speculative.mutation(Mutation::Create(BAG.var, shape, Timestamp(1)));
+        let writes = vec![Write::Put(BAG.var, Value::default()); 2];
+        b.prepare_part(priority(2), 2, Part { writes, ..Part::default() });
+        b.decide(2);
+        let queue = b.speculative.state().variable(BAG.var).and_then(|it| it.items()).unwrap();
+        let second = *queue.items.keys().nth(1).unwrap();
+        b.prepare(3, Write::Take(BAG.var.at(second)));
+        b.ask(4, BAG, Want::Front(2), Lock::None);
+        b.decide(3);
+        b.wait_ms(10);
+        let Some(Found::Front(items)) = b.count_read_by(4) else { panic!("{:?}", b.reply(4)) };
+        items.len()
+    };
+    assert_eq!(items_shown(), 1);
+    assert_eq!(crate::rules::Rule::ItemReadWaitsForIntents.broken_in(items_shown), 2);
+}
+
 fn megabyte(fill: u64) -> Value {
     Value::from(&vec![fill as u8; 1_000_000][..])
 }
@@ -396,6 +418,26 @@ fn one_firing_waits_at_a_full_target_however_many_timers_are_due() {
     b.wait_ms(50);
     assert_eq!((items_in_bag(&b), b.leader.status().waiting), (2, 1));
     assert!(b.leader.next_timer() > b.now);
+}
+
+/// The node has been paused, and its monotonic clock has leapt. It handles a request before it next
+/// reads the wall clock, and so takes that to have leapt too.
+#[test]
+fn a_delay_that_starts_by_a_stale_reading_of_the_wall_clock_starts_again() {
+    let (mut b, timers) = with_due_timers(Shape::Bag, 1);
+    b.wait_ms(20);
+    let schedule = Due::After(Duration::from_millis(5)).into();
+    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
+    b.prepare(2, Write::Set(timers[0].head(), cell));
+    let reading = b.leader.wall_time(b.now);
+    b.now = b.now + Duration::from_secs(3600);
+    let request = Request::Decide(id(2), Decision::Commit(Timestamp(2)));
+    let message = ToHost { host: HOST, id: RequestId(3), clock: Timestamp::NEVER, request };
+    b.leader.handle(GATEWAY, message, &mut Step { speculative: &mut b.speculative, now: b.now });
+    b.leader.set_wall_clock(WallClock { reading, at: b.now });
+    b.poll();
+    b.wait_ms(20);
+    assert_eq!(items_in_bag(&b), 2);
 }
 
 #[test]

@@ -34,6 +34,7 @@ impl State {
             sponsored,
             sponsors,
             exports,
+            pins,
             configuration,
             // The index of timers is derived from the variables.
             timers: _,
@@ -56,6 +57,7 @@ impl State {
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
         let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);
@@ -144,6 +146,7 @@ mod tests {
             Mutation::Referrer(HostId(2), vec![var(1)]),
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
+            Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

@@ -28,7 +28,7 @@ use Fault::*;
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// These faults need followers. In a cluster of fewer than three nodes, a host has only one
 /// replica.
-const WITH_FOLLOWERS: [Fault; 19] = [
+const WITH_FOLLOWERS: [Fault; 21] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -45,6 +45,8 @@ const WITH_FOLLOWERS: [Fault; 19] = [
     DamagedDisk,
     PileUp,
     StopNode,
+    StopWithOneDead,
+    StopAndOldDisk,
     DrainNode,
     AddNode,
     ReplaceNode,
@@ -82,6 +84,11 @@ impl NodeFaults<'_> {
             KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
             Partition => nodes.len() / 2,
             CutLink => 2,
+            StopWithOneDead | StopAndOldDisk => {
+                nodes = self.replicas(nodes[0])?;
+                nodes.shuffle(rng);
+                nodes.len()
+            }
             EmptyDisk | OldDisk | DamagedDisk if rng.random_ratio(3, 4) => {
                 nodes = self.replicas(nodes[0])?;
                 // The last victim will be made to lag, so it must not be the leader.
@@ -141,6 +148,8 @@ impl NodeFaults<'_> {
             }
             LargeCommits => self.load(first, 5),
             StopNode => self.cluster.node_mut(first).stop(),
+            StopWithOneDead => self.stop_with_one_dead(victims, rng)?,
+            StopAndOldDisk => self.stop_and_swap_disk(victims, rng)?,
             DrainNode => return self.drain(first, rng).map(|()| true),
             AddNode | ReplaceNode => {
                 return self.add_temporary_node(first, fault == ReplaceNode, rng).map(|()| true);
@@ -175,6 +184,48 @@ impl NodeFaults<'_> {
         sleep_ms(rng, 500..1_200);
         self.check_alive(victims[0]);
         Ok(())
+    }
+
+    fn stop_with_one_dead(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
+        self.kill(victims[0]);
+        for &node in &victims[1..] {
+            sleep_ms(rng, ANY_MS);
+            self.cluster.node_mut(node).stop();
+            sleep_ms(rng, 0..600);
+            self.cluster.node_mut(node).restart()?;
+            if let Err(why) = self.cluster.wait_until_settled(HEALED_TIMEOUT) {
+                let what = format!("node {} did not come back from a clean stop: {why}", node + 1);
+                self.injector.log().violations.push(Violation::new(Promise::P6, what));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// As in `swap_disk`, only the first two have the latest commits, and the first comes back
+    /// without them before the second does. But the third has been left a stop note for the first,
+    /// once or twice.
+    fn stop_and_swap_disk(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
+        let [first, second, laggard] = *victims else { bail!("a host has three replicas") };
+        self.sever(&[first], &[second]);
+        self.cluster.node_mut(first).stop();
+        self.back_up(first)?;
+        self.heal()?;
+        self.cluster.wait_until_settled(HEALED_TIMEOUT)?;
+
+        self.sever(&[laggard], &[first, second]);
+        sleep_ms(rng, 200..600);
+        self.kill(second);
+        if rng.random() {
+            self.kill(first);
+        } else {
+            // The laggard may now catch up, but only if it is quick.
+            self.mend_network();
+            self.cluster.node_mut(first).stop();
+        }
+        disks::copy(&self.backup(first), self.cluster.node(first).dir())?;
+        self.mend_network();
+        Ok(self.cluster.node_mut(first).restart()?)
     }
 
     /// A node whose write fails must stop, and say why rather than crash.

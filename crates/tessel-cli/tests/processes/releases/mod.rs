@@ -31,7 +31,7 @@ use tessel_wire::Format;
 use self::fingerprint::Fingerprint;
 use crate::rig::{Process, Rig, Up, eventually, in_time, tessel, text};
 
-/// A folder remembers its node's address, so the stored clusters always run at these.
+/// The stored clusters run at the addresses that their folders remember.
 const ADDRESSES: [&str; 3] = ["127.84.0.1:7400", "127.84.0.2:7400", "127.84.0.3:7400"];
 
 struct Release {

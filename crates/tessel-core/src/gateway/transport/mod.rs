@@ -13,6 +13,8 @@
 mod bulk;
 mod cut_off;
 mod route;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -221,8 +223,10 @@ impl Transport {
     }
 
     fn post(&mut self, to: NodeId, host: HostId, id: RequestId, request: Request) {
-        let urgent =
-            !matches!(request, Request::Forget(_) | Request::Unwatch(_) | Request::Heard(..));
+        let urgent = !matches!(
+            request,
+            Request::Forget(_) | Request::Unwatch(_) | Request::Pin(_) | Request::Heard(..)
+        );
         let message = PeerMessage::ToHost(ToHost { host, id, clock: Timestamp::NEVER, request });
         self.out.push(Outgoing { to, message, urgent });
     }

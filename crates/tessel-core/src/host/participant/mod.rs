@@ -88,7 +88,7 @@ pub struct Participant {
     recover_at: Time,
     /// When to look for old fences and batch records.
     sweep_at: Time,
-    /// Until when no fence is swept, so that the watermark does not rise.
+    /// No fence is swept before this time, so that the watermark does not rise.
     keep_fences_until: Time,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,
@@ -175,6 +175,11 @@ impl Participant {
     /// Whether `version`, which is some key's current version, is durable.
     pub fn is_durable(&self, version: Timestamp) -> bool {
         self.clock.is_durable(version)
+    }
+
+    /// See [`HostClock::durable_at`].
+    pub fn durable_at(&self, version: Timestamp) -> Option<Position> {
+        self.clock.durable_at(version)
     }
 
     pub fn pause(&mut self) -> &mut Pause {

@@ -5,7 +5,8 @@
 //! subscribers, so that the next leader can announce itself to them and they can watch again.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
-//! - No version is reported before it is durable.
+//! - No change is reported before it is certain, and no version before it is durable.
+//! - A new watch is told of a durable version at once, whatever else is waiting for the log.
 //! - A key's many watchers are notified one after another, so that neither the news nor the reads
 //!   that follow it come in a burst. The last is notified within [`timing::MAX_NOTIFY_SPREAD`] of the commit.
 //!
@@ -95,34 +96,29 @@ impl Watches {
     }
 
     /// Sets watches. The reply has the keys' versions, for the gateway to compare with what it has seen.
-    /// If those are durable already, it does not wait for the rest of the log, which may be large.
     pub fn watch(
         &mut self,
         asker: Asker,
         keys: Vec<Key>,
+        is_log_slow: bool,
         step: &mut Step,
         participant: &mut Participant,
     ) {
         self.add_subscriber(asker.node, step);
+        let mut is_new = false;
         for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
             if !watchers.contains(&asker) {
                 watchers.push(asker);
+                is_new = true;
                 self.subscriber(asker.node).watches += 1;
             }
         }
         let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
-        // A purge or a deletion leaves no version by which to tell whether it is durable.
-        let is_durable = |it: &Change| {
-            !it.is_purged && it.version != Timestamp::NEVER && participant.is_durable(it.version)
-        };
-        if self.subscriber(asker.node).logged_at <= step.speculative.durable()
-            && versions.iter().all(is_durable)
-        {
-            participant.outbox().now(asker, Reply::Versions(versions));
-        } else {
-            reply_with_versions(asker, versions, step, participant.outbox());
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step.now, participant);
         }
+        self.reply_with_versions(asker, versions, is_new, step, participant);
     }
 
     /// As [`Self::watch`], for a node that wants offers of these keys' items.
@@ -130,17 +126,71 @@ impl Watches {
         &mut self,
         asker: Asker,
         keys: Vec<Key>,
+        is_log_slow: bool,
         step: &mut Step,
-        outbox: &mut Outbox,
+        participant: &mut Participant,
     ) {
         self.add_subscriber(asker.node, step);
+        let mut is_new = false;
         for &key in &keys {
             if self.offers.subscribe(key, asker, length(key, step), step.now) {
+                is_new = true;
                 self.subscriber(asker.node).watches += 1;
             }
         }
         let version = |key| Change { stands: true, ..current(key, asker, step) };
-        reply_with_versions(asker, keys.into_iter().map(version).collect(), step, outbox);
+        let versions: Vec<_> = keys.into_iter().map(version).collect();
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step.now, participant);
+        }
+        self.reply_with_versions(asker, versions, is_new, step, participant);
+    }
+
+    /// Makes news of each version that is not yet durable, to be sent as soon as it is. The reply waits
+    /// for the whole log, and so for the large entries that came after the version's own.
+    fn announce_when_durable(
+        &mut self,
+        node: NodeId,
+        versions: &[Change],
+        now: Time,
+        participant: &Participant,
+    ) {
+        for &change in versions.iter().filter(|_| Rule::DurableVersionsGoAhead.kept()) {
+            if let Some(position) = participant.durable_at(change.version) {
+                let place = self.for_disk.partition_point(|it| it.0 <= position);
+                self.for_disk.insert(place, (position, node, now, (unnamed(change), None)));
+            }
+        }
+    }
+
+    /// Replies once these versions and the node's subscription to this host are durable. If that means
+    /// waiting for the log, which may hold large entries, the versions that are durable go ahead as news.
+    ///
+    /// Only a request that `is_new` makes news. News has the gateway repeat what a broken link lost, so
+    /// on a link that kept breaking, each repeat would otherwise cause more.
+    fn reply_with_versions(
+        &mut self,
+        asker: Asker,
+        versions: Vec<Change>,
+        is_new: bool,
+        step: &Step,
+        participant: &mut Participant,
+    ) {
+        // A deletion leaves no version by which to tell whether it is durable.
+        let is_durable = |it: &&Change| {
+            it.version != Timestamp::NEVER && participant.is_durable(it.version)
+                || !Rule::WakeWaitsForDisk.kept()
+        };
+        let durable = versions.iter().filter(is_durable);
+        let is_subscriber = self.subscriber(asker.node).logged_at <= step.speculative.durable();
+        if is_subscriber && durable.clone().count() == versions.len() {
+            return participant.outbox().now(asker, Reply::Versions(versions));
+        }
+        let news: Vec<_> = durable.map(|&change| (unnamed(change), None)).collect();
+        if is_new && !news.is_empty() && Rule::DurableVersionsGoAhead.kept() {
+            self.post(asker.node, news, step.now);
+        }
+        participant.outbox().when_durable(asker, Reply::Versions(versions), step);
     }
 
     pub fn withdraw(&mut self, node: NodeId, watches: Vec<(Key, RequestId)>, now: Time) {
@@ -159,6 +209,24 @@ impl Watches {
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
             *self.changed.entry(key).or_default() += new;
         }
+    }
+
+    /// Tells watchers at once which of these keys a decision has changed from these durable versions.
+    ///
+    /// The commit will happen whatever becomes of this leader, since every vote for it is durable. But
+    /// the next leader may give it another version. So the news has only the least that it could be.
+    pub fn foretell(&mut self, before: Vec<(Key, Timestamp)>, began: Option<Time>, step: &Step) {
+        let mut news = BTreeMap::<NodeId, Vec<Fired>>::new();
+        for (key, old) in before {
+            // To report the key's current version would tell gateways that it is durable.
+            if step.state().version(key) > old.next() {
+                for &asker in self.watchers.get(&key).into_iter().flatten() {
+                    let change = Change { version: old.next(), ..current(key, asker, step) };
+                    news.entry(asker.node).or_default().push((unnamed(change), began));
+                }
+            }
+        }
+        news.into_iter().for_each(|(node, changes)| self.post(node, changes, step.now));
     }
 
     /// Offers the free items to subscribers, and runs the timers.
@@ -389,16 +457,13 @@ impl Watches {
     }
 }
 
-/// The versions may wake a worker, so they are sent only once they are durable.
-fn reply_with_versions(asker: Asker, versions: Vec<Change>, step: &Step, outbox: &mut Outbox) {
-    match Rule::WakeWaitsForDisk.kept() {
-        true => outbox.when_durable(asker, Reply::Versions(versions), step),
-        false => outbox.now(asker, Reply::Versions(versions)),
-    }
+/// The same change, as news that names no watch and so ends none.
+fn unnamed(change: Change) -> Change {
+    Change { watch: RequestId::default(), stands: false, ..change }
 }
 
 fn current(key: Key, asker: Asker, step: &Step) -> Change {
-    let purged = step.state().table(key.var).and_then(|table| table.purged(key.index));
+    let purged = step.state().purged(key);
     let (version, is_purged) =
         (purged.unwrap_or_else(|| step.state().version(key)), purged.is_some());
     Change { key, watch: asker.id, stands: false, version, is_purged, age_us: None, offer: 0 }
