@@ -112,6 +112,9 @@ impl Driver {
     }
 
     fn check_ending(&self) -> Result<(), NodeError> {
+        if let Some(why) = self.core.outdated() {
+            return Err(NodeError::Outdated(why));
+        }
         match (self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
             (false, _) => Ok(()),
             (true, true) => Err(NodeError::Dismissed(self.id)),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tessel_store::StoreError;
+use tessel_wire::format::Unsupported;
 use tessel_wire::{ClusterId, NodeId};
 
 /// Why a node did not start, or stopped.
@@ -65,6 +66,9 @@ pub enum NodeError {
         /// Where the cluster now has it.
         address: String,
     },
+    /// The cluster has been upgraded to a format that this build does not know.
+    #[error("the cluster is in {0}")]
+    Outdated(Unsupported),
     /// The node was given a CPU core that it is not allowed to use.
     #[error("the node cannot run on core {0}; give --core one that this machine lets it use")]
     NoSuchCore(usize),

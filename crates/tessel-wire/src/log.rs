@@ -64,6 +64,9 @@ pub enum Mutation {
     /// Sets or drops a pin: the call with this priority is parked on an empty value of a table, which
     /// had last changed no later than this version when the pin was set.
     Pin(Key, Priority, Option<Timestamp>),
+    /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
+    #[cfg(next_format)]
+    Packed(Bytes),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

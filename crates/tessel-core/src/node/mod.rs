@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::activity::{self, Activity};
+use tessel_wire::format::Unsupported;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
@@ -59,6 +60,8 @@ pub struct Node {
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
     retirement: Retirement,
+    /// See [`Node::outdated`].
+    outdated: Option<Unsupported>,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     /// When a leaving node that holds no replica next asks whether it has been dropped.
@@ -106,6 +109,7 @@ impl Node {
             discarding: BTreeSet::new(),
             controller: None,
             retirement: Retirement::NotBegun,
+            outdated: None,
             saved_epoch,
             next_departure_check: now,
             outbox,
@@ -271,7 +275,15 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let replicas = self.replicas.values().map(HostedReplica::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
-        NodeStatus { node: self.id, gateway, copies: replicas, reclaiming, ..Default::default() }
+        let (node, saved_epoch) = (self.id, self.saved_epoch);
+        NodeStatus {
+            node,
+            saved_epoch,
+            gateway,
+            copies: replicas,
+            reclaiming,
+            ..Default::default()
+        }
     }
 
     /// Whether the node may be cut off: some replica here knows of no leader, or the node has no
