@@ -463,3 +463,30 @@ fn a_commit_that_is_slower_than_the_watermark_gets_through_when_it_is_rerun() {
     assert!(!is_accepted_after_twelve_seconds());
     assert!(is_accepted_after_twelve_seconds());
 }
+
+#[test]
+fn an_older_consumer_waits_a_moment_before_it_takes_a_reserved_item() {
+    let mut b = Bench::new();
+    b.speculative.mutation(Mutation::Create(BAG.var, Shape::Bag, Timestamp(1)));
+    b.prepare(2, Write::Put(BAG.var, Value::default()));
+    b.decide(2);
+    for consumer in [9, 8] {
+        b.ask(consumer, BAG, Want::Item { taken: Taken::default() }, Lock::None);
+    }
+    assert!(b.reply(9).is_some() && b.reply(8).is_none());
+    b.wait_ms(100);
+    assert!(b.reply(8).is_some());
+}
+
+#[test]
+fn a_long_wait_for_a_lock_marks_the_node_as_contended() {
+    let is_contended_after = |wait_ms| {
+        let mut b = Bench::new();
+        [2, 3].into_iter().for_each(|n| b.ask(n, COUNT, Want::Exact, Lock::Exclusive));
+        b.wait_ms(wait_ms);
+        b.send(0, Request::Leave(priority(2)));
+        b.poll();
+        b.detector.is_contended(b.now)
+    };
+    assert!(!is_contended_after(100) && is_contended_after(300));
+}

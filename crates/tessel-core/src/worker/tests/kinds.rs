@@ -175,3 +175,33 @@ fn nothing_but_a_commit_rests_on_an_unchecked_deduction() {
     });
     assert!(matches!(s.asks()[..], [Ask { key: X, want: Want::Within(_), .. }]));
 }
+
+#[test]
+fn a_pop_that_loses_is_offered_to_batches_twice_more() {
+    let mut s = start!(async |tx| tx.pop(QUEUE).await);
+    for lock in [Lock::Batch, Lock::Batch, Lock::Batch, Lock::None, Lock::Shared, Lock::Shared] {
+        assert_eq!(s.asks(), [ask(X, next_after(&[]), lock)]);
+        s.answer([item(4, "job")]);
+        s.parts();
+        s.respond(Response::Refused(Refusal::Conflict));
+    }
+}
+
+#[test]
+fn a_call_that_pops_nothing_does_not_keep_later_pops_out_of_batches() {
+    let mut s = Script::new();
+    for pops in [false, true] {
+        start!(s, async move |tx| match pops {
+            true => tx.pop(QUEUE).await,
+            false => tx.read(Z).await.and(tx.read(Y).await),
+        });
+        if !pops {
+            s.serve(Z, Want::Exact, text("z", 5, 10));
+            s.serve(Y, Want::Exact, text("y", 5, 10));
+            s.queries();
+            s.answer([holds(10), holds(10)]);
+            s.outcome();
+        }
+    }
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Lock::Batch)]);
+}

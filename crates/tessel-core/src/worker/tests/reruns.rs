@@ -216,3 +216,29 @@ fn a_slow_body_keeps_its_loan_alive_and_the_keeper_sleeps_afterwards() {
     assert_eq!(tick(&mut s), None);
     assert_eq!(s.world.keeper_wakes.load(Relaxed), 1);
 }
+
+#[test]
+fn a_branch_that_retries_gives_up_its_exclusive_lock() {
+    let mut s = start!(async |tx| {
+        let urgent = async {
+            if tx.read(X).await? == value("none") {
+                return Err(tx.retry());
+            }
+            tx.write(X, value("none"))
+        };
+        tx.or_else(urgent, pending()).await
+    });
+    s.serve(X, Want::Exact, text("job", 5, 10));
+    s.parts();
+    s.respond(CONFLICT);
+    s.asks();
+    s.answer([text("none", 12, 20)]);
+    assert!(matches!(s.request(), Request::Return(_, X)));
+}
+
+#[test]
+fn a_call_that_waits_for_credit_is_small() {
+    let s = Script::<()>::new();
+    let call = s.worker.atomically(async |tx| tx.read(X).await, pending());
+    assert!(size_of_val(&call) < 256, "{} bytes", size_of_val(&call));
+}

@@ -20,6 +20,8 @@ const MS: Duration = Duration::from_millis(1);
 
 /// A gateway among forty nodes, and the time.
 struct Rig {
+    /// Whether every node says that calls wait long for its locks.
+    is_contended: bool,
     gateway: Gateway,
     now: Time,
     last: u64,
@@ -34,7 +36,7 @@ impl Rig {
         [FLOOD, LIGHT]
             .into_iter()
             .for_each(|conn| gateway.handle_joined(conn, Role::Worker, Time(0)));
-        Self { gateway, now: Time(0), last: 0 }
+        Self { is_contended: false, gateway, now: Time(0), last: 0 }
     }
 
     /// A gateway that has been sent many more commits for `A` than it has room for, and those it
@@ -118,7 +120,7 @@ impl Rig {
             }
             self.now = self.now + timing::CONTROL_INTERVAL;
             for node in (1..HOSTS).map(NodeId) {
-                self.gateway.handle_delay(node, delay(node), false, self.now);
+                self.gateway.handle_delay(node, delay(node), self.is_contended, self.now);
             }
             let mut next = self.sent();
             sent.iter().for_each(|commit| self.answer(commit));
@@ -256,6 +258,26 @@ fn the_budget_grows_while_round_trips_are_quick_and_shrinks_once_most_are_slow()
     assert!(in_flight(rig.run(30, 8, slow(0))) > 500);
     assert!(in_flight(Rig::new().run(30, 8, |node| slow(10)(NodeId(HOSTS - node.0)))) > 64);
     assert!(in_flight(Rig::new().run(30, 8, slow(HOSTS))) <= 5);
+}
+
+#[test]
+fn a_short_queue_is_allowed_only_while_no_call_waits_long_for_a_lock() {
+    let in_flight = |is_contended| {
+        let history = Rig { is_contended, ..Rig::new() }.run(30, 8, |_| 18 * MS);
+        history.last().map_or(0, Vec::len)
+    };
+    assert!(in_flight(false) >= BUDGET.initial as usize);
+    assert!(in_flight(true) <= 8);
+}
+
+#[test]
+fn a_light_session_may_spend_the_turns_that_it_has_saved() {
+    let mut rig = Rig::new();
+    let sent = rig.run(1, 6, |_| 500 * MS).pop().expect("there were rounds");
+    (0..4).for_each(|_| _ = rig.commit(LIGHT, &[A]));
+    sent.iter().for_each(|commit| rig.answer(commit));
+    let next = rig.sent();
+    assert!(next.len() >= 3 && next[..3].iter().all(|commit| born(commit).0 == LIGHT.0));
 }
 
 #[test]
