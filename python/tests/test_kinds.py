@@ -210,7 +210,7 @@ def test_a_handle_outlasts_its_connection_and_later_ones_do_not_pile_up(lone):
     for _ in range(20):
         with tessel.connect(lone.address) as t:
             assert t.atomically(kept.read) == "kept"
-    eventually(lambda: sum(node["workers"] for node in status()["nodes"]) <= 2)
+    eventually(lambda: sum(node["gateway"]["workers"] for node in status()["nodes"]) <= 2)
     del kept
     eventually(lambda: status()["live_variables"] == 0)
 
