@@ -178,7 +178,6 @@ fn overload_does_not_make_collections_late() -> Verdict {
             warehouse.offer_for(rate, ms(50));
         }
         let took = warehouse.world.now() - start;
-        println!("{took:?}");
         assert!(took <= limit, "garbage was kept for {took:?}");
     }
     Ok(())
