@@ -75,8 +75,8 @@ pub enum DiskEvent {
     Digested(HostId, CheckId, Digest),
     /// The replica is deleted, and no more events about it will follow.
     Discarded(HostId),
-    /// The map of this epoch is durable.
-    MapSaved(u64),
+    /// This map is durable.
+    MapSaved(Arc<ClusterMap>),
 }
 
 /// A host's committed state as of a point in its log.

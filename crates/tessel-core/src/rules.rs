@@ -47,6 +47,12 @@ rules! {
     ConfirmWaitsForDisk,
     /// A wakeup waits until the change that causes it is durable.
     WakeWaitsForDisk,
+    /// A new watch is told of a durable version at once, whatever else is waiting for the log.
+    DurableVersionsGoAhead,
+    /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
+    DecisionsGoAhead,
+    /// A large entry is not sent to a follower again because an empty append has overtaken it.
+    ProbeIsSentOnce,
     /// A confirmation waits until the leader knows that it still leads.
     ConfirmUsesReadIndex,
     /// A body's own error is confirmed like a read-only transaction.
@@ -112,8 +118,12 @@ rules! {
     EmptySincePurge,
     /// A park that saw an element filled is woken by news that it may have been purged.
     PurgeWakesWhoSawValue,
-    /// A park that saw an element empty is not woken by such news.
+    /// A park that saw an element empty reruns if it may since have been filled and emptied again.
+    PurgeRerunsEarlierReaders,
+    /// A park on an empty element pins it, so that purging others does not make the call rerun.
     PurgeSparesWhoSawNothing,
+    /// Purging an element drops the pins that were set before its last change.
+    PurgeDropsOlderPins,
 
     // Backing up.
 
@@ -143,6 +153,26 @@ rules! {
     OldIncarnationsAreIgnored,
     /// A replica acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
+
+    // Coming back after a clean stop.
+
+    /// A replica that is handed its stop note backs no one whose log ends before the note's.
+    NoteSetsFloor,
+    /// A replica that has not caught up leaves no stop note.
+    NoteNeedsCaughtUpWriter,
+    /// A replica takes no part once it has chosen the custodian of its stop note.
+    SilentAfterNote,
+    /// It leaves the note with no one else.
+    NoteHasOneCustodian,
+    /// The custodian hands the note only to the first incarnation that it meets after the writer.
+    NoteIsGivenOnce,
+    /// And only if the custodian has caught up, since it may otherwise have forgotten a
+    /// configuration.
+    NoteNeedsCaughtUpCustodian,
+    /// And only if no majority of the voters can do without both the custodian and the writer.
+    NoteNeedsFewVoters,
+    /// And only if the writer's last configuration is one of the custodian's last two.
+    NoteNeedsSameConfiguration,
 
     // Moving replicas.
 

@@ -56,10 +56,10 @@ pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 /// The queueing delay, in a round trip, at which a gateway stops admitting more work.
 pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
-/// The same for the work that it sends to one node. That node's own gateway gives way first, but only
-/// just, or its workers would get far less than their share.
+/// The target for the work that a gateway sends to one node. That node's own gateway backs off
+/// first, but only just, or its workers would get far less than their share.
 pub const TARGET_NODE_DELAY: Duration = part(TARGET_DELAY, 6, 5);
-/// What takes the place of `TARGET_DELAY` on the links of a contended node.
+/// The target that replaces `TARGET_DELAY` on the links of a contended node.
 pub const CONTENDED_TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
 /// A node is contended once a call has waited this long for a lock there.
 pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
@@ -124,8 +124,8 @@ pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
 pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
 /// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
 pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
-/// How long a query with speculative takes waits for a free item.
-pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
+/// How long a consumer that takes no other locks waits for a free item.
+pub const FREE_ITEM_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.
 pub const MAX_PUSH_DELAY: Duration = times(HEARTBEAT, 3);
 /// The delay for each of those consumers.
@@ -216,6 +216,13 @@ pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
 /// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
+/// The longest that a stopping node spends on handing over its leads.
+pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
+/// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
+/// elsewhere.
+pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
+/// And then on leaving its replicas' stop notes, which takes two round trips and a flush.
+pub const STOP_NOTE_LIMIT: Duration = times(WAKE_DEADLINE, 2);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// How much unused time workers may save up for advancing a gateway's clock.
@@ -281,7 +288,7 @@ const _: () = {
     // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.
     assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
     assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
-    assert!(fits(&[SPECULATIVE_TAKE_TIMEOUT], WAVE_TIMEOUT));
+    assert!(fits(&[FREE_ITEM_TIMEOUT], WAVE_TIMEOUT));
     // A wakeup is in time though its host's leader dies. An election takes about two more
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);

@@ -1,4 +1,4 @@
-//! Who is in the cluster, and where each host's replicas are.
+//! The cluster map: which nodes are members, and where each host's replicas are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,10 +8,14 @@ use crate::log::Point;
 use crate::{ClusterId, HostId, Key, NodeId, VarId};
 
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
+///
+/// Addresses are the exception, since the directory cannot commit while its replicas cannot find
+/// each other. A node puts a member's [`AddressClaim`] into its own copy at once, and the directory
+/// follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
-    /// One more with every change.
+    /// The map's version number, which rises by one with every change.
     pub epoch: u64,
     pub members: BTreeMap<NodeId, Member>,
     /// Where each host's replicas were when they last stopped moving. The first is its home.
@@ -22,12 +26,24 @@ pub struct ClusterMap {
     pub moves: BTreeMap<HostId, Move>,
     /// For each host that has moved, the entry in its log that made `hosts` true.
     pub arrivals: BTreeMap<HostId, Point>,
-    /// What operators have said of members.
+    /// The members that operators have drained, removed or declared gone.
     pub standings: BTreeMap<NodeId, Standing>,
     /// The members that have long been silent.
     pub absent: BTreeSet<NodeId>,
     /// The homes of hosts whose own node was replaced.
     pub heirs: BTreeMap<HostId, NodeId>,
+    /// The [`AddressClaim::generation`] of each member that has changed its address.
+    pub generations: BTreeMap<NodeId, u64>,
+    /// The members whose addresses here are later than the directory's were at this epoch.
+    pub unrecorded: BTreeSet<NodeId>,
+}
+
+/// A member's own word on where it is. Of two claims, every node takes the greater.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AddressClaim {
+    /// Zero for the address that it joined with, and higher with each change.
+    pub generation: u64,
+    pub address: String,
 }
 
 /// An order for a host's leader to take its replicas elsewhere. A later one replaces it.
@@ -41,14 +57,14 @@ pub struct Move {
     pub visited: BTreeSet<NodeId>,
 }
 
-/// Why a member is to lead nothing and hold nothing. Each says more than the one before.
+/// Why a member must lead nothing and hold no replica. Each is stronger than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// For a while.
+    /// It is emptied temporarily.
     Drained,
     /// It is dropped from the map once its replicas have moved.
     Leaving,
-    /// The same, and no one listens to it meanwhile.
+    /// Like `Leaving`, and the other nodes ignore it meanwhile.
     Gone,
 }
 
@@ -62,13 +78,47 @@ pub struct Member {
     pub zone: String,
     /// Whether it may be given followers of other hosts.
     pub permanent: bool,
-    /// Drawn at random by the node, so that it can tell whether its joining went through.
+    /// Drawn at random by the node, so that it can tell whether its request to join succeeded.
     pub token: u64,
 }
 
 impl ClusterMap {
     /// Where the directory keeps it, encoded. The value is empty until the first change.
     pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();
+
+    /// Where `node` is, if it is a member.
+    pub fn claim(&self, node: NodeId) -> Option<AddressClaim> {
+        let generation = self.generations.get(&node).copied().unwrap_or(0);
+        Some(AddressClaim { generation, address: self.members.get(&node)?.address.clone() })
+    }
+
+    /// Whether `node` is a member, and `claim` is greater than the one here.
+    pub fn is_news(&self, node: NodeId, claim: &AddressClaim) -> bool {
+        self.claim(node).is_some_and(|known| known < *claim)
+    }
+
+    /// Takes `claim` as the address of `node`, if it is news. The epoch stays as it is.
+    pub fn accept(&mut self, node: NodeId, claim: AddressClaim) {
+        if self.is_news(node, &claim) {
+            self.generations.insert(node, claim.generation);
+            self.members.entry(node).and_modify(|member| member.address = claim.address);
+            self.unrecorded.insert(node);
+        }
+    }
+
+    /// The claims in this map that are news to `other`.
+    pub fn news_to(&self, other: &Self) -> Vec<(NodeId, AddressClaim)> {
+        let claims = self.generations.keys().filter_map(|&node| Some((node, self.claim(node)?)));
+        claims.filter(|(node, claim)| other.is_news(*node, claim)).collect()
+    }
+
+    /// The one member at `address` that has not been dismissed. There are two, and so no answer, if
+    /// a member has moved to the address of another that has yet to start elsewhere.
+    pub fn member_at(&self, address: &str) -> Option<NodeId> {
+        let there = self.members.iter().filter(|(_, member)| member.address == address);
+        let mut there = there.map(|(&node, _)| node).filter(|&node| !self.has_dismissed(node));
+        there.next().filter(|_| there.next().is_none())
+    }
 
     /// The hosts that `node` has a replica of, or is to get one of.
     pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
@@ -99,7 +149,7 @@ impl ClusterMap {
         self.members.contains_key(&home).then_some(home)
     }
 
-    /// Every member but `node` once, counting round from the one at place `first`.
+    /// Every member except `node`, starting at index `first` and wrapping round.
     pub fn others_from(&self, first: usize, node: NodeId) -> impl Iterator<Item = NodeId> {
         let all = self.members.keys().copied();
         all.clone().skip(first).chain(all.take(first)).filter(move |&other| other != node)
@@ -116,13 +166,13 @@ impl ClusterMap {
         self.standings.get(&node) >= Some(&Standing::Leaving)
     }
 
-    /// Whether `node` is leaving, and holds nothing more.
+    /// Whether `node` is leaving, and has no replicas left.
     pub fn is_spent(&self, node: NodeId) -> bool {
         self.is_leaving(node) && self.replicas_on(node).next().is_none()
     }
 
-    /// Whether `node` has been removed or declared gone. That is for ever: its host keeps its number
-    /// from being used again.
+    /// Whether `node` has been removed or declared gone. That is permanent, because its host keeps
+    /// its number from being used again.
     pub fn has_dismissed(&self, node: NodeId) -> bool {
         match self.members.contains_key(&node) {
             true => self.standings.get(&node) == Some(&Standing::Gone),

@@ -113,6 +113,13 @@ pub struct Parked {
     pub was_empty: bool,
 }
 
+impl Parked {
+    /// Whether the key may be an empty value of a table, and so need a [`Pin`](crate::host::Pin).
+    pub fn needs_pin(&self) -> bool {
+        self.was_empty && self.key.index >= Shape::TABLE_COUNTERS
+    }
+}
+
 /// A session's record of a transaction that it has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -146,7 +153,7 @@ pub enum Response {
     Committed(Timestamp),
     Refused(Refusal),
     /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
-    /// requests are open, and is sent unprompted, with no id, to a worker that is parked on the
+    /// requests are open. It is also sent unprompted, with no id, to a worker that is parked on the
     /// host.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
@@ -168,6 +175,9 @@ pub enum Response {
     Credits,
     /// This host has accepted the connection's [`Request::Enrol`]. It has no id.
     Enrolled(HostId),
+    /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
+    /// address.
+    Fallbacks(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

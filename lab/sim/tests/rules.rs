@@ -247,6 +247,24 @@ fn wake_waits_for_disk() {
     });
 }
 
+/// The watch comes from a node that is not yet a subscriber, while the host's log is making no progress.
+#[test]
+fn durable_versions_go_ahead() {
+    story_needs(Rule::DurableVersionsGoAhead, 3, |world| {
+        world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
+        let call = world.call(1, [AwaitChange(A)]);
+        world.run_for(ms(50));
+        transact(world, 0, [Set(A)])?;
+        [ONE, TWO].into_iter().for_each(|node| world.inflict(Fault::StallDisk(node, ms(500))));
+        world.release();
+        world.run_for(ms(300));
+        match world.history().calls[call].attempts.len() {
+            1 => Promise::Woken.broken("a durable change waited for the log".into()),
+            _ => Ok(()),
+        }
+    });
+}
+
 #[test]
 fn confirm_uses_read_index() {
     for reads in [&[Read(A), Read(A2)][..], &[Read(A)]] {
@@ -430,6 +448,16 @@ fn ask_before_voting() {
 #[test]
 fn back_no_one_behind() {
     seeds_need(Rule::BackNoOneBehind);
+}
+
+#[test]
+fn note_sets_floor() {
+    seeds_with_options_need(Rule::NoteSetsFloor, Options { stops: true, ..Options::default() });
+}
+
+#[test]
+fn note_is_given_once() {
+    seeds_with_options_need(Rule::NoteIsGivenOnce, Options { stops: true, ..Options::default() });
 }
 
 #[test]

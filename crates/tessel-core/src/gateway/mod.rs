@@ -80,8 +80,10 @@ impl Gateway {
     }
 
     /// Uses a newer map from now on.
-    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+    pub fn set_map(&mut self, map: Arc<ClusterMap>, now: Time) {
+        let before = self.transport.map.clone();
         self.transport.set_map(map);
+        self.sessions.renew_fallbacks(&before, &self.transport, now);
     }
 
     /// Welcomes a worker.
@@ -96,7 +98,10 @@ impl Gateway {
 
     /// Drops a worker's requests, locks and parks. Its commits run to their end.
     pub fn handle_left(&mut self, conn: ConnId, now: Time) {
-        for (caller, _) in self.sessions.requests(conn).collect::<Vec<_>>() {
+        for (caller, open) in self.sessions.requests(conn).collect::<Vec<_>>() {
+            if let Open::Park(id) = open {
+                self.parking.keep_pins(id);
+            }
             self.cancel(caller, now);
         }
         for priority in self.scheduler.calls_of(conn) {

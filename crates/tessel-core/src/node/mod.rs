@@ -11,6 +11,7 @@ mod heat;
 mod hosted;
 mod membership;
 mod outbox;
+mod retirement;
 mod shrink;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use self::controller::PlacementController;
 use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
 use self::outbox::Outbox;
+use self::retirement::Retirement;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
@@ -56,7 +58,7 @@ pub struct Node {
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
-    retiring: bool,
+    retirement: Retirement,
     /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     /// When a leaving node that holds no replica next asks whether it has been dropped.
@@ -103,7 +105,7 @@ impl Node {
             reclaimer,
             discarding: BTreeSet::new(),
             controller: None,
-            retiring: false,
+            retirement: Retirement::NotBegun,
             saved_epoch,
             next_departure_check: now,
             outbox,
@@ -113,6 +115,9 @@ impl Node {
             from_gateway,
         };
         node.start_stored(stored, now);
+        if !node.map().unrecorded.is_empty() {
+            node.spread_map();
+        }
         node
     }
 
@@ -150,6 +155,7 @@ impl Node {
             }
             Input::Peer(from, message) => self.handle_peer(from, message, now),
             Input::Seeded(address, map) => self.hear_seed(&address, map, now),
+            Input::Relocated(peer, claim) => self.accept_claim(peer, claim, now),
             Input::Dead(session) => self.gateway.holds_mut().end(session),
             Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
@@ -158,7 +164,7 @@ impl Node {
                     .values_mut()
                     .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
             }
-            Input::Retire => self.retire(),
+            Input::Retire => self.retire(now),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) if map == *self.map() => self.spread_map(),
             Input::Map(map) => self.adopt(map, now),
@@ -187,6 +193,7 @@ impl Node {
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
+        self.poll_retirement(now);
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // Let the gateway and the leaders here finish exchanging messages, so that all their
@@ -226,6 +233,7 @@ impl Node {
             self.reclaimer.next_timer(),
             self.controller_timer(),
             self.departure_check_timer(),
+            self.retirement_timer(),
         ]);
         replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
@@ -285,11 +293,9 @@ impl Node {
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
         match event {
-            DiskEvent::MapSaved(epoch) => {
-                self.saved_epoch = epoch;
-                self.replicas
-                    .values_mut()
-                    .for_each(|hosted| hosted.replica.handle_disk(event.clone(), now));
+            DiskEvent::MapSaved(map) => {
+                self.saved_epoch = map.epoch;
+                self.replicas.values_mut().for_each(|it| it.replica.set_saved_epoch(map.epoch));
             }
             DiskEvent::Fetched(host, fetched) => {
                 self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));

@@ -26,8 +26,8 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
-    Value, VarId,
+    Cell, Content, HostId, Key, NodeId, Priority, Recollection, Schedule, SessionId, Shape,
+    Timestamp, TxId, Value, VarId,
 };
 
 pub use dormant::{Bundle, Spilled};
@@ -62,6 +62,7 @@ pub struct State {
     sponsored: OrdMap<SessionId, Sponsors>,
     sponsors: OrdSet<Sponsors>,
     exports: OrdMap<VarId, u64>,
+    pins: OrdMap<(Key, Priority), Timestamp>,
     configuration: Box<Configuration>,
 }
 
@@ -197,6 +198,24 @@ impl State {
         &self.exports
     }
 
+    /// See [`Mutation::Pin`].
+    pub fn pins(&self) -> &OrdMap<(Key, Priority), Timestamp> {
+        &self.pins
+    }
+
+    /// The calls that have pinned `key`, each with the version in its pin.
+    pub fn pins_on(&self, key: Key) -> impl Iterator<Item = (Priority, Timestamp)> {
+        let from_key = self.pins.range((key, Priority::default())..);
+        from_key.take_while(move |(it, _)| it.0 == key).map(|(it, &version)| (it.1, version))
+    }
+
+    /// The latest version that `key` may have had, if it is a value of a table that takes no room, and
+    /// the table has purged any. A pin keeps this from rising as other values are purged.
+    pub fn purged(&self, key: Key) -> Option<Timestamp> {
+        let of_table = self.table(key.var)?.purged(key.index)?;
+        Some(self.pins_on(key).next().map_or(of_table, |(_, version)| version))
+    }
+
     /// The host's configuration, or `None` if its replicas have never moved.
     pub fn configuration(&self) -> Option<&Configuration> {
         Some(&*self.configuration).filter(|configuration| !configuration.voters.is_empty())
@@ -250,6 +269,7 @@ impl State {
         .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
+        .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
         .chain(self.variables.into_mutations())
@@ -331,6 +351,12 @@ impl State {
             Mutation::Export(var, None) => {
                 self.variables.references.suspect_cycle(var);
                 Some(Mutation::Export(var, self.exports.remove(&var)))
+            }
+            Mutation::Pin(key, call, Some(new)) => {
+                Some(Mutation::Pin(key, call, self.pins.insert((key, call), new)))
+            }
+            Mutation::Pin(key, call, None) => {
+                Some(Mutation::Pin(key, call, self.pins.remove(&(key, call))))
             }
             Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars), Vec::new()),
             Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars), Vec::new()),

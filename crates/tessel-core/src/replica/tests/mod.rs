@@ -1,4 +1,4 @@
-//! Three replicas on a made-up clock, network and disk, checked after every millisecond.
+//! Three replicas on a simulated clock, network and disk, checked after every millisecond.
 
 mod any_two_disks;
 mod coming_back;
@@ -12,6 +12,7 @@ mod leading;
 mod moving;
 mod seeded;
 mod slow_machines;
+mod stopping;
 
 /// The home, and its two followers.
 const A: usize = 0;
