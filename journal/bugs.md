@@ -96,6 +96,9 @@ The first three were found by `tessel torture`.
 | **(safety)** A node declared the paused worker of a cloned machine dead (P5). | a second boot id under one machine name | Only [a boot that its folder ran under](reclaiming.md#cloned-machines) proves a reboot. |
 | **(safety)** An importer whose clock was behind got a variable that a trace was about to delete (P5). | suspected from reading, and shown by a story | The host confirms each import. |
 | The outcomes of workers that were gone stayed for good. | a record for each `multiprocessing` child | Traces [drop them](reclaiming.md#a-killed-workers-last-outcomes), and `resolve` says so. |
+| A batch's member that wrote the same bytes made the next member's answer speculative. That call could not park on it, and ran again at once (P4). | `tessel torture` on starved cores, in one run of nine | Such a write leaves the batch's snapshot as it is. |
+| A commit that waited over 5 s for its link was refused by the watermark, and so was each rerun (P6). | five commits of 8 MB took 36 to 50 s on starved cores, and up to 8 attempts | A leader that refuses a commit for its age holds the watermark for twice that long. |
+| A home that had given way for being slow needed ten good seconds in a row, and on a noisy machine never had them. | torture's cluster was "not ready" a minute after it was healed | A bad moment takes away only as much as a good one adds. |
 
 ### A fault test that still fails
 
@@ -229,14 +232,7 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and 100 nodes on a congested network no longer collapse. **Open** until it has been run on 1,000 nodes again. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
-<<<<<<< HEAD
-| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | **Open.** [Collections are suspected](tail.md#a-second-set-of-machines-and-reference-lists). |
-| Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
-| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | [Enrolments were suspected](tail.md#a-second-set-of-machines-and-reference-lists), and [no longer grow as workers times hosts](sponsors.md). **Open** until it has been run again. |
-| Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
-=======
 | On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | [Enrolments were suspected](tail.md#a-second-set-of-machines-and-reference-lists), and [no longer grow as workers times hosts](sponsors.md). **Open** until it has been run again. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
->>>>>>> b1adb02
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -32,6 +32,34 @@ With `--remote-hand` it took 662, 1,689 and 1,765, beside about 16,000 puts a se
 
 **Waking a batch's next worker early, and keeping the node awake meanwhile, gained nothing:** 777, 1,665 and 1,571 takes a second, run alternately with those three. It is commit `cd8b858`, and the next commit removes it.
 
+## The handover in a batch
+
+A batch spends nine tenths of its time passing the key from one worker to the next. `hot --kind var` had fallen to 60% of `c7ac247`'s rate, and a trace of system calls showed why.
+These runs had 5,000 workers and 8 nodes on 12 cores.
+
+- The node slept between two members, since it had stopped spinning when quiet. It now keeps looking while a batch waits for a body.
+- Each of a worker's first four bodies woke its keeper thread, which took 100 µs while the key was held. A member holds no lock of its own, so it no longer does.
+- The combiner examined every waiting call at each handover. It now keeps a line for each key.
+
+| | `c7ac247` | before | after |
+| --- | ---: | ---: | ---: |
+| `hot --kind var`, commits a second | 7,400 to 8,900 | 3,800 to 5,100 | 7,500 to 9,300 |
+| `hot --kind queue --remote-hand`, takes a second | | 1,958 | 4,300 to 7,200 |
+
+**Two things failed.** Leaving the keeper asleep until a body had been slow broke five stories of slow bodies, so only members are exempt. And waking the next worker early was tried again, now
+that nothing hid its effect. It made things worse: 4,800 takes a second against 5,750 and 7,216, and 5,100 increments against 7,450. The likely cause is that the kernel puts the spinning worker on the core that the running one needs.
+
+What is left is about 110 µs for each member: the kernel wakes a process whose code and page tables are cold. The bodies cannot overlap without breaking P2, so 15,000 takes a second would need that to be halved.
+
+## Consumers on starved cores
+
+In `tessel torture --workers 40` on four starved cores, a queue's line took over 2 s. Its journals showed why so few pops were in batches.
+
+- A session predicted whether a pop could join a batch from the last call with the same body, whatever that had done. It now learns only from calls that began with a pop.
+- When an older call wounded a batch, its members all reran alone. A pop may now lose twice and still be offered to batches.
+- A rerun that found its item elsewhere kept the queue's front until it had committed. Locks at hosts that a commit does not use are now released as it is sent.
+- A batch ran for 15 ms however slow the machine. Its times now follow the failure detector's.
+
 ## Ordered queues
 
 A consumer that found its own queue empty joined the line for the shared overflow queue, in a second round. While it stood there its own queue gained a job, so its commit failed when its turn came, and the turn was wasted.
@@ -50,3 +78,10 @@ a moment without any, which never came. Relying on a bound is now an access of i
 
 **A wrong guess:** asking the rush queue's host and the worker's own host in the same round, to save a round trip. A consumer then kept an item reserved on one host while it waited on the other, for an item whose holder was waiting for its own.
 Submits had a p99 of 700 ms, and it was undone.
+
+**Exclusive locks on an empty bag made every claim take turns.** With 800 workers, claims stood still for 2 s at a time. A dump of the lock table showed 750 shared requests and 40 exclusive ones in one line, by age.
+The exclusive ones were fourth attempts, and each held the empty bag for a whole claim. They wounded the shared holders, which then came back as fourth attempts. A take's lock now stays shared until the twelfth.
+A consumer also waits up to 90 ms for a reserved item before it wounds the holder, who is most likely about to commit.
+
+With plain variables every worker that sees a rush job tries to write that variable, and all but one then rerun with an exclusive lock on it. A branch that retries now gives up such locks, which cut the claims' median
+from 3.6 s to 1.2 s on a noisy machine. The line still alternates between readers and those writers, each of which waits for the readers' commits.

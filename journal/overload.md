@@ -135,9 +135,9 @@ so every latency is far above a quiet machine's. Rates are in thousands of commi
 | B, closed loop: the last 5 s | 26, 26, 42 | 27, 40, 28 |
 | the crowd, closed loop: the last 5 s | 129, 117, 131 | 116, 132, 136 |
 
-The rows in bold got worse. `hot --kind var` lost 40%, and its three runs agree so closely on a noisy machine that something is probably pacing it. The cause has not been looked for.
+The rows in bold got worse. `hot --kind var` lost 40%, [for two reasons that have since been removed](jobs.md#the-handover-in-a-batch).
 
-## Test B and the crowd: a failure that is not explained
+## Test B and the crowd: the load generator took the machine
 
 These runs were on one 32-core machine with 8 nodes, a few commits before the narrowing came back. The load generator was allowed its default backlog, which grew to about 30 GB.
 
@@ -159,4 +159,37 @@ The tests were then run once each on the code as shipped, for 60 s with a kill. 
 | B | 128,000 | 28,800 | 24,000 | 16,300 | 0 | **no** | |
 
 Nothing collapsed. But the code, the rates and the backlog all differ from the runs above, so this does not explain those. Both runs at four times capacity **failed their checks**: 3,966,294 and 542,630 calls had not ended
-when the 80 s were over, and jobs were left unclaimed, so their books were never shown to balance. Light workers still wait seconds behind the flood.
+when the 80 s were over, and jobs were left unclaimed, so their books were never shown to balance. Light workers still waited seconds behind the flood.
+
+The collapse was then reproduced with 2,400 workers on 12 cores, whose closed loop did 55,000 a second. At 220,000 offered it did 4,000 to 15,000, and
+**returned to 50,000 in the second in which the generator reached its limit of memory and stopped making calls.** So the cost was in making them.
+
+| the change | commits a second at 220,000 offered |
+| --- | ---: |
+| none | 4,000 to 15,000 |
+| a waiting call is under 256 bytes: its state is allocated once it has a credit | 4,000 to 10,000 |
+| a worker that is a second behind makes its new calls four times a second; and [a longer queue](#two-targets) | 26,000 to 47,000 |
+
+The first guess, that new memory was the cost, was wrong: with smaller calls the generator only made more of them. A profile showed the workers using 69% of the
+CPU, about 37 µs for each arrival, since each woke its process by a timer. The nodes were left 13%, and their windows shrank to the least, as they waited for cores.
+**So the larger part of the cure is a change to the benchmark, and no gain of Tessel's.** It offers the same calls, and times them from the same moments.
+A program that takes the CPU of its node's machine will still slow that node. `tessel node --core` and a lower priority for workers are the remedies.
+
+## Two targets
+
+A target of 25 ms gave 354,000 a second on 80 machines, and broke P6 under overload. One of 10 ms kept P6, and gave 289,000. What needs the short queue is a line for a lock,
+and only the host knows that it has one. So a node at which a call has waited 200 ms for a lock says so with its timestamps, much as a router marks packets for ECN. Round trips
+to or from such a node are judged against 10 ms, and all others against 25.
+
+## Light workers
+
+A worker that makes ten calls a second waited seconds while 800 others flooded. These runs were on 12 shared cores, with a kill, and the light workers had no better priority than the flood.
+
+| the change | their p99, ms |
+| --- | ---: |
+| none, with a node's window aiming at 75 ms | 4,129 |
+| that window aims at 30 ms, so the busiest node's own gateway is not squeezed to its least | 3,893 |
+| a session may save up 32 turns in the fair queue | 624 |
+
+Start-time fair queueing gives an idle session no credit for its idleness, so each light call waited up to a whole round of the other sessions. A round took 30 ms on average, but over 100 ms whenever
+its gateway's window was small. The light worker then fell behind, and was served like any flood.
