@@ -178,6 +178,9 @@ pub enum Response {
     /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
     /// address.
     Fallbacks(Vec<String>),
+    /// Another response, compressed.
+    #[cfg(next_format)]
+    Packed(bytes::Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,8 +10,10 @@ pub use tessel_node::LivenessLock;
 use tessel_wire::{Key, Value};
 
 use crate::handle::EXTENSION;
+use crate::kinds::index_of;
+pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
-use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Tessel, Tx, value};
+use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
 ///
@@ -75,6 +77,16 @@ pub fn unheld(value: &Dynamic) -> Option<AnyHandle> {
     AnyHandle::unpack(data)
 }
 
+/// The handle that has this id in `cluster`. It keeps nothing from being reclaimed.
+pub fn handle(cluster: ClusterId, id: Id) -> AnyHandle {
+    AnyHandle::unheld(cluster, id)
+}
+
+/// Where a name is kept, in the table of names that has it.
+pub fn index_of_name(name: &str) -> Result<u64, Error> {
+    value::encode(name, ClusterId::default()).map(index_of)
+}
+
 /// A stored value, unless it is not MessagePack or is nested too deeply.
 pub fn decode(value: &Value) -> Option<Dynamic> {
     value::parse(value).ok()
@@ -117,6 +129,11 @@ impl Holder {
         // The node must hear of it even if the program makes no call.
         self.1.leave_unattended();
         Some(held)
+    }
+
+    /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.
+    pub fn is_sure_of(&self, handle: &AnyHandle) -> bool {
+        self.1.worker.is_sure_of(handle.id().var)
     }
 
     /// The lock that shows that this connection lasts. A forked child inherits a share of it.

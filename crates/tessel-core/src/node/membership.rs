@@ -14,6 +14,7 @@
 
 use std::sync::Arc;
 
+use tessel_wire::format::Unsupported;
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
@@ -31,6 +32,12 @@ use crate::{Time, timing};
 const FAN_OUT: usize = 4;
 
 impl Node {
+    /// Why the node must stop at once, if it has heard of a map that requires a later build. It
+    /// never saves such a map, so the upgrade cannot be completed while it is a member.
+    pub fn outdated(&self) -> Option<Unsupported> {
+        self.outdated
+    }
+
     /// Tries to change the map, if this node leads the directory. Only the map shows whether it did.
     pub fn amend_map(&mut self, next: &ClusterMap, now: Time) {
         if let Some(directory) = self.state(HostId::DIRECTORY) {
@@ -165,8 +172,8 @@ impl Node {
         }
     }
 
-    /// The directory's replicas read each new map from their own state, so it spreads even if whoever
-    /// changed it has died.
+    /// The directory's replicas read each new map from their own state, so it spreads even if
+    /// whoever changed it has died.
     pub(super) fn follow_directory(&mut self, now: Time) {
         let Some(speculative) = self.state(HostId::DIRECTORY) else { return };
         if speculative.state().version(ClusterMap::KEY) != self.directory_version
@@ -184,6 +191,9 @@ impl Node {
     pub(super) fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
         let before = self.map().clone();
         let Some(map) = merge(&before, map) else { return };
+        if let Err(why) = map.formats.check() {
+            return self.outdated = Some(why);
+        }
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_requests(now);

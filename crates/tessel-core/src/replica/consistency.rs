@@ -33,8 +33,8 @@ use crate::node::Effect;
 use crate::timing;
 
 /// A periodic check waits this many times as long as the last hashing took, so that checking a
-/// large state costs 1% of a core. A check that follows a restart waits less.
-const REST_FACTOR: u64 = 100;
+/// node's three replicas costs 1% of a core. A check that follows a restart waits less.
+const REST_FACTOR: u64 = 300;
 const URGENT_REST_FACTOR: u64 = 10;
 
 /// The number under which a follower passes on an earlier term's verdict. Checks start from 1.

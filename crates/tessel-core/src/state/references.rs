@@ -6,6 +6,7 @@
 //! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference
 //!   to it is removed, or is added in a way that could close a cycle. A reference that a new
 //!   variable holds from the start can close a cycle only if its target was created later.
+//!   Workers send such a reference as a write, except among variables made together on one host.
 //! - Taking a mutation back never removes a suspect, so replicas may differ in having extra ones.
 
 use std::iter::{from_fn, once};
@@ -111,6 +112,7 @@ impl References {
     pub(super) fn add_initial(&mut self, var: VarId, source: Source, refs: &[VarId]) {
         // A worker's numbering of variables carries over from the serial number into the maker.
         let is_later = |to: VarId| match to.maker.wrapping_sub(var.maker) {
+            _ if to.host != var.host => false,
             0 => to.serial >= var.serial,
             later => later == 1,
         };

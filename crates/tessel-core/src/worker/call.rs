@@ -59,6 +59,8 @@ pub struct Call {
     /// Whether it has waited for its credit, which it does only once.
     has_credit: bool,
     attempts: u32,
+    /// How many of its commits were refused for their registrations.
+    revocations: u32,
     timestamp: Option<Timestamp>,
     /// The attempt that has begun. It owns the call's locks while it runs.
     tx: Option<Tx>,
@@ -121,6 +123,7 @@ impl Worker {
             reason: Reason::First,
             has_credit: false,
             attempts: 0,
+            revocations: 0,
             timestamp: None,
             tx: None,
             locks: None,
@@ -314,6 +317,10 @@ impl Call {
                 registration.enrolled_at = clock.unwrap_or_default();
             }
         }
+        if self.revocations >= self.worker.session().holds.enrolments.firm_after {
+            let &mut Locks { priority, attempt, .. } = self.locks();
+            Box::pin(self.worker.register_firmly(&mut parts, priority, attempt)).await?;
+        }
         for (host, conditions) in attempt.view.conditions() {
             let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
             parts.entry(host).or_default().conditions = conditions.collect();
@@ -346,6 +353,7 @@ impl Call {
                 Ok(Finish::Done)
             }
             Response::Refused(Refusal::NotEnrolled) => {
+                self.revocations += 1;
                 enrolled_at
                     .into_iter()
                     .for_each(|host| self.worker.session().holds.enrolments.revoke(host));

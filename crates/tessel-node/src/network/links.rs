@@ -8,6 +8,8 @@
 //! - A peer has a link, or a dial, or neither. With neither, or with an idle link, it costs nothing.
 //! - When two nodes dial each other at once, the lower node's dial wins if it has sent its hello,
 //!   and otherwise the higher node's does. Neither side has sent a message by then.
+//! - No link is made with a peer whose build is older than the map requires. That peer is told so
+//!   when it dials.
 //! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
 //!   hello is the older of the two.
 
@@ -22,17 +24,18 @@ use rustc_hash::FxHashMap;
 use tessel_core::node::Input;
 use tessel_core::timing;
 use tessel_tls::Identity;
+use tessel_wire::format::Unsupported;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{AddressClaim, ClusterId, ClusterMap, NodeId};
+use tessel_wire::{AddressClaim, ClusterId, ClusterMap, Format, NodeId};
 
 use super::addresses::Addresses;
 use super::dial::{Dial, Dialler, Progress};
 use super::framing::Framing;
 use crate::connection::{Broken, Connection};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::{Owner, Registry};
-use crate::system;
+use crate::{NodeError, system};
 
 const READ_BYTES: usize = 256 << 10;
 /// The interval between dials that no message is waiting for. Every node may start to expect every
@@ -62,6 +65,7 @@ impl Link {
 
 pub struct Links {
     dialler: Dialler,
+    mailbox: Arc<Mailbox>,
     links: FxHashMap<NodeId, Link>,
     dials: FxHashMap<NodeId, Dial>,
     /// No dial is due before this.
@@ -87,13 +91,14 @@ impl Links {
         Self {
             dialler: Dialler {
                 me,
-                addresses: Addresses::new(map, mailbox),
+                addresses: Addresses::new(map, mailbox.clone()),
                 registry,
                 identity,
                 last_link,
                 slowdown: 1,
                 dials: 0,
             },
+            mailbox,
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
             dials_due: None,
@@ -152,8 +157,10 @@ impl Links {
         to: NodeId,
         offered: LinkId,
         claim: AddressClaim,
+        format: Format,
     ) -> Result<(), Rejection> {
-        let (me, ours) = (self.dialler.me, self.map().cluster);
+        let (me, ours, required) =
+            (self.dialler.me, self.map().cluster, self.map().formats.required);
         let newer =
             |link: &Link| link.theirs.run == offered.run && link.theirs.serial > offered.serial;
         let outranked = me < from && self.has_said_hello(from);
@@ -161,6 +168,8 @@ impl Links {
             Err(Rejection::OtherCluster(ours))
         } else if to != me || from == me {
             Err(Rejection::OtherNode(me))
+        } else if format < required {
+            Err(Rejection::Outdated(required))
         } else if let Err(rejection) = self.dialler.addresses.check(from, claim) {
             Err(rejection)
         } else if outranked || self.links.get(&from).is_some_and(newer) {
@@ -286,6 +295,9 @@ impl Links {
             Progress::Pending => {}
             Progress::Refused => inputs.push(Input::PeerLost(peer)),
             Progress::Dropped => inputs.push(Input::LinkBroken(peer)),
+            Progress::Outdated(required) => {
+                self.mailbox.post(Mail::Stop(NodeError::Outdated(Unsupported::TooNew(required))))
+            }
             Progress::Unwanted => drop(self.dials.remove(&peer)),
             Progress::Linked(connection, theirs) => {
                 self.establish(peer, Link::new(*connection, theirs, true), inputs);

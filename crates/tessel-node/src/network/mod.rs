@@ -105,7 +105,7 @@ impl Network {
         match hello {
             Hello::Worker | Hello::LocalWorker => self.admit_worker(hello, caller),
             Hello::Peer { cluster, from, to, link, claim } => {
-                match self.links.check(cluster, from, to, link, claim) {
+                match self.links.check(cluster, from, to, link, claim, caller.connection.format()) {
                     Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
                     Err(rejection) => self.acceptor.refuse(caller, rejection),
                 }
