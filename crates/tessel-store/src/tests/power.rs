@@ -243,7 +243,15 @@ fn a_backup_is_whole_or_absent_after_a_power_cut() {
     let disk = Disk::new(TempDir::new().unwrap(), 0);
     let contents = Contents { cluster: ClusterId(1), hosts: HOSTS.into(), taken_at: 0 };
     let parts = (0..500).map(|_| Ok::<_, StoreError>((HOSTS[0], Vec::new())));
-    let write = || _ = archive::write(&disk.path().join("backup"), &contents, parts).unwrap();
+    let write = || {
+        _ = archive::write(
+            &disk.path().join("backup"),
+            tessel_wire::Format::NEWEST,
+            &contents,
+            parts,
+        )
+        .unwrap()
+    };
     let (during, after) = cuts_during(&disk, write);
     let files = during.iter().map(|image| image.path().join("backup")).filter(|it| it.exists());
     for file in files.chain(after.iter().map(|image| image.path().join("backup"))) {

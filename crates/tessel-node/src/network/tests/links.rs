@@ -199,7 +199,7 @@ fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
 #[test]
 fn a_link_that_is_replaced_is_reported_as_broken() {
     let mut one = Rig::first(&[""]);
-    let _links = [1, 2].map(|serial| one.greet(hello_from_two(1, serial)));
+    let _links = [1, 2].map(|serial| one.greet_as_two(1, serial));
     until(|| one.turn().linked() == 2);
     assert!(matches!(one.inputs[..], [_, Input::LinkBroken(TWO), Input::PeerLinked(TWO)]));
 }
