@@ -59,15 +59,42 @@ impl Reservations {
     }
 }
 
-/// Until when a consumer that has taken nothing waits for a free item, rather than wound a holder
-/// or leave a take unanswered. The holder is most likely about to commit. The query is attempted again
-/// as a whole, so the consumer takes from an earlier branch if that has gained an item meanwhile.
-pub fn free_item_deadline(query: &Query, arrived: Time) -> Option<Time> {
-    let is_patient = |ask: &&Ask| match &ask.want {
-        Want::Item { taken } => ask.lock == Lock::None && taken == Taken::NONE,
-        want => *want == Want::SpeculativeTake,
-    };
-    query.asks().last().filter(is_patient).map(|_| arrived + timing::FREE_ITEM_TIMEOUT)
+/// How a consumer treats items that are all reserved for others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    /// It wounds a younger holder, or leaves a speculative take unanswered.
+    None,
+    /// It waits behind older consumers of a queue, even for a speculative take. If it came back to
+    /// wait at that queue alone, it would neglect the earlier branches meanwhile, and waste its turn
+    /// if one of them had gained an item.
+    ForQueues,
+    /// It waits for any holder, of a bag's item too, since that is most likely about to commit. Any
+    /// consumer that has taken nothing yet does so at first.
+    ForAll,
+}
+
+impl Patience {
+    pub fn of(query: &Query, arrived: Time, now: Time) -> Self {
+        let is_early = now < arrived + timing::FREE_ITEM_TIMEOUT;
+        match query.asks().last().map(|ask| (&ask.want, ask.lock)) {
+            Some((Want::SpeculativeTake, _)) if is_early => Self::ForAll,
+            Some((Want::SpeculativeTake, _)) => Self::ForQueues,
+            Some((Want::Item { taken }, Lock::None)) if is_early && taken == Taken::NONE => {
+                Self::ForAll
+            }
+            _ => Self::None,
+        }
+    }
+
+    /// When to attempt a waiting query again, as a whole. It then takes from an earlier branch if
+    /// that has gained an item.
+    pub fn next_attempt(self, arrived: Time, now: Time) -> Option<Time> {
+        match self {
+            Self::None => None,
+            Self::ForQueues => Some(now + timing::FREE_ITEM_TIMEOUT),
+            Self::ForAll => Some(arrived + timing::FREE_ITEM_TIMEOUT),
+        }
+    }
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no other request there.
@@ -146,6 +173,7 @@ impl Scheduler {
         &mut self,
         priority: Priority,
         ask: &Ask,
+        patience: Patience,
         view: View,
     ) -> Option<Wait> {
         let (Want::Item { .. } | Want::SpeculativeTake, var) = (&ask.want, ask.key.var) else {
@@ -153,9 +181,15 @@ impl Scheduler {
         };
         let items = view.state.variable(var)?.items().filter(|it| !it.items.is_empty())?;
         if items.is_queue() {
-            let is_free = self.locks.is_free(ask.key, Access::POP, priority)
-                && !view.intents.conflict_with(ask.key, Access::POP);
+            // Only for a moment does it wait for a younger holder, which may be waiting for it.
+            let is_free = match patience {
+                Patience::ForAll => self.locks.is_free(ask.key, Access::POP, priority),
+                _ => !self.locks.has_older(ask.key, Access::POP, priority),
+            } && !view.intents.conflict_with(ask.key, Access::POP);
             return (!is_free).then_some(Wait::Queued(ask.key, Access::POP));
+        }
+        if patience != Patience::ForAll {
+            return None;
         }
         let own = self.already_reserved(priority, var, items, Taken::NONE);
         own.or(self.oldest_free(var, items, Taken::NONE, view))

@@ -9,9 +9,10 @@ use rustc_hash::FxHashMap;
 use tessel_wire::host::Reply;
 use tessel_wire::{Access, Key, Priority, limits};
 
+use super::Scheduler;
+use super::items::Patience;
 use super::leases::Sweep;
 use super::locks::Tidied;
-use super::{Scheduler, items};
 use crate::detector::Detector;
 use crate::host::participant::View;
 use crate::host::request::{Asker, Wait, Work};
@@ -126,7 +127,7 @@ impl Scheduler {
         }
         if let Some(wait) = wait {
             self.locks.add_waiter(wait, priority, asker);
-            let deadline = deadline_of(&work, arrived).filter(|&deadline| now < deadline);
+            let deadline = deadline_of(&work, arrived, now).filter(|&deadline| now < deadline);
             self.waiters.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
             self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
         }
@@ -283,10 +284,10 @@ fn priority_of(work: &Work) -> Priority {
     }
 }
 
-/// When a commit stops waiting, or a query stops waiting for a free item.
-fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
+/// When a commit stops waiting, or a consumer is attempted again.
+fn deadline_of(work: &Work, arrived: Time, now: Time) -> Option<Time> {
     match work {
-        Work::Query(_, query) => items::free_item_deadline(query, arrived),
+        Work::Query(_, query) => Patience::of(query, arrived, now).next_attempt(arrived, now),
         Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
         Work::Fire(_) => None,
     }

@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use tessel_wire::*;
 
-use super::{Scheduler, barrier, items};
+use super::items::Patience;
+use super::{Scheduler, barrier};
 use crate::host::participant::{ReadPolicy, View, passes_unvoted};
 use crate::host::request::{Asker, Wait};
 use crate::state::Items;
@@ -17,8 +18,7 @@ const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
 pub struct ReadAttempt<'a> {
     pub(super) scheduler: &'a mut Scheduler,
     priority: Priority,
-    /// Whether the query waits for a free item when all that it could get are reserved.
-    waits_for_item: bool,
+    patience: Patience,
 }
 
 impl Scheduler {
@@ -35,8 +35,7 @@ impl Scheduler {
             self.reopen_barrier(reader);
             return Err(wait);
         }
-        let waits_for_item = items::free_item_deadline(query, arrived).is_some_and(|end| now < end);
-        Ok(ReadAttempt { scheduler: self, priority, waits_for_item })
+        Ok(ReadAttempt { scheduler: self, priority, patience: Patience::of(query, arrived, now) })
     }
 
     /// Whether a query that has met `wait` waits there, rather than being refused. If it is blocked
@@ -90,9 +89,8 @@ impl Scheduler {
 
 impl ReadPolicy for ReadAttempt<'_> {
     fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait> {
-        let wait = self
-            .waits_for_item
-            .then(|| self.scheduler.wait_for_free_item(self.priority, ask, view));
+        let wait = (self.patience != Patience::None)
+            .then(|| self.scheduler.wait_for_free_item(self.priority, ask, self.patience, view));
         wait.flatten().map_or(Ok(()), Err)
     }
 
