@@ -255,7 +255,8 @@ mod tests {
     /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its
     /// map.
     fn cluster(newest: [Option<Format>; 3]) -> Survey {
-        let map = placement::found(ClusterId(1), vec![Member::default(); 3]);
+        let member = Member { permanent: true, ..Member::default() };
+        let map = placement::found(ClusterId(1), vec![member; 3]);
         let report = |newest| {
             let release = Release { newest, ..Release::default() };
             NodeStatus { release, saved_epoch: map.epoch, ..NodeStatus::default() }
