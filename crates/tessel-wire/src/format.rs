@@ -4,11 +4,15 @@
 //! one, so each build has one set of decoders, and nothing is translated on the way in or out:
 //!
 //! - A released type never changes, except that an enum may gain variants at its end.
-//! - A node sends another a new variant, or logs it, only once [`Formats::in_use`] has reached it.
-//! - A node or a worker sends the other a new variant only if the other's preamble has reached it.
+//! - A node sends a new variant to another node, or logs it, only once [`Formats::in_use`] is at
+//!   least the format that added the variant.
+//! - Each side of a connection begins with a *preamble*, which names the newest format that it
+//!   knows. A node and a worker send each other a new variant only if the receiver's preamble names
+//!   a format that has it.
 //! - A file is laid out as its own header says, and a node writes files in [`Formats::required`].
 //!
-//! This is CockroachDB's cluster version. `docs/upgrading.md` says how to change a format.
+//! The design follows CockroachDB's "cluster version". `docs/upgrading.md` says how to change a
+//! format.
 
 use std::fmt;
 
@@ -30,7 +34,8 @@ impl Format {
     #[cfg(next_format)]
     pub const NEWEST: Self = crate::next::FORMAT;
 
-    /// The numbers under 256 were used by the builds before release 0.2.
+    /// The format of release `major.minor`. One is added to `major` because the builds before
+    /// release 0.2 used the numbers under 256.
     pub const fn of_release(major: u8, minor: u8) -> Self {
         Self(u16::from_be_bytes([major + 1, minor]))
     }
@@ -68,11 +73,13 @@ impl fmt::Display for Format {
     }
 }
 
-/// How far a cluster has been upgraded. The two differ only while an upgrade is being finalised.
+/// How far a cluster has been upgraded. The two fields differ only while an upgrade is being
+/// finalised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
-    /// What nodes may send each other and log. It rises only once every node has saved a map that
-    /// requires it, so an older build never takes a newer record in its folder for damage.
+    /// The format that nodes may send each other and log. It rises only once every node has saved a
+    /// map whose `required` is as high. An older build therefore refuses such a folder, and never
+    /// mistakes a newer record in it for damage.
     pub in_use: Format,
     /// A build that does not know this format may not be a node.
     pub required: Format,
@@ -91,7 +98,8 @@ impl From<Format> for Formats {
     }
 }
 
-/// Why this build cannot use a cluster or a file. Each message goes after "it is in".
+/// Why this build cannot use a cluster or a file. Each message completes a sentence that the caller
+/// begins, such as "the folder is in".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsupported {
     #[error(

@@ -1,7 +1,8 @@
 //! A host's collector, which lasts for one term of its leader. In each period it does three things:
 //!
-//! 1. It asks some gateways about the connections that are enrolled here. It retires those that
-//!    have ended, and learns which suspects are held by workers and so need not be examined.
+//! 1. It asks some gateways about the connections that are enrolled here. It ends the enrolments of
+//!    the sessions that have ended, and learns which suspects are held by workers and so need not
+//!    be examined.
 //! 2. It runs a [collection](super::collection) on the other suspects, if there are any.
 //! 3. It drops the [outcomes](super::outcomes) of sessions that are gone.
 //!
@@ -30,14 +31,15 @@ const MIN_BUDGET: usize = 1 << 15;
 const ROUTINE_GATEWAYS: usize = 16;
 /// A collection that asks more hosts and gateways than this delays the next one, in proportion.
 const PARTIES_PER_PERIOD: usize = 128;
-/// The most machines that can be waiting for their workers to be given up.
+/// The most *condemned* machines that a collector remembers. A machine is condemned when an
+/// operator has run `tessel gone` on it, and the next period ends its unheard workers' sessions.
 const MAX_CONDEMNED: usize = 1024;
 /// How many suspects one mutation clears.
 const CLEARED_AT_ONCE: usize = 2048;
 
 enum Stage {
     Resting,
-    /// The set has the machines whose unheard workers are to be given up.
+    /// Step 1. The set names the condemned machines, whose unheard workers count as ended.
     AskingGateways(Box<RootSet>, BTreeSet<String>),
     Collecting(Box<Collection>),
     ReviewingOutcomes,
@@ -52,9 +54,11 @@ pub struct Collector {
     /// When this period began, and when to begin the next.
     began: Time,
     due: Time,
-    /// When the last period began that had no work left over from the one before.
+    /// When the current stretch of work began: the start of the latest period that inherited no
+    /// unfinished work.
     busy_since: Time,
-    /// Whether there is work that needs no response. No work is done before `rests_until`.
+    /// Whether the collector can go on without waiting for a response. Even so, it does nothing
+    /// before `rests_until`.
     has_work: bool,
     rests_until: Time,
     periods: u64,
@@ -64,7 +68,9 @@ pub struct Collector {
     hurried_until: Time,
     /// Where the last collection stopped in some long chain of garbage. The next one starts there.
     frontier: Vec<VarId>,
-    /// The gateways that held suspects last time, and the last gateway that was asked routinely.
+    /// The gateways whose workers held suspects in the last period, which are asked again. (They
+    /// are unrelated to a replica's witnesses.) `last_routine` is where the rotation through the
+    /// other gateways has got to.
     witnesses: BTreeSet<NodeId>,
     last_routine: NodeId,
     condemned: BTreeSet<String>,
@@ -148,7 +154,8 @@ impl Collector {
         matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
     }
 
-    /// Garbage may need several collections in a row, so a period's work gives way for only half of it.
+    /// Whether the collector still gives way to workers' calls. It does so for only the first half
+    /// of a period, because some garbage needs several collections in a row.
     fn urgency(&self, pace: Pace, now: Time) -> Urgency {
         let is_resting = matches!(self.stage, Stage::Resting) && now >= self.hurried_until;
         if is_resting || now - self.busy_since <= pace.0 / 2 {
@@ -273,7 +280,8 @@ impl Collector {
         !matches!(self.stage, Stage::Resting)
     }
 
-    /// The gateways to ask in this period. With few, it is all of them.
+    /// The gateways to ask in this period: the next few in rotation, and every one that there is a
+    /// reason to ask. In a small cluster that is all of them.
     fn choose_gateways(&mut self, state: &State, condemned: &BTreeSet<String>) -> BTreeSet<NodeId> {
         let all: BTreeSet<_> = state.holders().values().map(|holder| holder.node).collect();
         let (before, after): (Vec<_>, Vec<_>) =

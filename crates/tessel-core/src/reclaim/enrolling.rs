@@ -1,8 +1,8 @@
 //! Delivering the enrolments that no call is waiting for.
 //!
-//! All the enrolments that a gateway has for one host go in one request. Those that rely on sponsors are
-//! many, so they leave in rounds. A crowd of workers that start together then costs each host only a
-//! few messages from each node.
+//! All the enrolments that a gateway has for one host go in one request. Enrolments that rely on
+//! sponsors are numerous, so the gateway collects them and sends them in periodic rounds. A crowd
+//! of workers that start together then costs each host only a few messages from each node.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,9 @@ impl Unsent {
 }
 
 impl Queue {
-    /// A later connection repeats every adoption that was not acknowledged to an earlier one.
+    /// Queues an enrolment, in place of any from an earlier connection of the same session. Nothing
+    /// is lost by that, because a new connection repeats every adoption that has not been
+    /// acknowledged.
     fn add(&mut self, host: HostId, new: Enrolment) {
         let key = (host, new.holder.session);
         if self.0.get(&key).is_none_or(|old| old.holder.connection < new.holder.connection) {

@@ -5,8 +5,10 @@
 //! node, which forwards it. It fails once a few nodes have been tried. Nothing is repeated after
 //! that, and the next collection starts afresh.
 //!
-//! While the gateway's budget is spent, a reply may take longer, and work that is ahead of its schedule has
-//! only one request outstanding. Work that is due does not give way, since overload must not delay P5.
+//! While the gateway is overloaded, a collector waits longer for each reply. If the collector is
+//! ahead of its schedule, it also keeps only one request outstanding. A collector that is behind
+//! does not hold back, since garbage must be reclaimed within five minutes even under overload (P5
+//! in `docs/promises.md`).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -38,7 +40,8 @@ pub struct Exchange {
     /// The calls that are to go to their next node.
     bounced: Vec<Call>,
     responses: VecDeque<Response>,
-    /// The node that worked for each party whose first node did not.
+    /// For each party that could not be reached through its first node, the node through which it
+    /// was reached.
     detours: BTreeMap<Party, NodeId>,
 }
 
@@ -157,7 +160,8 @@ impl Call {
     }
 }
 
-/// A host's replicas know its leader, and any node knows where a gateway is.
+/// The nodes to try for `party`, in order. For a host they are its replicas, which know its leader.
+/// For a gateway they are its own node and then a few others, since any node can forward to it.
 fn route(party: Party, map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
     let mut route = Vec::new();
     match party {

@@ -46,10 +46,11 @@ pub struct Vertex {
     in_memory: i32,
     spilled: i32,
     pub is_named: bool,
-    /// Whether a variable in memory refers to it, be that in scope or not.
+    /// Whether any variable in memory refers to this one. The referrer need not be in scope.
     is_referred_to: bool,
     pub is_suspect: bool,
-    /// Whether it is a cycle suspect, or has been reached by an edge.
+    /// Whether the variable may be part of a cycle: it is a suspect for some reason other than
+    /// being new, or the collection has reached it by an edge.
     pub may_be_in_cycle: bool,
     /// Whether its edges were left unfollowed because it [is harmless](Self::is_harmless).
     pub is_skipped: bool,
@@ -59,7 +60,8 @@ pub struct Vertex {
 
 #[derive(Default)]
 pub struct Graph {
-    /// A hash table or a single vector would stall the node each time that it grew.
+    /// Each variable's vertex. This is a tree, and the vertices are kept in chunks, because a hash
+    /// table or a single vector would stall the node each time that it grew.
     indexes: BTreeMap<VarId, Index>,
     chunks: Vec<Vec<Vertex>>,
     host_lists: IndexSet<Vec<HostId>, FxBuildHasher>,
@@ -73,8 +75,9 @@ impl Vertex {
         self.is_in_scope && self.residence.is_some_and(|it| it != Residence::Gone)
     }
 
-    /// Whether it is a suspect only for being new, and something refers to it. If it is garbage,
-    /// then so is its referrer, and some other suspect leads to both.
+    /// Whether the variable is a suspect only because it is new, and some other variable refers to
+    /// it. The collection need not follow its edges: if it is garbage, then so is its referrer, and
+    /// some other suspect leads to both.
     pub fn is_harmless(&self) -> bool {
         let is_new = self.residence == Some(Residence::Live) && self.born != Timestamp::NEVER;
         is_new && self.is_referred_to && !self.may_be_in_cycle
@@ -168,8 +171,8 @@ impl Graph {
         let edges = if self[from].is_candidate() { self[from].edges.len() } else { 0 };
         for edge in 0..edges {
             let to = self[from].edges[edge];
-            // A faulty worker can store a reference without listing it. That must not cancel a
-            // counted one.
+            // A faulty worker can store a reference at a host that is not in the target's list. The
+            // collection has not counted that reference, so it must not subtract it either.
             let is_counted = || self.hosts(to).binary_search(&var.host).is_ok();
             if self[to].is_candidate() && (is_counted() || !Rule::OnlyCountedRefsCancel.kept()) {
                 let Vertex { in_memory, spilled, .. } = &mut self[to];

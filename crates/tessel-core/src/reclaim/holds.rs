@@ -4,8 +4,8 @@
 //! on the same connection. So the holds here include every reference that the worker obtained on
 //! that connection and still has, whether it is running, paused or cut off.
 //!
-//! - Holds outlive their connection. Forgetting them is always safe, since the connection then
-//!   counts as silent. They are forgotten once no host asks about them any more.
+//! - Holds outlive their connection. The gateway forgets a closed connection's holds once no host
+//!   asks about them any more. That is always safe, since the connection then counts as silent.
 //! - One answer reports a connection's holds as of one moment.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -49,7 +49,7 @@ pub struct Holds {
     /// ending.
     ended: BTreeSet<SessionId>,
     ended_in_order: VecDeque<SessionId>,
-    /// The most that one connection has held.
+    /// The largest number of variables that any one connection has held.
     most: usize,
     pub(super) unsent: Unsent,
 }
@@ -147,7 +147,8 @@ impl Holds {
             match held.holder.as_ref().and_then(|it| statuses.get_mut(&key(it))) {
                 Some(status) if is_open && !is_quiet => *status = Status::Heard,
                 Some(status) => *status = Status::Unheard,
-                // A host cannot name the sponsored connections that hold its suspects.
+                // A host does not know which connections are sponsored, and so cannot ask about
+                // them. Their holds are reported without being asked for.
                 None if held.is_sponsored && !is_quiet => {}
                 None => continue,
             }

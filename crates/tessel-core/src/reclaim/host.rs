@@ -1,7 +1,8 @@
 //! A host's answers to collections, including its own collector's.
 //!
-//! - All that one collection reads of the host comes from one snapshot, and the barrier is open from
-//!   the moment that the snapshot is taken.
+//! - All that one collection reads of the host comes from one snapshot, and from the moment of that
+//!   snapshot the host records every variable that a transaction uses. That record is the
+//!   *barrier*.
 //! - A validation is answered only once a mutation logged with it is durable. That proves that the
 //!   snapshot is committed, and that no other leader has accepted anything that the barrier missed.
 //! - Each request is a bounded amount of work, since commits wait meanwhile.
@@ -129,7 +130,8 @@ impl Server {
             self.snapshots.values_mut().for_each(|it| it.expires = now + pace.retry());
             return self.refuse_all(out);
         };
-        // A collection that loads variables goes no faster than the disk reads them.
+        // `Done` also waits until dormant variables have been read back, so that a collection
+        // cannot ask for them faster than the disk reads them.
         let is_ready = |(position, _, reply): &mut (Position, Caller, Reply)| {
             *position <= step.speculative.durable()
                 && !(*reply == Reply::Done && step.speculative.awaits_fetch())
@@ -286,7 +288,8 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
             step.speculative.mutation(Mutation::Sleep(vars))
         }
         Sweep::Forget(mut vars) => {
-            // Deleting a variable that is not here does nothing but clear it of suspicion.
+            // These variables have been deleted already, so `Free` only removes them from this
+            // host's suspects.
             vars.retain(|&var| step.speculative.state().heap().residence(var) == Residence::Gone);
             step.speculative.mutation(Mutation::Free(vars))
         }
@@ -294,7 +297,8 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
     }
 }
 
-/// The epoch of the map in the directory itself. Any node's own map may be older.
+/// The epoch of the map as the directory stores it, or zero if `host` is not the directory. The
+/// copy of the map that a node keeps may be older.
 fn epoch(host: HostId, state: &State) -> u64 {
     match state.cell(ClusterMap::KEY).map(|cell| &cell.content) {
         Some(Content::Value(value)) if host == HostId::DIRECTORY => {

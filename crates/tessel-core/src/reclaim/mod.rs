@@ -1,5 +1,6 @@
-//! Garbage collection. Each host's leader collects from its own suspects, and talks only to the hosts
-//! and gateways that those involve.
+//! Garbage collection. Each host's leader looks for garbage by starting from its own *suspects*,
+//! the variables that may have become garbage. It talks only to the hosts and gateways that may
+//! refer to what those suspects lead to.
 //!
 //! A host counts the references that it stores. For each of its variables it also *lists* the other hosts
 //! that have ever stored one (reference listing, as in Birrell's network objects). A variable becomes
@@ -20,43 +21,58 @@
 //!
 //! - **Listed.** Only the hosts of a variable store references to it. The commit that first stores one
 //!   at a host also has the variable's own host as a participant, and lists it there. Lists only grow.
-//! - **Enrolled.** A program gets a reference only when a host of the variable accepts a commit or a
-//!   confirmation that relies on it, or an adoption (`worker/holding.rs`). By then the connection has
-//!   declared its hold to its gateway, and is enrolled in that host's log. An enrolment lasts until
-//!   the session ends, or a later connection, which has declared every hold again, replaces it.
-//!   Until an adoption has been accepted, whoever gave the reference must keep its own.
-//! - **Sponsored.** In place of the connection, that host may list its two *sponsors*. The connection
-//!   was then enrolled at both before. A collection asks either one, after its snapshots.
-//! - **Horizon.** A connection has got no reference at a host to a variable that was born after its
-//!   *horizon* there. The horizon follows the host's clock at each such acceptance.
-//! - **Barrier.** From a snapshot until its validation, the host records each variable that such an
-//!   acceptance names. The record starts with those of the commits that are undecided.
-//! - **Registered.** A host accepts a part that stores or lists a reference only with a *registration*
-//!   that this leader gave to the connection. A validation revokes the registrations of all the
-//!   connections whose gateways did not report to that collection. It spares *firm* ones, which
-//!   were given when the connection had all the commit's references, and so are within its horizon.
+//! - **Enrolled.** A program gets a reference in one of two ways. Either a host of the variable
+//!   accepts a commit or a confirmation that relies on the reference, or that host accepts an
+//!   *adoption*: a worker's report of a handle that came from outside any transaction, such as from
+//!   an id or a fork (`worker/holding.rs`). Both are called *acceptances* below. Before an
+//!   acceptance, the connection has declared its hold to its gateway, and is enrolled in that
+//!   host's log. An enrolment lasts until the session ends, or until a later connection of the
+//!   session declares every hold again and replaces it. Until an adoption has been accepted, the
+//!   process that passed the reference on must keep its own.
+//! - **Sponsored.** Instead of enrolling the connection, the accepting host may log the
+//!   connection's two *sponsors*, which are hosts that have both enrolled it already. After taking
+//!   its snapshots, a collection asks either sponsor what the sponsored connections hold.
+//! - **Horizon.** A connection's *horizon* at a host is that host's clock at the connection's
+//!   latest acceptance there. So the connection has obtained no reference there to a variable that
+//!   was born (created) after its horizon.
+//! - **Barrier.** From a snapshot until its validation, the host records each variable that an
+//!   acceptance names. The record starts with the variables of the commits that are undecided at
+//!   the snapshot. This is a garbage collector's write barrier, and has nothing to do with the
+//!   scheduler's read barrier.
+//! - **Registered.** A *registration* is a timestamp that a leader gives to a connection as it
+//!   enrols. A host accepts a part that stores or lists a reference only if the part carries a
+//!   valid registration from the current leader. When a collection validates, the host revokes the
+//!   registrations of every connection whose gateway did not report to that collection. The host
+//!   does not revoke a *firm* registration, which a commit asks for after it has been refused
+//!   twice. The connection already had all that commit's references when it asked, so they are
+//!   within its horizon.
 //!
 //! # Why what is deleted is garbage
 //!
-//! Let `G` be the variables that a collection deletes, and `T` a moment after its last `Roots` reply and
-//! before its first `Validate`. Whatever is kept keeps all that it refers to. Every host of a member of
-//! `G` took one snapshot before the first `Roots` request, and proved that it led from then until
-//! after `T`. Otherwise that member would have been kept.
+//! Let `G` be the variables that a collection deletes, and `T` a moment after its last `Roots`
+//! reply and before its first `Validate`. A collection that keeps a variable also keeps all that
+//! the variable refers to. Every host of a member of `G` took one snapshot before the first `Roots`
+//! request, and proved that it had the same leader from then until after `T`. Otherwise the
+//! collection would have kept that member.
 //!
 //! 1. At `T`, only members of `G` store references to `G`. That was so in the snapshots, since their
 //!    counts are all accounted for by edges within `G` (Listed). A commit that was undecided at a
 //!    snapshot, or was accepted after it, would have kept what it stores (Barrier).
-//! 2. At `T`, no program has a reference to `G`. Take the first that one still has. If a host accepted
-//!    it before its snapshot, the snapshot or a sponsor that it lists names a connection whose gateway
-//!    had the hold (Enrolled, Sponsored). The gateway reported it,
-//!    or else everything born before the connection's horizon was kept (Horizon).
-//!    If the host accepted it after the snapshot, it recorded the variable that was adopted or read from (Barrier).
-//! 3. No commit that is in flight at `T` stores one. It needs a registration at a host of the variable.
-//!    If the host accepts it before validating, the barrier has it. If later, the registration was not
-//!    revoked, so the commit's gateway reported. That gateway either had the commit, and reported its
-//!    references, or had not yet read it, and so still had the worker's holds on them. A registration
-//!    that is given after the validation is for a commit that its program sends after `T`. A firm one
-//!    that the gateway did not report on kept everything within its horizon.
+//! 2. At `T`, no program has a reference to `G`. Suppose that some program had one, and consider
+//!    the earliest acceptance that gave out such a reference. If that acceptance came before the
+//!    host's snapshot, then the connection is named by the snapshot, or by a sponsor that the
+//!    snapshot lists, and its gateway had the hold (Enrolled, Sponsored). Either the gateway
+//!    reported the hold, or the collection kept everything born before the connection's horizon
+//!    (Horizon). If the acceptance came after the snapshot, the host recorded the variable that was
+//!    adopted or read from, and so the collection kept it (Barrier).
+//! 3. No commit that is in flight at `T` stores a reference to `G`. Such a commit needs a
+//!    registration at a host of the variable. If that host accepts the commit before validating,
+//!    the barrier records the variable. If the host accepts the commit later, it did not revoke the
+//!    registration, so the commit's gateway reported to the collection. That gateway either had the
+//!    commit, and reported its references, or had not yet read it, and so still had the worker's
+//!    holds on them. A registration that is given after the validation is for a commit that its
+//!    program sends after `T`. If the registration is firm and the gateway did not report, the
+//!    collection kept everything within the registration's horizon.
 //!
 //! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
 //! moves references within one host, and a batch stores none, so neither adds a case.
@@ -68,15 +84,17 @@
 //!
 //! # Why garbage is deleted
 //!
-//! The last change to a piece of garbage makes a suspect that leads to it, and so does deleting any
-//! part of it. Suspects are replicated. A suspect is cleared only if a collection that began after
-//! that change finds a reference to it from outside everything that it reaches. For a suspect that
-//! is merely new, any reference is enough, since a write that closes a cycle makes a suspect of its
-//! own. A suspect that only workers hold is never cleared, so dropping a handle needs no message to
-//! any host.
+//! The write that turns some variables into garbage also makes a suspect that leads to them. So
+//! does the deletion of any one of them. Suspects are replicated. A suspect is cleared (stops being
+//! a suspect) only if a collection that began after that write finds a reference to it from a
+//! variable that the suspect does not lead to. If a variable is a suspect only because it is new,
+//! any reference clears it, since a write that closes a cycle makes another suspect, a *cycle
+//! suspect*. A suspect that only workers hold is never cleared, so dropping a handle needs no
+//! message to any host.
 //!
-//! A collection has a budget, and a failover spoils only the part of it that involves that host. Garbage that
-//! is too long for one collection, such as a list, is deleted from its head, one stretch after another.
+//! A collection examines a limited number of variables, its budget. If a host fails over meanwhile,
+//! the collection loses only the work that involves that host. Garbage that is too long for one
+//! collection, such as a list, is deleted from its head, one stretch after another.
 
 mod collection;
 mod collector;
@@ -140,8 +158,8 @@ impl Pace {
         self.0 * 3
     }
 
-    /// Like [`Self::silence`], for a host that does not answer or a connection that no gateway
-    /// knows.
+    /// After a host has not answered for this long, or no gateway has known a connection for this
+    /// long, the variables that only it may reach are spilled to disk.
     fn absence(self) -> Duration {
         self.0 * 3 / 2
     }
@@ -370,8 +388,9 @@ impl Reclaimer {
         }
     }
 
-    /// The driver looks for the processes of the unheard holders, so a later answer may report that
-    /// they have ended.
+    /// Answers a collection's question about what some connections hold. If one of them is unheard
+    /// and on this machine, the driver is asked to look for its process, so a later answer may
+    /// report that its session has ended.
     fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
         let Request::Roots(holders, hosts) = request else { return None };
         let roots = site.gateway.roots(&holders, &hosts, site.now);

@@ -6,17 +6,22 @@
 //!
 //! - A session enrols before its first commit, and stays enrolled until it is known to have ended.
 //!   So a session that has a record, and that no host has enrolled, is gone.
-//! - A record is dropped only if it said "committed" before the hosts were asked, and none of them
-//!   had an undecided transaction of that session. Every participant had prepared the commit by
-//!   then, so every participant has decided it, and none will ask about it.
-//! - Both tests need the answer of every host, so nothing is dropped while one is absent. A host
-//!   that needs the records, or does not answer, is asked alone until that changes.
-//! - The worker may have left the id of a commit with another process. So a host logs how far it
-//!   has forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
-//! - A slow message can enrol a session that is gone, at a host that has already been asked. But
-//!   that host moved its clock past the commits' births before it answered. So an enrolment from
-//!   before a commit's birth was present whenever the hosts were asked about the commit, and
-//!   `resolve` relies only on such an enrolment.
+//! - A record is dropped only if it already said "committed" before the hosts were asked, and no
+//!   host had an undecided transaction of that session. Every participant had prepared the commit
+//!   before it was asked. So every participant has also decided the commit, and none will ask for
+//!   its outcome.
+//! - The two rules above need an answer from every host, so nothing is dropped while a host is
+//!   away. If a host still needs a session's records, or does not answer, the collector asks only
+//!   that host about the session until its answer changes.
+//! - The worker may have left the id of a commit with another process. So a host logs the time
+//!   before which its records may be missing, and `resolve` then says "forgotten" where it would
+//!   have said "not applied".
+//! - A delayed message can enrol a session that is gone, at a host that has already said that the
+//!   session is not enrolled. So an enrolment does not by itself prove that the session's records
+//!   were kept. To tell the cases apart, a host moves its clock past the times at which the commits
+//!   were born before it answers. An enrolment that is older than a commit was therefore present
+//!   whenever the hosts were asked about that commit, and `resolve` relies only on such an
+//!   enrolment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,7 +52,8 @@ impl Default for Retention {
 /// One host's old records. Losing this state only means that they are kept for longer.
 #[derive(Default)]
 pub struct Orphans {
-    /// The records that there were a period ago, of sessions that are not enrolled here.
+    /// The commits that this host had records of a period ago, and whose sessions are not enrolled
+    /// here.
     seen: FxHashSet<TxId>,
     sessions: BTreeMap<SessionId, Orphan>,
     /// The epoch of the map whose hosts are being asked.

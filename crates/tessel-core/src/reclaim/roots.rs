@@ -3,8 +3,8 @@
 //! - A connection whose gateway does not answer, or no longer knows it, is *silent*.
 //! - Sponsors answer for their sessions, or name the connections whose gateways have to be asked.
 //! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's
-//!   declaration. So some nodes on the machine of each unheard connection are also asked, and they
-//!   look for its process.
+//!   declaration. A connection is *unheard* if it is silent, closed, or has sent nothing for a long
+//!   time. Some nodes on the machine of each unheard connection are asked to look for its process.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +23,7 @@ use crate::state::VarSet;
 /// How many nodes are asked whether an unheard connection's process is gone.
 const INSPECTORS: usize = 3;
 
-/// Bitmaps that have come from several nodes.
+/// A set of variables, built up from the bitmaps that several nodes have sent.
 #[derive(Default)]
 pub struct Union(FxHashMap<Block, u64>);
 
@@ -52,8 +52,8 @@ pub enum Absentee {
     Session(SessionId),
 }
 
-/// Which host is asking, and in which period. Each host starts at its own home, so that no node is
-/// asked by every host.
+/// Which host is asking, and in which period. These decide which nodes are asked first, so that all
+/// the hosts do not ask the same node at once.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     pub host: HostId,
@@ -139,7 +139,8 @@ impl RootSet {
         }
     }
 
-    /// What a host with these enrolments is to be told as it validates.
+    /// Which of a host's enrolments have ended or are silent. The collection tells the host this
+    /// when it asks it to validate.
     pub fn missing_from(&self, enrolled: &Enrolled) -> Missing {
         let sessions = |status| {
             let holders = enrolled.holders.iter().map(|(holder, _)| holder);
@@ -229,13 +230,15 @@ impl RootSet {
         if self.ended.contains(&holder.session) { Some(Status::Ended) } else { status }
     }
 
-    /// An operator can give nodes other machine names. So if no node has this name, any node may be
-    /// on that machine.
+    /// A few nodes to ask whether a process on `machine` is gone. If no node has that machine name,
+    /// any node may be on the machine, because an operator can give a node another name with
+    /// `--machine`.
     fn inspectors(&self, machine: &str, gateway: NodeId) -> Vec<NodeId> {
         let is_named = self.map.members.values().any(|member| member.machine == machine);
         let nodes = self.map.members.iter().filter(|(_, it)| it.machine == machine || !is_named);
         let mut nodes: Vec<_> = nodes.map(|(&node, _)| node).filter(|&it| it != gateway).collect();
-        // The proof comes with a node's next answer, so each node is asked twice in a row.
+        // A node looks for the process only after it has been asked, and reports the result in its
+        // next answer. So the same nodes are asked in two periods running.
         let first =
             (self.turn.host.0 as usize + self.turn.period / 2) * INSPECTORS % nodes.len().max(1);
         nodes.rotate_left(first);

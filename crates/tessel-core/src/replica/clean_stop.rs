@@ -1,10 +1,10 @@
 //! Stopping cleanly, so that the next start need not wait for every other replica.
 //!
 //! A restarted replica asks all the others because it may have promised something to any of them
-//! (`rejoin`). One that stops cleanly can say what it has promised. It falls silent, and leaves a
-//! **stop note** of its term and the end of its log with one other voter, the **custodian**. The
-//! custodian hands the note to the next incarnation that asks, and that incarnation needs no other
-//! answer.
+//! (`rejoin`). A replica that stops cleanly can say what it has promised. It stops voting and
+//! acknowledging entries, and leaves a **stop note** with one other voter, the **custodian**. The
+//! note has the replica's term and the end of its log. The custodian hands the note to the next
+//! incarnation that asks, and that incarnation needs no other answer.
 //!
 //! ```text
 //! stopping replica          other voters
@@ -17,25 +17,32 @@
 //!   │◄─────── Answer, and note│
 //! ```
 //!
-//! The note does not say that the disk is new. It says what the disk should hold, so an old or
-//! empty disk takes on the note's term and backs no log that ends before the note's. That is safe
-//! if **the note covers every vote and acknowledgement that the replica has ever given**:
+//! The note does not prove that the restarted replica's disk is up to date. It says what that disk
+//! should hold. So a replica with an old or empty disk takes on the note's term, and votes for no
+//! candidate whose log ends before the note's. That is safe if **the note covers every vote and
+//! acknowledgement that the replica has ever given**:
 //!
-//! 1. It covers the incarnations before its writer, since only a replica that has caught up writes
-//!    one.
-//! 2. It covers its writer, which takes no part once it has chosen a custodian.
-//! 3. No other incarnation has taken part since. The first to do so must have been answered by the
-//!    custodian: for the note, of which there is only one, or else as one of all the replicas. The
-//!    custodian gives the note only to the first incarnation that it meets after the writer, and
-//!    takes no note from an incarnation once it has met a later one (`peers`). It has the note only
-//!    in memory, so no old disk of its own can bring a used note back.
+//! 1. The note covers the incarnations before the one that wrote it (its *writer*), since a replica
+//!    writes a note only after it has caught up.
+//! 2. The note covers its writer, which neither votes nor acknowledges once it has chosen a
+//!    custodian.
+//! 3. No other incarnation has taken part since. Before an incarnation takes part, it needs either
+//!    the note or an answer from all the other replicas. Either way the custodian must have
+//!    answered it, since a note has only one custodian. The custodian gives the note only to the
+//!    first incarnation that it meets after the writer, and takes no note from an incarnation once
+//!    it has met a later one (`peers`). The custodian keeps the note only in memory, so restarting
+//!    the custodian on an old disk cannot bring a used note back.
 //!
-//! Step 3 needs the custodian to be among "all the replicas" still, and a replica is not told when
-//! it is removed. But of three voters or fewer, the others cannot commit a change of configuration
-//! without the custodian or the writer. So the custodian hands the note over only if it has caught
-//! up, its last two configurations are that small and have both as voters, and the writer's last
-//! was one of those two. Then every committed configuration is in the custodian's log, and the
-//! newest names the custodian.
+//! Step 3 assumes that the custodian is still one of the host's replicas, but a replica is not told
+//! when it is removed. However, with three voters or fewer, no change of configuration can be
+//! committed without the custodian or the writer. So the custodian hands the note over only if all
+//! of these hold:
+//!
+//! The custodian has caught up. Its last two configurations each have at most three voters, among
+//! them both the custodian and the writer. The writer's last configuration was one of those two.
+//!
+//! Then every committed configuration is in the custodian's log, and the newest names the
+//! custodian.
 //!
 //! A note that is lost or withheld costs only time: the replica waits for everyone, as after a
 //! crash.
@@ -57,7 +64,8 @@ const MAX_VOTERS: usize = 3;
 pub enum Stage {
     #[default]
     Running,
-    /// These voters may yet offer to keep its note. If none is left, it stops without one.
+    /// These voters may yet offer to keep the replica's note. If no voter is left, the replica
+    /// stops without leaving a note.
     Seeking(BTreeSet<NodeId>),
     /// It has chosen its custodian, and takes no further part.
     Leaving { custodian: NodeId, is_sent: bool },
@@ -115,7 +123,8 @@ impl Replica {
         }
     }
 
-    /// `node` has said all that it will about this replica's note, or has died.
+    /// Stops waiting for `node`, which has declined this replica's note, has confirmed that it
+    /// keeps the note, or has died.
     pub(super) fn stop_waiting_for_custodian(&mut self, node: NodeId) {
         match &mut self.stop_stage {
             Stage::Seeking(candidates) => _ = candidates.remove(&node),
@@ -137,8 +146,8 @@ impl Replica {
         }
     }
 
-    /// The note waits for the disk, or a replica that kept its disk could come back short of its
-    /// own note.
+    /// Sends the note once the log is flushed. If the note went sooner, a replica that kept its
+    /// disk could restart with a log that ends before its own note does.
     pub(super) fn send_note_if_flushed(&mut self) {
         if let Stage::Leaving { custodian, is_sent: false } = self.stop_stage
             && self.is_flushed()
@@ -148,7 +157,8 @@ impl Replica {
         }
     }
 
-    /// The note that `node` left here, if the incarnation of it that is asking may go by it.
+    /// The note that `node` left here, if the incarnation of `node` that is now asking may rely on
+    /// it.
     pub(super) fn note_for(&self, node: NodeId) -> Option<StopNote> {
         let note = self.peers.claimed_note(node)?;
         let is_current = self.last_configurations().iter().any(|it| it.at == note.configuration);

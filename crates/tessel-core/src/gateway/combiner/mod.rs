@@ -1,10 +1,10 @@
 //! Flat combining for hot variables and queues. The combiner passes a hot key from one of this
 //! node's calls to the next without a round trip to its host.
 //!
-//! A call that expects to need only one round of reads queues for its locks like any other, and is
-//! also listed here among the [waiting] calls. It is a rerun that rewrites a value, or a consumer
-//! that pops a queue. When such a call is granted its locks and enough others want the same keys,
-//! they run as one **batch**:
+//! Two sorts of call can be combined, if they expect to need only one round of reads: a rerun that
+//! rewrites a value, and a consumer that pops a queue. Such a call queues for its locks like any
+//! other, and is also listed here among the [waiting] calls. When one of them is granted its locks,
+//! and enough others want the same keys, they all run as one **batch**:
 //!
 //! 1. The batch locks all their keys, with a priority just ahead of that call's, and reads a
 //!    [snapshot].
@@ -18,7 +18,8 @@
 //! - A call stays in the hosts' wait queues until the combiner answers it, so it loses nothing if a
 //!   batch leaves it out. A call that is too slow for a batch, or keeps failing in batches, runs
 //!   alone from then on.
-//! - Where many keys are hot, each has its own batches, which a [`Scope`] keeps apart.
+//! - Where many keys are hot, each key has its own batches. A batch's [`Scope`] keeps it from
+//!   waiting for another hot key.
 //! - A batch lasts only a short time, and no worker can lengthen that.
 
 mod snapshot;
@@ -63,7 +64,7 @@ pub struct Finished {
     /// The priority under which it holds locks, and the hosts at which it may hold them.
     pub priority: Priority,
     pub locked: Vec<HostId>,
-    /// The calls that it answered, and whose commits did not come in time.
+    /// The calls that the batch answered, but whose commits did not arrive before it ended.
     pub too_slow: Vec<Priority>,
 }
 
@@ -148,7 +149,8 @@ pub struct Combiner {
     due: VecDeque<(Priority, Batch)>,
     /// For each call whose body is running in a batch, that batch.
     batch_of: FxHashMap<Priority, Priority>,
-    /// Each batch has its own session, whose secret no worker can guess.
+    /// The secret of the latest batch's session. Each batch has a session of its own, and no worker
+    /// can guess its secret.
     last_secret: Secret,
     times: BatchTimes,
     events: VecDeque<Event>,
@@ -380,8 +382,8 @@ impl Combiner {
             Stage::Reading(Reading { parts, .. }) => {
                 for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
                     transport.cancel(request);
-                    // No batch waits long enough to find out that a host is down, so the gateway
-                    // probes it.
+                    // A batch gives up sooner than the failure detector would suspect the host. So
+                    // probe the host, or the gateway might never find out that it is down.
                     transport.sound_out(host, now);
                 }
                 Default::default()

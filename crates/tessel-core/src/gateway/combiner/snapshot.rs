@@ -76,8 +76,9 @@ impl Snapshot {
         self.read.contains_key(&key)
     }
 
-    /// Answers a call's queries, unless the snapshot cannot answer one of their asks. It leaves
-    /// speculative takes unanswered, as a host would once it had found an item.
+    /// Answers a call's queries, unless the snapshot cannot answer one of their asks. A speculative
+    /// take (a request for an item of a later `or_else` branch) gets no answer. A host does the
+    /// same once it has found an item for an earlier branch.
     pub fn answer(&self, queries: &[(HostId, Query)]) -> Option<Vec<Answer>> {
         let answer = |(host, query): &(HostId, Query)| {
             let asks = query.asks().iter().take_while(|ask| ask.want != Want::SpeculativeTake);
@@ -123,8 +124,9 @@ impl Snapshot {
     }
 
     /// Whether a write sets the value that the snapshot has read, and that no member has changed.
-    /// Later members are not given a speculative answer for it. They could not park on that answer,
-    /// and would so be rerun by a write of the same bytes.
+    /// Such a write must not make later members' answers speculative. A call cannot park on a
+    /// speculative answer, so it would have to rerun, and P4 promises that a write of the same
+    /// bytes reruns no call.
     fn changes_nothing(&self, write: &Write) -> bool {
         matches!((write, self.found(write.cell())), (Write::Set(_, new), Some(Found::Value(old))) if new == old)
             && !self.changes.contains_key(&write.cell())

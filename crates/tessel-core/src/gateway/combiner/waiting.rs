@@ -11,14 +11,16 @@ use crate::gateway::ids::Caller;
 
 /// The most calls in one batch.
 const MAX_CALLS: usize = 256;
-/// A key is the cluster's bottleneck if one in this many of the waiting multi-host calls writes it.
+/// A key counts as the cluster's bottleneck if it is written by at least one in this many of the
+/// waiting calls that span hosts.
 const BOTTLENECK_IS_ONE_IN: usize = 4;
 
 /// Which calls a batch takes, and which keys it waits for.
 #[derive(Clone, Debug)]
 pub enum Scope {
     /// One key is the cluster's bottleneck. The batch takes every call that is linked to its first
-    /// call by written keys. It waits for every key, or takes the key from a younger call.
+    /// call by written keys. The batch needs every key: it waits for a key that an older call has
+    /// locked, and takes a lock away from a younger call.
     All,
     /// Other keys may be as hot, and have batches of their own. The batch takes only the calls that
     /// write one of these keys, which are its first call's. It drops a call that needs some other
@@ -247,7 +249,8 @@ impl WaitingCalls {
     }
 }
 
-/// One question about a key, whose answer serves all these asks when they run one after another.
+/// Merges several calls' asks about one key into a single ask. Its answer must be enough to serve
+/// all those calls, one after another.
 fn merge(asks: &[&Ask]) -> Want {
     let (mut items, mut is_exact, mut bounds, mut locks) = (0, false, None, Access::empty());
     for ask in asks {

@@ -142,7 +142,9 @@ impl Coordinator {
         let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
         let proposal =
             |(_, part)| Proposal { id, priority, hosts: hosts.to_vec(), part, members: Vec::new() };
-        // A timer that the commit arms becomes a root, so what it writes to counts as well.
+        // Report every variable that a part which stores references uses, and not only those
+        // references. The part may arm a timer, which makes the timer a root for garbage
+        // collection.
         let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
         let refs = storing.flat_map(|(_, part)| part.used()).collect();
         let proposals = parts.into_iter().map(proposal).collect();

@@ -24,7 +24,8 @@ impl Coordinator {
     }
 
     /// Asks the replicas of each participant that seems to be down to recover the transaction too.
-    /// If only a link is down, they can reach it, and the intents need not outlast the fault.
+    /// If only this gateway's link is down, those replicas' gateways can still reach the
+    /// participant, so its intents are cleared without waiting for the link.
     pub fn seek_help(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         let is_due = |round: &&mut Round| round.seek_help_at <= now;
         let Some(round) = self.rounds.get_mut(&id).filter(is_due) else { return };

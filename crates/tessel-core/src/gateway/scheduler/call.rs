@@ -1,13 +1,15 @@
 //! The scheduler's record of one call.
 //!
-//! Workers are not trusted to say how much time a call needs. Its lease terms start short, and grow
-//! only after the gateway has seen the call overrun them.
+//! Workers are not trusted to say how much time a call needs. So a call may keep its locks only
+//! within two time limits, its **lease terms**. Both start short, and grow only after the gateway
+//! has seen the call overrun them.
 //!
 //! - The call keeps its locks through any silence of its worker shorter than its **idle timeout**.
 //!   An attempt that fails after longer than that may have lost its locks, so the timeout doubles.
 //!   No machine or link is therefore too slow to commit.
-//! - The call may work with locks for its **hold limit**. It then loses its locks and its age, and
-//!   the limit quadruples. So any body that ends can commit, and other calls go first meanwhile.
+//! - The call may work with locks for its **hold limit**. After that the call loses its locks and
+//!   gets a new, young priority, and the limit quadruples. So any body that ends can commit, and
+//!   other calls go first meanwhile.
 
 use std::time::Duration;
 

@@ -4,8 +4,9 @@
 //! need no renewal. The gateway releases the locks of a worker that is paused or dead, and those of
 //! a body that never ends. How soon depends on the call's [lease terms](super::call).
 //!
-//! A host asks about any lock that it has kept for long. The gateway then releases it if its call
-//! is gone, in case an earlier release was lost, or if the call is waiting for a host that is down.
+//! A host asks the gateway about any lock that has been held for a long time. The gateway releases
+//! that lock in two cases: its call is gone, so an earlier release must have been lost, or its call
+//! is waiting for a host that is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -6,8 +6,10 @@
 //!
 //! - A priority that is new to the gateway has its age capped at [`timing::MAX_CLAIMED_AGE`]. So a
 //!   call that has waited that long is ahead of every forged priority that is yet to come.
-//! - A first attempt takes no locks, and may be slow. If its priority was acceptable when a request
-//!   started, it stays acceptable for a while after the answer, but for one call only.
+//! - A first attempt takes no locks, and may be slow. So if a call's priority was young enough when
+//!   one of its requests started, the gateway still accepts that priority for a while after the
+//!   answer. The gateway does so only once, so that a worker cannot reuse an old priority for other
+//!   calls.
 //! - Any age is accepted just after a restart or a failover, which no worker can cause. Workers
 //!   then move between nodes, and would otherwise lose their places in the wait queues.
 
@@ -23,11 +25,12 @@ use crate::{Clock, Time, timing};
 pub enum Occasion {
     /// The call reads, or asks for its first lock.
     Read,
-    /// The call commits without holding any lock. With its claimed age it would pass the read
-    /// barriers that hosts raised while it waited to be sent.
+    /// The call commits without holding any lock. It gets a new priority, because with its claimed
+    /// age it would pass the read barriers that hosts raised while the commit waited to be sent.
     Commit,
-    /// The call has been woken. Its claimed priority was drawn when it parked, and with that age it
-    /// would take the items reserved for calls that are about to commit.
+    /// The call has been woken. It gets a new priority, because the one that it claims dates from
+    /// when it parked. With that age it would take away the items that are reserved for calls about
+    /// to commit.
     Wake,
     /// The call has overrun its hold limit, and goes to the back of every wait queue.
     Overrun,

@@ -1,8 +1,9 @@
 //! Exponential backoff for a call that keeps losing its locks. The wait is called a **respite**.
 //!
-//! Older calls release their quiet keys while they wait in a long queue (see `reads/straddle.rs`),
-//! and take them again one after another. A younger call on those keys could lose an attempt to
-//! each of them. So its reruns are spaced out while that queue drains. It keeps its priority.
+//! While a call waits in a long queue for a busy key, it releases its locks on its other keys (see
+//! `reads/straddle.rs`), and takes them again when it reaches the front. A younger call that uses
+//! one of those other keys could lose an attempt to every call in that queue. So the gateway spaces
+//! out the younger call's reruns while the queue drains. The call keeps its priority meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +17,8 @@ use crate::{Time, timing};
 const FROM_ATTEMPT: u32 = 8;
 const MAX_DOUBLINGS: u32 = 6;
 
-/// The requests that are waiting out a respite. They are open, so the limits on connections bound
-/// them.
+/// The requests that are waiting out a respite. Each counts towards its connection's limit on open
+/// requests, which bounds their number.
 #[derive(Clone, Debug, Default)]
 pub struct Respites(BTreeMap<(Time, Caller), Request>);
 

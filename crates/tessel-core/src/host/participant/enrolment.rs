@@ -3,10 +3,13 @@
 //!
 //! - A connection is enrolled *directly*, or the host lists its *sponsors*. The host keeps nothing for a
 //!   sponsored connection unless a collection finds it silent.
-//! - A registration is accepted only if this leader issued it, under the current direct enrolment,
-//!   and only if every collection that has been validated since then heard from its gateway.
-//! - A *firm* registration needs no such word. A commit that has been refused twice takes one, so it gets
-//!   through however slow it is. The collections that miss it keep everything that it could store.
+//! - A *registration* is a timestamp that the leader gives to a connection as it enrols, and that a
+//!   commit must carry to store a reference. The leader accepts a registration only if it issued it
+//!   under the current direct enrolment, and every collection that has been validated since then
+//!   heard from the connection's gateway.
+//! - A *firm* registration stays valid even if a collection did not hear from the gateway. That
+//!   collection instead keeps everything that the commit could store. A commit takes a firm
+//!   registration after it has been refused twice, so it gets through however slow it is.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,7 +23,8 @@ use super::Participant;
 use crate::host::Step;
 use crate::rules::Rule;
 
-/// How many firm registrations a connection can have. Any older one is like an ordinary one.
+/// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
+/// ordinary registration can.
 const MAX_FIRM: usize = 256;
 
 /// What this leader knows of the enrolments, besides what is logged.
@@ -38,7 +42,8 @@ pub struct Enrolments {
 
 #[derive(Clone, Copy, Debug)]
 struct Direct {
-    /// How many snapshots had been taken when it enrolled. Their collections do not know of it.
+    /// How many snapshots had been taken when the connection enrolled. The collections that took
+    /// those snapshots do not know of the connection.
     snapshots_before: u64,
     /// A registration from before this timestamp has been revoked, or is of an earlier enrolment.
     since: Timestamp,

@@ -1,10 +1,14 @@
 //! Purging the tombstones of tables, so that a map frees what is removed from it.
 //!
-//! A purged value is as if it had never been written, so its version goes back to the version with
-//! which its table was created. A commit that relies on that version relies only on the value being
-//! empty, which is all that it saw. But a validity interval claims that the value stayed empty, and
-//! that is known only since the table's last purge. Gateways are told of purges too, so that they
-//! can [check](crate::gateway) what parked calls saw.
+//! A table is the shape that stores a map, and a **tombstone** is an element that has been emptied
+//! but still has the version of that change.
+//!
+//! Purging an element resets its version to the one with which its table was created, as if it had
+//! never been written. That is safe for a commit: one that read this version saw only that the
+//! element was empty, and the element is empty again. A validity interval claims more, namely that
+//! the element *stayed* empty, and the host knows that only for the time since the table's last
+//! purge. Gateways are told of purges too, so that they can [check](crate::gateway) what parked
+//! calls saw.
 //!
 //! A call that is parked on an empty value must learn whether that very value has changed, however long
 //! the call is cut off. So its gateway has the host log a **pin**, which keeps that value's own version
@@ -42,7 +46,8 @@ pub struct Purger {
     rounds: VecDeque<Timestamp>,
     kept_rounds: usize,
     next_round: Time,
-    /// The tables that this round has yet to finish, and the latest version that it purges.
+    /// The tables that this round has yet to finish. The round purges the tombstones whose versions
+    /// are at most `through`.
     unfinished: Vec<VarId>,
     through: Timestamp,
     last_slice: Position,
@@ -116,7 +121,8 @@ impl Purger {
     }
 }
 
-/// The mutations that drop each pin whose value has changed since, to become one of these tombstones.
+/// The mutations that drop the outdated pins on these tombstones. A pin is outdated if its element
+/// has changed since the pin was set.
 fn outdated_pins(table: VarId, tombstones: &[(Timestamp, u64)], state: &State) -> Vec<Mutation> {
     let outdated = |&(version, index): &(Timestamp, u64)| {
         let pins = state.pins_on(table.at(index));
@@ -139,7 +145,8 @@ pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
 }
 
 impl Participant {
-    /// Sets and drops pins. Only an enrolled session may have any, since only its end will be noticed.
+    /// Sets and drops pins. Only a session that is enrolled here may have pins, because the host
+    /// would not learn when any other session ends, and could never drop them.
     pub fn pin(&mut self, asker: Asker, pins: &[Pin], step: &mut Step) {
         if !wake_dormant(pins.iter().filter(|it| it.is_wanted).map(|it| it.key.var), step) {
             return self.outbox.now(asker, Reply::Busy);
@@ -174,8 +181,8 @@ impl Participant {
     pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
         let table = (key.index != 0).then(|| view.state.table(key.var)).flatten();
         let Some(table) = table.filter(|_| Rule::EmptySincePurge.kept()) else { return version };
-        // Start the interval later than is necessary, so that the reader can finish, or set a pin,
-        // before a purge passes its start.
+        // An interval that began long ago could be overtaken by the very next purge. So start it a
+        // few rounds ago at the earliest, which gives the reader time to finish or to set a pin.
         let recent = self.purger.rounds.iter().nth_back(ROUNDS / 2).copied();
         let recent = recent.filter(|_| table.has_tombstones() && table.is_empty(key.index));
         table.purged(key.index).into_iter().chain(recent).fold(version, Timestamp::max)

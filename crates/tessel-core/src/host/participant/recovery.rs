@@ -64,8 +64,8 @@ impl Participant {
             {
                 let (id, hosts) = (prepared.proposal.id, prepared.proposal.hosts.clone());
                 self.outbox.now(Asker::unprompted(node), Reply::Undecided(id, hosts));
-                // A gateway does not say when it abandons a request, so deferred requests would
-                // pile up unless they were handed back.
+                // Hand back the requests that are waiting for a batch's outcome. A gateway does not
+                // say when it abandons a request, so they would otherwise pile up.
                 self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
             }
         }

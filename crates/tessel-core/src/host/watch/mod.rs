@@ -1,8 +1,9 @@
 //! Telling gateways that keys have changed.
 //!
 //! A watch fires once, when the key's next change is durable. The [`News`] of it is kept until the
-//! gateway acknowledges it, and sent again if the link breaks. Watches end with the leader. The log records only which nodes are
-//! subscribers, so that the next leader can announce itself to them and they can watch again.
+//! gateway acknowledges it, and sent again if the link breaks. Watches are only in the leader's
+//! memory, so a change of leader ends them. The log records only which nodes are subscribers, so
+//! that the next leader can announce itself to them and they can watch again.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
 //! - No change is reported before it is certain, and no version before it is durable.
@@ -146,11 +147,13 @@ impl Watches {
         self.reply_with_versions(asker, versions, is_new, step, participant);
     }
 
-    /// Makes news of each version that is not yet durable, to be sent as soon as it is. The reply waits
-    /// for the whole log, and so for the large entries that came after the version's own.
+    /// Sends a new watcher each of these versions as news, as soon as that version is durable. The
+    /// reply to the watch would be too late: it waits for the whole log, including any large
+    /// entries that were logged after the version.
     ///
-    /// The version's own entry may be large too. So the key's durable version goes ahead as well, and
-    /// then that of its next change.
+    /// The version's own entry may be large too. So two earlier versions of the key are also sent,
+    /// each as soon as it is durable: the version that is durable now, and the one that replaced
+    /// it.
     fn announce_when_durable(
         &mut self,
         node: NodeId,
@@ -186,8 +189,9 @@ impl Watches {
     /// Replies once these versions and the node's subscription to this host are durable. If that means
     /// waiting for the log, which may hold large entries, the versions that are durable go ahead as news.
     ///
-    /// Only a request that `is_new` makes news. News has the gateway repeat what a broken link lost, so
-    /// on a link that kept breaking, each repeat would otherwise cause more.
+    /// Only a request that `is_new` makes news, and a repeated one does not. When a gateway gets
+    /// news, it repeats the requests that a broken link lost. So on a link that kept breaking, each
+    /// repeat would otherwise cause more repeats.
     fn reply_with_versions(
         &mut self,
         asker: Asker,
@@ -231,10 +235,12 @@ impl Watches {
         }
     }
 
-    /// Tells watchers at once which of these keys a decision has changed from these durable versions.
+    /// Tells watchers that a commit has changed some keys, without waiting for its decision to be
+    /// durable here. `before` has each key's durable version from before the commit.
     ///
-    /// The commit will happen whatever becomes of this leader, since every vote for it is durable. But
-    /// the next leader may give it another version. So the news has only the least that it could be.
+    /// The commit will happen whatever becomes of this leader, since every vote for it is durable.
+    /// But the next leader may give it another version. So the news carries the lowest version that
+    /// the commit could have, which is one above the old version.
     pub fn foretell(&mut self, before: Vec<(Key, Timestamp)>, began: Option<Time>, step: &Step) {
         let mut news = BTreeMap::<NodeId, Vec<Fired>>::new();
         for (key, old) in before {
@@ -310,9 +316,9 @@ impl Watches {
         }
     }
 
-    /// Sends news again to each subscriber that is up and may have missed it. Very old news is sent
-    /// again too, because an acknowledgement can be turned away while the leadership is being
-    /// transferred.
+    /// Sends news again to each subscriber that is up and may have missed it. News that has long
+    /// been unacknowledged is sent again too, because a leader may refuse an acknowledgement while
+    /// it is transferring its leadership.
     fn check_subscribers(&mut self, detector: &mut Detector, now: Time) {
         if self.check_at.take_if(|at| *at <= now).is_none() {
             return;
@@ -477,7 +483,8 @@ impl Watches {
     }
 }
 
-/// The same change, as news that names no watch and so ends none.
+/// Removes the watch's id from a change. The gateway then learns the version, but does not take any
+/// of its watches to have fired.
 fn unnamed(change: Change) -> Change {
     Change { watch: RequestId::default(), stands: false, ..change }
 }

@@ -18,7 +18,8 @@ use crate::{Time, timing};
 struct Rotation {
     /// The subscriptions, in the order in which they get offers.
     nodes: VecDeque<Asker>,
-    /// How many subscriptions, from the first, have had no offer since the last change.
+    /// How many subscriptions at the front of `nodes` have had no offer since the bag or queue last
+    /// changed.
     unoffered: usize,
     /// The number of items as of that change.
     items: usize,
@@ -113,7 +114,8 @@ impl Offers {
         self.reviews.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
-    /// Schedules the key's next review, unless there is nothing to offer or no one to offer it to.
+    /// Schedules the key's next *review*, at which items that are still free are offered again.
+    /// Does not schedule one if there is no item, or no subscriber is left to offer it to.
     fn schedule_review(&mut self, key: Key, at: Time) {
         let rotation = self.rotations.get_mut(&key).expect("a review is of a rotation");
         let at = (rotation.items > 0 && rotation.unoffered > 0).then_some(at);

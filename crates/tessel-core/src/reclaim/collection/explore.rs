@@ -6,8 +6,9 @@ use tessel_wire::reclaim::{Examined, Questions};
 use super::Collection;
 use crate::reclaim::graph::Index;
 
-/// For this many steps from the suspects, a variable's references are followed only once it is known
-/// to have no name. That keeps a large named structure out of the scope of a suspect that refers to it.
+/// Within this many references of a suspect, a variable's own references are followed only once
+/// every host has confirmed that the variable has no name. Otherwise a suspect that refers to a
+/// large named structure would bring all of that structure into scope.
 const CAUTIOUS_DEPTH: u32 = 3;
 
 impl Collection {
@@ -62,7 +63,8 @@ impl Collection {
         }
     }
 
-    /// Follows one edge of a vertex, or asks for its next page if that was the last.
+    /// Follows one edge of a vertex. If no edge is left, asks the variable's host for the next page
+    /// of its references.
     fn follow(&mut self, index: Index, edge: usize) {
         let vertex = &self.graph[index];
         let to = vertex.edges.get(edge).copied();

@@ -9,7 +9,8 @@ use crate::reclaim::graph::{Index, Mark, Vertex};
 use crate::reclaim::roots::{Absentee, RootSet, Turn};
 use crate::rules::Rule;
 
-/// The most variables that one collection hands on to the next. Their referrers' hosts suspect the rest.
+/// The most variables that one collection hands on to the next as its starting points. Any others
+/// are not lost: deleting a variable makes its host suspect all that it referred to.
 const MAX_FRONTIER: usize = 1024;
 
 impl Collection {
@@ -31,8 +32,9 @@ impl Collection {
         1
     }
 
-    /// Whether the commit that creates it may have been undecided at its host's snapshot. What it will
-    /// refer to is unknown, and may close a cycle that makes no further suspect.
+    /// Whether the variable is missing from its host's snapshot only because the commit that
+    /// creates it was not yet decided. The collection cannot know what that variable will refer to,
+    /// and its references may close a cycle without making another suspect.
     fn is_unborn(&self, vertex: &Vertex) -> bool {
         vertex.residence == Some(Residence::Gone) && self.used.contains(vertex.var)
     }
@@ -78,7 +80,8 @@ impl Collection {
         }
     }
 
-    /// The mark that a variable has by being held, being used, or being known to an absentee.
+    /// The mark that a variable gets because a worker holds it, a transaction used it during the
+    /// collection, or an [`Absentee`] may have a reference to it.
     fn root_mark(&self, index: Index) -> Mark {
         let vertex = &self.graph[index];
         let var = vertex.var;
@@ -95,7 +98,8 @@ impl Collection {
     fn judge(&mut self, index: Index) {
         let vertex = &self.graph[index];
         let Some(residence) = vertex.residence else { return };
-        // What a lost host said may never have been committed.
+        // A lost host has not validated its snapshot, so that snapshot may show changes that were
+        // never committed.
         let is_certain = self
             .graph
             .hosts(index)
@@ -105,7 +109,8 @@ impl Collection {
             (Residence::Gone, _) => is_certain && !self.is_unborn(vertex),
             _ if vertex.is_harmless() => is_certain,
             (Residence::Live, _) if vertex.is_named => is_certain,
-            // A reference from outside may come from the suspect's own cycle, unless the scope is closed.
+            // If the scope lacks something that the suspect leads to, a reference from outside the
+            // scope may be part of the suspect's own cycle.
             (Residence::Live, Mark::Stored) => self.is_closed && !self.is_interrupted,
             _ => false,
         } && vertex.is_suspect;

@@ -25,7 +25,8 @@ use crate::state::VarSet;
 /// Commits wait while a slice runs, so slices start at this many variables, and grow with the scope.
 const MIN_SLICE: usize = 64;
 const MAX_SLICE: usize = 1024;
-/// A pass over the graph does this many vertices in the time that reading one takes.
+/// Visiting a vertex in a pass over the graph is this many times cheaper than reading a variable
+/// from its host.
 const PASS_SPEED: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +40,8 @@ enum Stage {
     Validate,
     Judge,
     Sweep,
-    /// Deleting a variable makes suspects of all that it referred to, garbage included.
+    /// Clears the suspects that `Sweep` made needlessly. Deleting a variable makes suspects of all
+    /// that it referred to, even of variables that the same sweep deleted.
     Forget,
     Done,
 }
@@ -61,7 +63,8 @@ pub struct Collection {
     pub scope: usize,
     /// How many of those have been found to be garbage, or cleared of suspicion.
     pub settled: usize,
-    /// Whether it does the largest slices from the start.
+    /// Whether the collector is behind, so that the collection works in its largest slices from the
+    /// start.
     pub is_hurried: bool,
     /// Whether the budget left out a suspect, or something that a suspect leads to.
     pub is_partial: bool,
@@ -69,27 +72,30 @@ pub struct Collection {
     is_closed: bool,
     /// Whether a host was lost after it had responded.
     pub is_interrupted: bool,
-    /// Vertices in scope that have just been described, that wait for their counts, and whose edges
-    /// are to be followed from the given one on.
+    /// Three queues of vertices in scope. `described` has those that their hosts have just
+    /// described. `deferred` has those that wait for other hosts' counts. `expanding` has those
+    /// whose edges are being followed, each with its next edge.
     described: VecDeque<Index>,
     deferred: Vec<Index>,
     expanding: VecDeque<(Index, usize)>,
     depth: u32,
-    /// Where the large variables go on.
+    /// For each variable that has been read only in part, the offset of its next page.
     next_pages: BTreeMap<Index, u64>,
     /// How far the pass of this stage has come.
     cursor: Index,
     pub roots: RootSet,
     used: Union,
     clock: Timestamp,
-    /// The suspects that are known to be no garbage, or to be gone.
+    /// The suspects that have been shown not to be garbage, or to be deleted already.
     pub cleared: Vec<VarId>,
-    /// Some of what its garbage referred to, and was perhaps kept only for lack of examining.
+    /// Some variables that the deleted garbage referred to, and that may have been kept only
+    /// because this collection did not examine them fully. The next collection starts from these.
     pub frontier: Vec<VarId>,
 }
 
 impl Collection {
-    /// `seeds` are the `suspects` to examine. Each costs a little to produce, and some are left out.
+    /// `seeds` are the `suspects` to examine. The iterator is lazy, and yields `None` for a suspect
+    /// that it skips, so that skipping counts as work too.
     pub fn new(
         id: CollectionId,
         map: Arc<ClusterMap>,
@@ -159,7 +165,8 @@ impl Collection {
             };
             effort = effort.saturating_sub(spent);
         }
-        // The hosts can work while the node rests.
+        // Send requests before the slice ends, so that the hosts work on them while this collector
+        // rests.
         self.ask_hosts(self.slice(), exchange);
         true
     }

@@ -1,7 +1,8 @@
 //! One host's part in a collection: what it has said, and what it is yet to be asked.
 //!
-//! A long list costs no round trip for each link. When a host is asked about a few variables time
-//! after time, it is asked for more and more of their neighbours too.
+//! Following a long linked list would cost a round trip for each link. So when a collection keeps
+//! asking a host about only a few variables, it also asks for more and more of their *neighbours*,
+//! the variables with the nearest ids.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,22 +17,26 @@ const ROUNDS_BEFORE_PREFETCH: u32 = 4;
 
 #[derive(Default)]
 pub struct Peer {
-    /// What it is yet to be asked to describe, each from a place in the variable, and to count.
+    /// The vertices that the host is yet to be asked to describe, each with the offset to start
+    /// from. `count` has the vertices that it is yet to be asked to count its references to.
     pub describe: VecDeque<(Index, u64)>,
     pub count: VecDeque<Index>,
-    /// The vertices whose counts it is being asked for. Nothing if it has no request outstanding.
+    /// The vertices whose counts the outstanding request asks for. This is `None` exactly when no
+    /// request to the host is outstanding.
     pub counting: Option<Vec<Index>>,
     small_rounds: u32,
     last_described: Option<VarId>,
     pub snapshot: Option<RequestId>,
     pub enrolled: Enrolled,
     pub is_lost: bool,
-    /// The least marks of the variables that it may refer to, each for those born up to a timestamp.
+    /// What must be kept for the sake of absentees. A variable that this host may refer to gets at
+    /// least each mark here, if it was born no later than that mark's timestamp.
     pub horizons: BTreeMap<Mark, Timestamp>,
     pub free: VecDeque<VarId>,
     pub spill: VecDeque<VarId>,
     pub load: VecDeque<VarId>,
-    /// The garbage that its garbage refers to.
+    /// The garbage that this host's garbage refers to. The sweep makes the host suspect these
+    /// variables, so it is then told to forget them.
     pub forget: VecDeque<VarId>,
 }
 

@@ -7,8 +7,9 @@
 //!
 //! - Only a call's start waits. Reruns, woken bodies and commits go ahead at once.
 //! - Parked calls and running bodies use no credit, so calls cannot deadlock over credits.
-//! - The kinds of transaction are served round-robin, and each kind oldest first. A backlog of one
-//!   kind therefore does not hold up the others.
+//! - Calls are grouped by the code of their body (their [`Kind`]). The kinds are served
+//!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
+//!   hold up the others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;

@@ -1,11 +1,16 @@
 //! Where a session is enrolled, and which of its adoptions the hosts have yet to acknowledge.
 //!
+//! An *enrolment* is a host's logged record that a connection may hold its variables. An *adoption*
+//! is a hold on a variable whose handle came from outside any transaction, such as from an id or a
+//! fork. [`crate::reclaim`] explains why hosts must hear of both.
+//!
 //! - A session enrols *directly* at its first few hosts, and wherever it stores references.
-//! - A session that needs more hosts enrols at two *sponsors*. Once both have logged its connection, any
-//!   other host has only to list the sponsors, which it does once for all their sessions.
+//! - A session that needs more hosts enrols at two *sponsors*. Once both have logged its
+//!   connection, any other host logs only the pair of sponsors. One such record serves every
+//!   session that has the same pair.
 //! - Each new connection enrols again wherever an earlier one may be enrolled directly.
 //! - The gateway tells a host of each adoption, but may be slow to. So a call that uses the host
-//!   meanwhile tells it too, and waits for the answer.
+//!   meanwhile sends the adoption itself, and waits for the host's answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,8 +27,10 @@ use crate::rules::Rule;
 /// session keeps garbage at every host that lists its sponsors, and not only at those that it used.
 const DIRECT_HOSTS: usize = 8;
 
-/// A call takes firm registrations once its ordinary ones have been refused this often. A new connection's
-/// first are often refused, and a firm one can make collections keep their garbage until the next.
+/// A call asks for firm registrations, which no collection revokes, once its ordinary ones have
+/// been refused this many times. One refusal is too few: a new connection's first registration is
+/// often refused, and a firm registration can make a collection leave its garbage for the next
+/// collection.
 const FIRM_AFTER: u32 = 2;
 
 /// What a call is about to do with references at a host.
@@ -38,7 +45,8 @@ pub enum Use {
 pub struct Application {
     pub host: HostId,
     pub enrolment: Enrolment,
-    /// The count of adoptions when it was made. It says nothing of later ones, even of the same variables.
+    /// How many adoptions the session had made when this application was made. The host's answer
+    /// acknowledges no later adoption, even of the same variable.
     adoptions: u64,
 }
 
@@ -49,13 +57,16 @@ pub struct Enrolments {
     pub first_enrolled_at: Option<Timestamp>,
     pub direct_limit: usize,
     pub firm_after: u32,
-    /// The hosts that may have the session enrolled directly. Those that have told a call that they have
-    /// logged the latest connection have the term in which they did, and the clock to register commits with.
+    /// The hosts at which the session may be enrolled directly. Once a host has told a call that it
+    /// has logged the latest connection, its entry has the host's term and the registration that it
+    /// gave.
     direct: BTreeMap<HostId, Option<(Term, Timestamp)>>,
-    /// The sponsors that the gateway offers, and those that the session has taken. It never changes them.
+    /// The sponsors that the gateway offers. `sponsors` is the pair that the session has taken,
+    /// which never changes afterwards.
     offered: Sponsors,
     sponsors: Option<Sponsors>,
-    /// The sponsors that have logged the latest connection, and until when adoptions wait for the rest.
+    /// The sponsors that have logged the latest connection. Adoptions wait for both sponsors until
+    /// `patient_until`, and are then enrolled directly.
     vouching: BTreeSet<HostId>,
     patient_until: Option<Time>,
     /// The hosts that have told this connection that they list its sponsors, each with its term.
@@ -63,7 +74,8 @@ pub struct Enrolments {
     /// The unacknowledged adoptions, each with its number in the count of adoptions.
     adopted: BTreeMap<VarId, u64>,
     adoptions: u64,
-    /// The hosts that the gateway has yet to be asked to inform, and when to check them again.
+    /// The hosts that need an enrolment which has not been handed to the gateway yet. `due` is when
+    /// to try to hand those over.
     untold: BTreeSet<HostId>,
     due: Time,
     with_gateway: BTreeMap<HostId, Application>,
@@ -159,12 +171,13 @@ impl Enrolments {
         }
     }
 
-    /// Notes that `host` may no longer take the clock that it gave.
+    /// Notes that `host` may have revoked the registration that it gave.
     pub fn revoke(&mut self, host: HostId) {
         self.direct.entry(host).and_modify(|enrolment| *enrolment = None);
     }
 
-    /// Makes an enrolment for `host`, with some of those of the first `count` adoptions that are there.
+    /// Makes an enrolment for `host`. It carries up to one batch of that host's unacknowledged
+    /// adoptions, from among the session's first `count`.
     pub fn apply(&mut self, host: HostId, usage: Use, count: u64) -> Application {
         let may_be_indirect =
             usage == Use::Get && self.is_sponsored() && !self.direct.contains_key(&host);
@@ -234,8 +247,9 @@ impl Enrolments {
         if self.untold.is_empty() { Time::NEVER } else { self.due }
     }
 
-    /// Hands the gateway the applications that no call is waiting for. Those that need sponsors wait
-    /// for them for as long as `patience`, and are then made directly.
+    /// Hands the gateway the applications that no call is waiting for. An application that relies
+    /// on sponsors waits up to `patience` for them to log the connection. After that it is made as
+    /// a direct enrolment.
     pub fn tell(&mut self, now: Time, patience: Duration, mut say: impl FnMut(Request)) {
         if now < self.due() {
             return;

@@ -10,14 +10,14 @@ use tessel_wire::limits;
 
 use crate::io::ConnId;
 
-/// A session may start this many calls beyond twice what it has outstanding. So idle sessions
+/// A session's share is at most twice its outstanding requests, plus this many. So idle sessions
 /// cannot accumulate credits and then all spend them at once.
 const BURST: usize = 16;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
 
-/// How many unused slots in the fair queue a session may save up. A light session then goes first,
-/// even while its share briefly falls below what it needs.
+/// How many unused slots in the fair queue a session may save up. A session that sends little can
+/// then still go first when it briefly sends more than its share.
 const SAVED_TURNS: u64 = 32;
 
 /// What an unanswered request costs its session.
@@ -107,8 +107,8 @@ impl Accounts {
         credits as u32
     }
 
-    /// Takes the sessions that are owed more credits, but can start nothing and have no active
-    /// request whose response would deliver them.
+    /// Takes the sessions that need a message just to bring them more credits. Credits usually
+    /// travel with responses, but these sessions can start no call and expect no response soon.
     pub fn take_short(&mut self, budget: usize) -> Vec<ConnId> {
         let mut short = std::mem::take(&mut self.maybe_short);
         short.sort();

@@ -5,12 +5,16 @@
 //! [window](Window), counted in requests to hosts. It is divided among the sessions as
 //! [credits](credits), so nearly all of a backlog waits in the workers, and little of it here.
 //!
-//! - Work that is under way never waits: reruns, later reads, commits that rely on reads, and woken
-//!   calls. It is counted all the same, and so is recovery.
+//! - Work that is under way does not wait: reruns, later reads, commits that rely on reads, and
+//!   woken calls. Nor does a request for an item, since consumers work off a backlog. All of these
+//!   still count against the budget, and so does recovery. The exception is a large commit, which
+//!   may wait even in a rerun, unless it stores references.
 //! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
-//!   only itself. That holds at each [`Gate`], though some gates move more slowly than others.
-//! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or
-//!   a hot key does not hold up the calls that do not need it.
+//!   only itself. Requests wait in a separate queue for each thing that they lack (a [`Gate`]), and
+//!   every such queue is fair.
+//! - A request that is only waiting, for a lock or for a slow or dead host, causes no load and uses
+//!   none of the budget. So a dead host or a hot key does not hold up the calls that do not need
+//!   it.
 //! - Each node has its own window, so an overloaded node is sent less while the others are not
 //!   slowed. Large commits have a limit in bytes for each host, and small commits pass them.
 //! - If a host's wait queues are long, each new call that conflicts makes them longer. So while
@@ -41,13 +45,14 @@ use crate::io::ConnId;
 use crate::{Time, timing};
 
 const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initial: 32.0 };
-/// The gateways of a small cluster have at least this budget in total. So few requests cause no
-/// long queue, and sending fewer would not help a machine that is slow for some other reason.
+/// The gateways of a small cluster have at least this budget in total. That many requests are too
+/// few to cause a long queue, so sending fewer would not help a machine that is slow for some other
+/// reason.
 const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
-/// A node is **crowded** once this many reruns from the whole cluster wait there. Each gateway
-/// estimates that from its own share. The share has limits, and a node's own gateway has the
-/// largest.
+/// A node is **crowded** once this many reruns from the whole cluster wait there. A gateway sees
+/// only its own reruns, so it divides this number by the number of gateways, and keeps the result
+/// within `CROWDED_SHARE`. For its own node, a gateway uses the top of that range.
 const CROWDED_RERUNS: usize = 1152;
 const CROWDED_SHARE: RangeInclusive<usize> = 24..=128;
 /// What a gateway may have in flight at a crowded node. Calls that need no hot key still get
@@ -145,7 +150,8 @@ pub struct Admission {
     background: usize,
     nodes: FxHashMap<NodeId, Destination>,
     large_bytes: FxHashMap<HostId, usize>,
-    /// Only open requests wait, so the limits on connections bound these. No queue is empty.
+    /// The waiting requests at each gate. Each connection's limit on open requests bounds their
+    /// number. No queue is empty.
     queues: BTreeMap<Gate, BTreeMap<Place, Waiting>>,
     /// For each queue at a node or for large commits, the last tag that each session has had there.
     gate_tags: BTreeMap<Gate, FxHashMap<ConnId, u64>>,
@@ -262,9 +268,10 @@ impl Admission {
 
     /// Records the queueing delay of a round trip to `node`.
     ///
-    /// A queue makes batches larger, and so raises throughput. But a call that waits for a lock pays
-    /// the delay again for each call ahead of it. So the delay counts for more if either node
-    /// `is_contended`.
+    /// Some queueing raises throughput, because each message and flush then carries more. But a
+    /// call that waits for a lock pays the delay again for each call ahead of it. So the delay is
+    /// given more weight if `is_contended`, which says that calls have recently waited long for
+    /// locks at either node.
     pub fn observe(&mut self, node: NodeId, delay: Duration, is_contended: bool, now: Time) {
         let weight = timing::TARGET_DELAY.div_duration_f64(timing::CONTENDED_TARGET_DELAY);
         self.budget.observe(if is_contended { delay.mul_f64(weight) } else { delay }, now);
@@ -314,7 +321,8 @@ impl Admission {
             let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
                 continue;
             };
-            // A wait queue that is moving counts as backpressure, however long it is.
+            // A request in a wait queue that is moving is never stuck, however long the queue is.
+            // It stays blocked, and so can hold back its session's new calls.
             let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
             let is_stuck = (*is_query && now - *at > timing::STUCK_AFTER && !is_moving())
                 || (is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)));
@@ -414,9 +422,10 @@ impl Admission {
         self.queues.entry(gate).or_default().insert(place, waiting);
     }
 
-    /// A request's position at a gate that may have fallen behind the virtual time. With its own
-    /// tag, the request would wait for everything that any session has queued there. So the
-    /// sessions alternate from the front of that queue.
+    /// Chooses a request's place in the queue of a slow gate. The tags in that queue may be far
+    /// behind the virtual time, so with its usual tag the request would wait behind everything that
+    /// any session has queued there. Instead, each session's requests are numbered from the front
+    /// of that queue, so the sessions take turns.
     fn place_at(&mut self, gate: Gate, conn: ConnId, (tag, arrival): Place) -> Place {
         let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
         let front = front.map_or(tag, |&(front, _)| front);
@@ -496,7 +505,8 @@ fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
     queries.iter().map(|(host, _)| *host).chain(parts.iter().map(|(host, _)| *host))
 }
 
-/// The keys at which a request may wait for as long as older calls keep it there.
+/// The keys that a request asks to lock. The request may wait at these for as long as older calls
+/// want them.
 fn keys_to_lock(request: &Request) -> impl Iterator<Item = Key> {
     let queries = if let Request::Query { queries, .. } = request { &queries[..] } else { &[] };
     let asks = queries.iter().flat_map(|(_, query)| query.asks());
@@ -535,7 +545,8 @@ fn as_large(request: &Request, bytes: usize) -> Option<Large> {
     Some(Large { host: *host, bytes })
 }
 
-/// A commit with references must not be overtaken by its worker's message that it has dropped them.
+/// Whether a part stores no references. Only such a commit may wait here. Otherwise its worker's
+/// later message that it has dropped those references could overtake the commit.
 fn has_no_refs(part: &Part) -> bool {
     part.refs().next().is_none()
 }

@@ -10,7 +10,8 @@ use crate::{Time, timing};
 
 /// The largest fraction of a window that one interval can take away.
 const MAX_CUT: f64 = 0.4;
-/// A delay that lasts for this many intervals at the smallest window is not caused by this gateway.
+/// If the delay stays over the target for this many intervals while the window is at its smallest,
+/// this gateway is not the cause. The window then raises its base delay.
 const INTERVALS_TO_REBASE: u32 = 5;
 /// The fraction of the base delay that remains after an interval in which the window was well above
 /// its minimum.
@@ -133,7 +134,8 @@ impl Window {
         self.intervals_at_least = if is_squeezed { self.intervals_at_least + 1 } else { 0 };
         let Some(mean) = self.mean_delay() else { return };
         self.base = if self.intervals_at_least >= INTERVALS_TO_REBASE {
-            // A higher base would squeeze the other gateways, which would then raise theirs.
+            // Raise the base only until the delay is just on target. With a higher base this
+            // gateway would send more, and the other gateways would then raise their bases too.
             mean - self.policy.target
         } else if self.limit > 2.0 * self.policy.least {
             self.base.mul_f64(BASE_DECAY).min(mean)
@@ -142,8 +144,9 @@ impl Window {
         };
     }
 
-    /// Little's law bounds the wait where round trips show no queue, as at a disk that is
-    /// saturated.
+    /// The largest that the window may be: about as much work as finishes in `MAX_BACKLOG`. By
+    /// Little's law, that bounds the wait even where round trips show no queueing, as at a
+    /// saturated disk.
     fn backlog_bound(&self) -> f64 {
         self.policy.initial + self.finished
     }
