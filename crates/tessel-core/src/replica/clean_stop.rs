@@ -38,8 +38,10 @@
 //! committed without the custodian or the writer. So the custodian hands the note over only if all
 //! of these hold:
 //!
-//! The custodian has caught up. Its last two configurations each have at most three voters, among
-//! them both the custodian and the writer. The writer's last configuration was one of those two.
+//! - The custodian has caught up.
+//! - Each of the custodian's last two configurations has at most three voters, and they include
+//!   both the custodian and the writer.
+//! - The writer's last configuration was one of those two.
 //!
 //! Then every committed configuration is in the custodian's log, and the newest names the
 //! custodian.

@@ -16,16 +16,18 @@
 //! replica asks them all again. It does not count as caught up until it has those second answers.
 //!
 //! The floor may be an entry that was never flushed and is now lost, which no replica can ever
-//! reach. So the replica keeps asking. Any second or later answer covers all that it forgot, so it
-//! keeps each peer's lowest. The floor can therefore fall, and never rises under load.
+//! reach. So the replica keeps asking. Any answer from the second on covers all that the replica
+//! forgot, so it keeps the lowest such answer from each peer. The floor can therefore fall, and
+//! never rises under load.
 //!
 //! An old disk also has an old configuration. So each answer says which replicas the host has now,
 //! and the replica waits for all those in the newest [`KnownReplicas`] that it hears of. That set
-//! is the true one. A newer configuration that mattered would be in the log of a replica in the
-//! set, which would have reported it.
+//! is the true one: if a newer configuration had been committed, some replica in the set would have
+//! it in its log, and would have reported it.
 //!
-//! That fails for a replica that remembers being the only one, since it committed configurations by itself. It
-//! gets the newest map from its `witness`es, and also asks wherever that orders its host's replicas to be.
+//! That argument fails for a replica that remembers being its host's only one, since it may have
+//! committed newer configurations by itself. Such a replica gets the newest map from its witnesses
+//! (`witness`), and also asks the nodes on which that map places its host's replicas.
 //!
 //! There is one short cut. A **stop note** (`clean_stop`) has the term and the floor, so the
 //! replica that is handed one takes part at once. It goes on asking until it has caught up, since

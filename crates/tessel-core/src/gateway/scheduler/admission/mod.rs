@@ -6,9 +6,9 @@
 //! [credits](credits), so nearly all of a backlog waits in the workers, and little of it here.
 //!
 //! - Work that is under way does not wait: reruns, later reads, commits that rely on reads, and
-//!   woken calls. Nor does a request for an item, since consumers work off a backlog. All of these
-//!   still count against the budget, and so does recovery. The exception is a large commit, which
-//!   may wait even in a rerun, unless it stores references.
+//!   woken calls. Nor does a request for an item, since consumers work off a backlog. These
+//!   requests still count against the budget unless they ask for locks, and so does recovery. The
+//!   exception is a large commit, which may wait even in a rerun, unless it stores references.
 //! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
 //!   only itself. Requests wait in a separate queue for each thing that they lack (a [`Gate`]), and
 //!   every such queue is fair.
