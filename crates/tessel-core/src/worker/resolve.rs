@@ -1,8 +1,9 @@
 //! Learning the outcome of a commit that was left in doubt.
 //!
-//! A gateway says "refused" if some participant has no record of the commit. That is the truth
-//! unless the host has dropped the record, which it does only once the commit's session is gone
-//! (`reclaim/outcomes.rs`). So a refusal is believed only when some host rules that out.
+//! A gateway says "refused" if some participant has no record of the commit. That means "not
+//! applied" unless the host has dropped the record, which it does only once the commit's session is
+//! gone (`reclaim/outcomes.rs`). So the worker believes a refusal only if a participant says that
+//! it has dropped no record that old, or some host says that the session is still enrolled.
 
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp};

@@ -1,8 +1,9 @@
 //! Telling a host which items of a bag or queue an attempt has been given already.
 //!
 //! Listing them all in every ask would take time quadratic in their number. So an attempt that has
-//! many items asks for one just above its last, and lists only the few that it has in that window.
-//! It sends the whole list only when the host has no free item there.
+//! many items asks for an item whose index is a little above that of its last item, and lists only
+//! the few items that it already has in that range. The attempt sends the whole list only when the
+//! host has no free item in the range.
 
 use std::collections::BTreeSet;
 

@@ -1,8 +1,8 @@
 //! Letting the participants drop their records of a commit.
 //!
-//! A record answers status queries, so it must last while anyone may still send one. The worker
-//! may until it has **released** the commit. A participant may until it has durably recorded the
-//! decision.
+//! A record answers status queries, so it must last while anyone may still send one. The worker may
+//! send one until it has **released** the commit, and a participant may send one until it has
+//! durably recorded the decision.
 
 use std::collections::{BTreeMap, VecDeque};
 

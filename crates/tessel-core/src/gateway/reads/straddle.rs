@@ -3,7 +3,7 @@
 //! Such a read is granted its uncontended keys at once. If it kept those locks while it waited for
 //! a busy key, other calls would queue behind it, and its own answers would be stale by the time
 //! its last lock came. So after a moment the read **yields**: it releases each lock that it is
-//! granted except the last, and then reads the other keys again.
+//! granted until the last one comes, and then reads the released keys again.
 //!
 //! A read yields at most once, and keeps its priority. Straddles affect only speed, never safety.
 

@@ -5,10 +5,12 @@
 //! - A batch is accepted only if each of its members could be. So a fence on one member keeps the
 //!   whole batch out.
 //! - While a batch is undecided, its members are undecided too, and any request about a member is
-//!   deferred. To answer yes would be wrong, because the member's own hosts are only some of the
-//!   batch's participants.
+//!   deferred. The host must not answer yes for a member. A gateway that recovers the member asks
+//!   only the member's own hosts, and so could commit it while another of the batch's participants
+//!   refuses the batch.
 //! - Once a batch is applied each member has its own record, as if it had committed alone.
-//! - No worker releases a batch's record. If its gateway has not done so in time, its participants do.
+//! - No worker releases a batch's record. The batch's gateway releases it instead, or else its
+//!   participants do after a while.
 
 use std::collections::BTreeMap;
 

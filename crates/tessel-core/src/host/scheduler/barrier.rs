@@ -11,8 +11,9 @@
 //!    counts are also closed to new locks, and to prepares that have no lock. This is the last
 //!    resort, since each refused prepare comes back as three requests.
 //!
-//! A busy counter is also notified thousands of times a second. So while it has intents, a large
-//! number of blocked requests is retried only as often as the host can afford.
+//! A busy counter's intents change thousands of times a second, and each change would retry every
+//! request that is blocked on it. So while the counter has intents and many requests are blocked,
+//! the host retries them only as often as it can afford.
 //!
 //! A barrier waits only for intents, and takes no lock from anyone. A vote is held only for
 //! transactions that were sent before it, in an [order](SendOrder) that every host shares. So these

@@ -1,5 +1,5 @@
-//! Two optional adjustments to wound-wait for reads with [`Lock::Batch`]. Each has one caller, in
-//! [`read`](super::read), and nothing else depends on them.
+//! Two optional adjustments to wound-wait, for the reads that may join a batch ([`Lock::Batch`]).
+//! Each has one caller, in [`read`](super::read), and nothing else depends on them.
 
 use tessel_wire::{Access, Ask, Lock, Priority, Query, Timestamp, Want, limits};
 
