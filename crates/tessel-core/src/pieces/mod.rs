@@ -2,7 +2,7 @@
 //! pass between the pieces.
 //!
 //! - A message of any size can be sent, because only a piece has to fit in a frame.
-//! - A small message, such as a heartbeat or a vote, is written at once. The [`Window`] keeps the
+//! - A small message, such as a heartbeat or a vote, is written at once. The `Window` keeps the
 //!   pieces that are ahead of it, in every buffer along the way, to about 50 ms of the link's time.
 //! - Large messages wait in *streams*: one for each host's log, one for requests, one for replies and
 //!   one for the rest. Each stream keeps its order, and the streams take turns, a piece each.

@@ -37,7 +37,7 @@ impl Source {
     }
 }
 
-/// See the [module](self).
+/// See the module.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct References {
     /// The counts of references, for each [`Source`].

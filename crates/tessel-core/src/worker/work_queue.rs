@@ -19,7 +19,7 @@ use crate::rules::Rule;
 /// A job that is ready is followed by the number of times that it has been claimed.
 const TRIES_BYTES: usize = size_of::<u32>();
 
-/// See the [module](self).
+/// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WorkQueue {
     /// A variable that refers to the bag and the queue, so that one reference keeps both. Their ids

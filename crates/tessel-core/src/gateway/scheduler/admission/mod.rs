@@ -3,7 +3,7 @@
 //! Past the cluster's capacity, more requests in flight only make each of them slower. So a new
 //! call's first request waits here until the budget has room. The budget is a congestion
 //! [window](Window), counted in requests to hosts. It is divided among the sessions as
-//! [credits](credits), so nearly all of a backlog waits in the workers, and little of it here.
+//! [credits], so nearly all of a backlog waits in the workers, and little of it here.
 //!
 //! - Work that is under way does not wait: reruns, later reads, commits that rely on reads, and
 //!   woken calls. Nor does a request for an item, since consumers work off a backlog. These
