@@ -50,8 +50,11 @@ use crate::{Time, WallClock};
 
 /// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
 const MAX_UNLOGGED_BYTES: usize = 4 << 20;
-/// New work is answered `Busy` while more than this many requests wait in queues or for the disk.
+/// New work is answered `Busy` while more than this many replies wait for the disk.
 const MAX_BACKLOG: usize = 1 << 17;
+/// Once this many requests are waiting in the scheduler, any further one that would have to wait is
+/// answered `Busy`. The others are still served, because the waiting ones may be waiting for them.
+const MAX_WAITING: usize = 1 << 17;
 
 /// What a leader works on in one call.
 pub struct Step<'a> {
@@ -350,7 +353,13 @@ impl Leader {
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step),
             Work::Fire(firing) => self.fire(*firing, step),
         };
-        self.scheduler.on_attempted(pending, result.err(), step.now);
+        let mut wait = result.err();
+        let is_full = self.scheduler.backlog() >= MAX_WAITING + self.timers.waiting();
+        if is_full && pending.is_new_request() && wait.take().is_some() {
+            self.scheduler.lift_barrier(asker);
+            self.reply(asker, Reply::Busy);
+        }
+        self.scheduler.on_attempted(pending, wait, step.now);
     }
 
     fn query(
@@ -474,7 +483,6 @@ impl Leader {
 
     fn is_overloaded(&self, step: &Step) -> bool {
         step.speculative.batch_bytes() > MAX_UNLOGGED_BYTES
-            || self.scheduler.backlog() + self.participant.backlog()
-                > MAX_BACKLOG + self.timers.waiting()
+            || self.participant.backlog() > MAX_BACKLOG
     }
 }

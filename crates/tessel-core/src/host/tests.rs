@@ -490,3 +490,25 @@ fn a_long_wait_for_a_lock_marks_the_node_as_contended() {
     };
     assert!(!is_contended_after(100) && is_contended_after(300));
 }
+
+#[test]
+fn a_full_wait_queue_turns_away_more_waiters_but_not_the_commit_that_they_wait_for() {
+    let mut b = Bench::new();
+    b.ask(2, COUNT, Want::Exact, Lock::Exclusive);
+    let asks = vec![Ask { key: COUNT, want: Want::Exact, lock: Lock::Exclusive }];
+    let read = std::sync::Arc::new(Query::Read { asks, at: Timestamp::NEVER });
+    let last = 11 + MAX_WAITING as u64;
+    for n in 10..=last {
+        let request = Request::Query(priority(n), read.clone());
+        let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
+        b.leader.handle(
+            GATEWAY,
+            message,
+            &mut Step { speculative: &mut b.speculative, now: b.now },
+        );
+    }
+    b.prepare_with(priority(2), 3, Write::Add(COUNT, 1));
+    assert_eq!(b.reply(last), Some(&Reply::Busy));
+    assert!(matches!(b.reply(3), Some(Reply::Vote(_))), "{:?}", b.reply(3));
+    assert!(b.speculative.state().outcome(id(3)).is_some());
+}

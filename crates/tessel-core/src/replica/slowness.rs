@@ -29,8 +29,9 @@ const fn ticks(span: Duration) -> u32 {
     (span.as_micros() / timing::HEARTBEAT.as_micros()) as u32
 }
 
+/// A flush counts for a third. A busy leader's flushes are larger, and any two disks commit anyway.
 fn total(delays: Delays) -> Duration {
-    Duration::from_micros(u64::from(delays.stall_us) + u64::from(delays.flush_us))
+    Duration::from_micros(u64::from(delays.stall_us) + u64::from(delays.flush_us) / 3)
 }
 
 fn is_much_slower(leader: Delays, follower: Delays) -> bool {

@@ -27,6 +27,13 @@ pub struct Pending {
     waited: Option<Wait>,
 }
 
+impl Pending {
+    /// Whether this is the first attempt at a gateway's request.
+    pub fn is_new_request(&self) -> bool {
+        self.waited.is_none() && !matches!(self.work, Work::Fire(_))
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Waiter {
     work: Work,

@@ -15,6 +15,8 @@ use crate::io::ConnId;
 const BURST: usize = 16;
 /// How many blocked requests the sessions may have together, beyond their shares of the budget.
 const BLOCKED_ALLOWANCE: usize = 256;
+/// The same for stalled requests.
+const STALLED_ALLOWANCE: usize = 1024;
 
 /// How many unused slots in the fair queue a session may save up. A session that sends little can
 /// then still go first when it briefly sends more than its share.
@@ -28,8 +30,11 @@ pub enum Use {
     /// The request waits for a lock, or for a slow host. It uses a credit once the allowance for
     /// such requests is spent, so that those queues are bounded.
     Blocked,
-    /// The request waits for a host that is down, or in a queue that has stopped moving. It uses no
-    /// credit.
+    /// It waits in a queue that has stopped moving, perhaps behind a commit that needs a host which
+    /// is down. It has a larger allowance. Without any, a queue that is merely long would grow
+    /// without bound.
+    Stalled,
+    /// It waits for a host that is down. It uses no credit.
     Stuck,
 }
 
@@ -39,6 +44,8 @@ pub struct Accounts {
     /// How many sessions have an active request, and how many have a blocked one.
     active: usize,
     blocked: usize,
+    /// How many have a stalled one.
+    stalled: usize,
     /// The sessions that have gained a waiting request while they had no credit to spare.
     maybe_short: Vec<ConnId>,
 }
@@ -47,6 +54,7 @@ pub struct Accounts {
 struct Account {
     active: usize,
     blocked: usize,
+    stalled: usize,
     stuck: usize,
     /// The credits that the session was last granted.
     granted: usize,
@@ -56,13 +64,14 @@ struct Account {
 
 impl Account {
     fn outstanding(&self) -> usize {
-        self.active + self.blocked + self.stuck
+        self.active + self.blocked + self.stalled + self.stuck
     }
 
     fn count(&mut self, usage: Use) -> &mut usize {
         match usage {
             Use::Active => &mut self.active,
             Use::Blocked => &mut self.blocked,
+            Use::Stalled => &mut self.stalled,
             Use::Stuck => &mut self.stuck,
         }
     }
@@ -74,6 +83,7 @@ impl Accounts {
         *account.count(usage) += 1;
         self.active += usize::from(usage == Use::Active && account.active == 1);
         self.blocked += usize::from(usage == Use::Blocked && account.blocked == 1);
+        self.stalled += usize::from(usage == Use::Stalled && account.stalled == 1);
         if account.outstanding() >= account.granted && account.outstanding() > account.active {
             self.maybe_short.push(conn);
         }
@@ -84,6 +94,12 @@ impl Accounts {
         *account.count(usage) -= 1;
         self.active -= usize::from(usage == Use::Active && account.active == 0);
         self.blocked -= usize::from(usage == Use::Blocked && account.blocked == 0);
+        self.stalled -= usize::from(usage == Use::Stalled && account.stalled == 0);
+    }
+
+    /// How many sessions have a request that is being worked on, or waits for the budget.
+    pub fn active(&self) -> usize {
+        self.active
     }
 
     /// Forgets a session whose requests have all been closed.
@@ -126,7 +142,9 @@ impl Accounts {
         let idle = Account::default();
         let account = self.accounts.get(&conn).unwrap_or(&idle);
         let share = (2 * budget / self.active.max(1)).min(2 * account.outstanding() + BURST);
-        let excused = account.blocked.min(BLOCKED_ALLOWANCE / self.blocked.max(1)) + account.stuck;
+        let excused = account.blocked.min(BLOCKED_ALLOWANCE / self.blocked.max(1))
+            + account.stalled.min(STALLED_ALLOWANCE / self.stalled.max(1))
+            + account.stuck;
         (share.max(limits::MIN_CREDITS) + excused).min(limits::OPEN_REQUESTS)
     }
 }

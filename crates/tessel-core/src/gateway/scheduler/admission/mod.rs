@@ -321,13 +321,16 @@ impl Admission {
             let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
                 continue;
             };
-            // A request in a wait queue that is moving is never stuck, however long the queue is.
+            // A request in a wait queue that is moving is never stalled, however long the queue is.
             // It stays blocked, and so can hold back its session's new calls.
             let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
-            let is_stuck = (*is_query && now - *at > timing::STUCK_AFTER && !is_moving())
-                || (is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)));
+            let is_stalled = *is_query && now - *at > timing::STUCK_AFTER && !is_moving();
+            let is_stuck = is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now));
             match usage {
-                Use::Active | Use::Blocked if is_stuck => waiting.push((caller, Use::Stuck)),
+                Use::Active | Use::Blocked | Use::Stalled if is_stuck => {
+                    waiting.push((caller, Use::Stuck))
+                }
+                Use::Active | Use::Blocked if is_stalled => waiting.push((caller, Use::Stalled)),
                 Use::Active if now - *at > 2 * timeout => waiting.push((caller, Use::Blocked)),
                 _ => {}
             }

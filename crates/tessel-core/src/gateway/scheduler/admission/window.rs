@@ -10,6 +10,8 @@ use crate::{Time, timing};
 
 /// The largest fraction of a window that one interval can take away.
 const MAX_CUT: f64 = 0.4;
+/// The most by which many sessions multiply the target.
+const MAX_TARGET_SCALE: f64 = 3.0;
 /// If the delay stays over the target for this many intervals while the window is at its smallest,
 /// this gateway is not the cause. The window then raises its base delay.
 const INTERVALS_TO_REBASE: u32 = 5;
@@ -29,6 +31,8 @@ pub struct Policy {
 pub struct Window {
     policy: Policy,
     limit: f64,
+    /// How many sessions share the window.
+    sessions: usize,
     in_flight: usize,
     /// The delay that remains however little is sent. The target is on top of it.
     base: Duration,
@@ -56,13 +60,36 @@ impl Window {
     pub fn new(policy: Policy) -> Self {
         let (in_flight, base, load, intervals_at_least, finished, interval) = Default::default();
         let limit = policy.initial;
-        Self { policy, limit, in_flight, base, load, intervals_at_least, finished, interval }
+        Self {
+            policy,
+            limit,
+            sessions: 0,
+            in_flight,
+            base,
+            load,
+            intervals_at_least,
+            finished,
+            interval,
+        }
     }
 
     pub fn set_least(&mut self, least: f64) {
         self.policy.least = least;
         self.policy.initial = self.policy.initial.max(least);
         self.limit = self.limit.max(least);
+    }
+
+    pub fn set_sessions(&mut self, sessions: usize) {
+        self.sessions = sessions;
+    }
+
+    /// The target is higher while each session has less than one request of the window, as in
+    /// Swift's flow scaling. A gateway whose delay is a little longer than the others' then gets a
+    /// smaller share. With one target for all, it would be cut to its least window and starve its
+    /// workers.
+    fn target(&self) -> Duration {
+        let scale = (self.sessions as f64 / self.limit).sqrt();
+        self.policy.target.mul_f64(scale.clamp(1.0, MAX_TARGET_SCALE))
     }
 
     pub fn limit(&self) -> usize {
@@ -105,7 +132,7 @@ impl Window {
     /// mean is over the target only if most round trips are.
     pub fn observe(&mut self, delay: Duration, now: Time) {
         self.adjust(now);
-        self.interval.delays += delay.min(self.base + 2 * self.policy.target);
+        self.interval.delays += delay.min(self.base + 2 * self.target());
         self.interval.samples += 1;
     }
 
@@ -136,7 +163,7 @@ impl Window {
         self.base = if self.intervals_at_least >= INTERVALS_TO_REBASE {
             // Raise the base only until the delay is just on target. With a higher base this
             // gateway would send more, and the other gateways would then raise their bases too.
-            mean - self.policy.target
+            mean.saturating_sub(self.target())
         } else if self.limit > 2.0 * self.policy.least {
             self.base.mul_f64(BASE_DECAY).min(mean)
         } else {
@@ -157,6 +184,22 @@ impl Window {
 
     fn mean_load(&self) -> f64 {
         let excess = self.mean_delay().unwrap_or_default().saturating_sub(self.base);
-        excess.div_duration_f64(self.policy.target)
+        excess.div_duration_f64(self.target())
     }
+}
+
+#[test]
+fn a_window_that_many_sessions_share_is_not_starved_by_a_delay_just_over_the_target() {
+    let limit_with = |sessions| {
+        let target = timing::TARGET_DELAY;
+        let mut window = Window::new(Policy { target, least: 4.0, initial: 300.0 });
+        window.set_sessions(sessions);
+        window.add(300);
+        for step in 0..50 {
+            window.observe(target * 3 / 2, Time(0) + timing::CONTROL_INTERVAL * step);
+        }
+        window.limit()
+    };
+    assert_eq!(limit_with(4), 4);
+    assert!((100..150).contains(&limit_with(300)), "{}", limit_with(300));
 }
