@@ -310,6 +310,7 @@ impl Admission {
         }
         self.swept_at = now;
         let gateways = transport.map.members.len().max(1);
+        self.budget.set_sessions(self.accounts.active());
         self.budget.set_least((MIN_FOR_A_CLUSTER / gateways as f64).max(BUDGET.least));
         let share = (CROWDED_RERUNS / gateways).clamp(*CROWDED_SHARE.start(), *CROWDED_SHARE.end());
         let others = self.nodes.iter_mut().filter(|&(&node, _)| node != transport.node);
