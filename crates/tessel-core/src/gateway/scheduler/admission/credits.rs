@@ -21,6 +21,9 @@ const STALLED_ALLOWANCE: usize = 1024;
 /// How many unused slots in the fair queue a session may save up. A session that sends little can
 /// then still go first when it briefly sends more than its share.
 const SAVED_TURNS: u64 = 32;
+/// A session has at least one credit for this many saved turns. With only the least credits, a light
+/// session could not keep up once each call took a fifth of a second.
+const TURNS_PER_CREDIT: u64 = 4;
 
 /// What an unanswered request costs its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +51,8 @@ pub struct Accounts {
     stalled: usize,
     /// The sessions that have gained a waiting request while they had no credit to spare.
     maybe_short: Vec<ConnId>,
+    /// The latest start tag of any request that has been admitted.
+    virtual_time: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -109,10 +114,15 @@ impl Accounts {
 
     /// The start tag of a session's next request. A session that has used less than its share goes
     /// ahead of those that have used all of theirs.
-    pub fn next_tag(&mut self, conn: ConnId, virtual_time: u64) -> u64 {
+    pub fn next_tag(&mut self, conn: ConnId) -> u64 {
         let account = self.accounts.entry(conn).or_default();
-        account.tag = virtual_time.saturating_sub(SAVED_TURNS).max(account.tag + 1);
+        account.tag = self.virtual_time.saturating_sub(SAVED_TURNS).max(account.tag + 1);
         account.tag
+    }
+
+    /// Notes that a request with this start tag has been admitted.
+    pub fn on_admitted(&mut self, tag: u64) {
+        self.virtual_time = self.virtual_time.max(tag);
     }
 
     pub fn grant(&mut self, conn: ConnId, budget: usize) -> u32 {
@@ -145,6 +155,8 @@ impl Accounts {
         let excused = account.blocked.min(BLOCKED_ALLOWANCE / self.blocked.max(1))
             + account.stalled.min(STALLED_ALLOWANCE / self.stalled.max(1))
             + account.stuck;
-        (share.max(limits::MIN_CREDITS) + excused).min(limits::OPEN_REQUESTS)
+        let saved =
+            self.virtual_time.saturating_sub(account.tag).min(SAVED_TURNS) / TURNS_PER_CREDIT;
+        (share.max(saved as usize).max(limits::MIN_CREDITS) + excused).min(limits::OPEN_REQUESTS)
     }
 }

@@ -155,8 +155,6 @@ pub struct Admission {
     queues: BTreeMap<Gate, BTreeMap<Place, Waiting>>,
     /// For each queue at a node or for large commits, the last tag that each session has had there.
     gate_tags: BTreeMap<Gate, FxHashMap<ConnId, u64>>,
-    /// The start tag of the request that was admitted last.
-    virtual_time: u64,
     arrivals: u64,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
@@ -169,7 +167,7 @@ pub struct Admission {
 impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
-        let (virtual_time, arrivals, entries, accounts, moved_at, swept_at) = Default::default();
+        let (arrivals, entries, accounts, moved_at, swept_at) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -177,7 +175,6 @@ impl Default for Admission {
             large_bytes,
             queues,
             gate_tags,
-            virtual_time,
             arrivals,
             entries,
             accounts,
@@ -211,7 +208,7 @@ impl Admission {
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
             Some(gate) => {
                 self.arrivals += 1;
-                let tag = self.accounts.next_tag(caller.conn, self.virtual_time);
+                let tag = self.accounts.next_tag(caller.conn);
                 self.enqueue(gate, (tag, self.arrivals), new);
                 None
             }
@@ -231,7 +228,7 @@ impl Admission {
             match self.obstacle(&waiting, transport, now) {
                 Some(other) => self.enqueue(other, place, waiting),
                 None => {
-                    self.virtual_time = self.virtual_time.max(place.0);
+                    self.accounts.on_admitted(place.0);
                     return Some((waiting.caller, self.start(waiting, transport, now)));
                 }
             }
@@ -356,7 +353,7 @@ impl Admission {
         let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
-            let tag = self.accounts.next_tag(waiting.caller.conn, self.virtual_time);
+            let tag = self.accounts.next_tag(waiting.caller.conn);
             self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
     }

@@ -277,6 +277,7 @@ fn a_light_session_may_spend_the_turns_that_it_has_saved() {
     (0..4).for_each(|_| _ = rig.commit(LIGHT, &[A]));
     sent.iter().for_each(|commit| rig.answer(commit));
     let next = rig.sent();
+    assert!(rig.gateway.scheduler.admission.accounts.grant(LIGHT, 1) > limits::MIN_CREDITS as u32);
     assert!(next.len() >= 3 && next[..3].iter().all(|commit| born(commit).0 == LIGHT.0));
 }
 
