@@ -3,6 +3,7 @@
 //! Each fault starts from a settled cluster and is healed before the next. So only one replica of a
 //! host ever has a bad disk, which is as much as P1 covers.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
@@ -231,8 +232,12 @@ impl NodeFaults<'_> {
     /// A node whose write fails must stop, and say why rather than crash.
     fn fill(&mut self, node: usize, rng: &mut StdRng) -> Result<bool> {
         let process = self.cluster.node_mut(node);
-        // The limit leaves room for the node to log its error.
-        let room = fs::metadata(process.log())?.len() + rng.random_range(2_000..20_000);
+        // The limit must leave room for the node to log its error, and yet be below the size of a
+        // segment. So the lines so far are set aside, and added to the log again afterwards.
+        let earlier_lines = fs::read(process.log())?;
+        let mut log = fs::File::options().append(true).open(process.log())?;
+        log.set_len(0)?;
+        let room = rng.random_range(2_000..20_000);
         disks::fill(process.pid().context("a settled node is running")?, room)?;
         let deadline = Instant::now() + Duration::from_secs(5);
         while process.exit_status().is_none() && Instant::now() < deadline {
@@ -242,6 +247,7 @@ impl NodeFaults<'_> {
         if let Some(status) = status.filter(|status| status.code() != Some(1)) {
             self.blame(node, status);
         }
+        log.write_all(&earlier_lines)?;
         sleep_ms(rng, ANY_MS);
         self.cluster.node_mut(node).restart()?;
         Ok(status.is_some())
