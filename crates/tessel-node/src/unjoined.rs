@@ -141,7 +141,7 @@ impl<'a> UnjoinedNode<'a> {
             Some(node) if !self.is_spoken_for() => self.enrol(node, map)?,
             Some(_) => {}
             None => {
-                tracing::warn!(cluster = %map.cluster, "the seeds have no one member at {address}; a new node needs --join")
+                tracing::warn!(cluster = %map.cluster, "the cluster of --peers has no single member at {address}; start a new node with --join instead")
             }
         }
         Ok(())

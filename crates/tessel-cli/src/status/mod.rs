@@ -66,7 +66,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
     let heading = "node\taddress\tstate\tworkers\tparked\tcommits\tconflicts".to_owned();
     table([heading].into_iter().chain(survey.nodes.keys().map(|&node| node_row(survey, node))))?;
     say("")?;
-    let heading = "host\tled by\tvariables\tundecided\tcopies, home first".to_owned();
+    let heading = "host\tled by\tvariables\tundecided\treplicas, home first".to_owned();
     table(
         [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
     )?;
