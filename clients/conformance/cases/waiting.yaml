@@ -50,6 +50,8 @@
     - nodes: resume
     - { until: [other_code, [counter.get, $c]], gives: 1 }
     - { do: [resolve, $doubt], gives: true }
+    # A handle would keep the session, and so its outcomes, after the connection had closed.
+    - do: [do, [forget, c]]
     - do: [do, [close], [connect, <address>]]
     - { until: [try, [resolve, $doubt]], gives: Forgotten }
 
