@@ -116,6 +116,10 @@ At `6b9bb07` the third seed failed again, with 101 violations, all of takers in 
 
 Once [pops could go in batches](jobs.md), and with the rest of that machine busy too, the third seed passed. The first failed with 234 violations, of takers that stood still for up to 3.2 s.
 The second was stopped before its verdict. These takers read more after their pop, or pop in a later branch, so they still go one at a time.
+
+After [four more changes](jobs.md#consumers-on-starved-cores) the longest standstill was 1.75 to 2.9 s in most runs, and one run of nine passed. **It still fails.** On a quiet machine at `e0d36fe` the three seeds had
+31, 5 and 44 late calls, with standstills of 2.1 to 2.7 s. The deck has two more faults by now, so those seeds deal other schedules than they did. On a busy machine, a little later, the standstills were 3.8 to 10.6 s.
+Two things are left. A pop in a later branch, on another host than the first, still goes alone. And five commits of 8 MB take 36 to 64 s there, so some runs end before every fault has fired, and once one such commit did not end in time.
 | Names that shared a bucket woke each other's waiters. | the second check, while `tessel torture` changed names on the same cluster (P4). That very collision was not shown. | The buckets are gone, and each name has its own key. |
 | The launcher assumed that outgoing ports start at 32768. | five of eight torture runs could not start a node, where they start at 16384 | It reads the kernel's range. |
 
@@ -228,11 +232,12 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
-| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload). **Open:** P5 still fails in one run of three. See also [the first runs](torture.md#holding-the-cluster-overloaded). |
-| 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and 100 nodes on a congested network no longer collapse. **Open** until it has been run on 1,000 nodes again. |
+| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). Two runs since then passed, which is too few to close this. |
+| 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and [1,000 nodes kept up with 100,000 a second](tail.md#1000-nodes-on-250-machines) for 71 s. **Open** until they have been overloaded, and a run has reached its checks. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
-| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | [Enrolments were suspected](tail.md#a-second-set-of-machines-and-reference-lists), and [no longer grow as workers times hosts](sponsors.md). **Open** until it has been run again. |
+| On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | Enrolments [no longer grow as workers times hosts](sponsors.md), but four such bursts were seen afterwards, at no regular interval. [A starved gateway](overload.md#twice-the-capacity-on-80-machines) is now suspected. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
+| With 520,000 a second offered to 8 nodes and 2,400 workers on one machine, 632 wakes were late at `e0d36fe` (P4). Only one of those workers had lacked a core. | **Open.** They were not traced. At 260,000 none was. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -71,6 +71,10 @@ Jobs waited in front of workers that were waiting elsewhere. Bags had never had 
 | after | 28,700; 26,700 | 4; 5 | 52; 62 |
 | `dispatch`, for comparison | 27,400 | 3 | 42 |
 
+**That held only while a line took under 90 ms.** With 2,400 workers on 32 cores, `--ordered` did 6,000 to 10,600 a second, against 94,000 to 111,000 for `dispatch`. After 90 ms a consumer gave up
+its speculative take, and came back to wait at the overflow queue alone, so the old fault returned. Nearly all of a host's 300 workers then stood in that line for 4 s at a time. A query now stays in a queue's line whole, and is attempted again every 90 ms.
+On 12 cores that took the rate from 17,200 to 26,800, against 27,800 for `dispatch`. Our first version also waited for a *younger* holder without limit, and deadlocked within a second. Past its first moment a consumer must follow wound-wait like anyone else.
+
 ## A rush queue that everyone tries first
 
 Every claim relies on the rush bag being empty, so it leaves an intent there. That intent was the same as one that changes the count. So each reader of "empty" waited for the other claims' intents, and a put waited for
@@ -85,3 +89,17 @@ A consumer also waits up to 90 ms for a reserved item before it wounds the holde
 
 With plain variables every worker that sees a rush job tries to write that variable, and all but one then rerun with an exclusive lock on it. A branch that retries now gives up such locks, which cut the claims' median
 from 3.6 s to 1.2 s on a noisy machine. The line still alternates between readers and those writers, each of which waits for the readers' commits.
+
+On a 32-core machine with 2,400 workers (`9711692`, three runs of 6 s), both still miss by far:
+
+| | commits a second | `rush_p99_ms` | the target | claims' p99, ms |
+| --- | --- | --- | ---: | --- |
+| `--rush` at 50,000 | 47,300 to 48,000 | 392 to 715 | 50 | 3,900 to 4,400 |
+| `--rush --plain` at 15,000 | 11,400 to 11,800 | 1,174 to 2,759 | 200 | 6,600 to 7,800 |
+
+Jobs piled up in every run. Each rush job stops every claim in the cluster: its put waits for the claims that rely on an empty queue, and they then wait until it has been taken.
+
+## A storm whose workers all commit
+
+With 20,000 workers, `storm --commit` gave bystanders a p99 of 260, 260 and 103 ms, where it had been 800. Their quiet p99 is about 2 ms, so the target of five times that is missed. A woken call's commit is work under way,
+which never waits for the budget. To hold it back would bring the queue down to about the budget's target of 25 ms, and no further. That was not built.

@@ -193,3 +193,43 @@ A worker that makes ten calls a second waited seconds while 800 others flooded. 
 
 Start-time fair queueing gives an idle session no credit for its idleness, so each light call waited up to a whole round of the other sessions. A round took 30 ms on average, but over 100 ms whenever
 its gateway's window was small. The light worker then fell behind, and was served like any flood.
+
+The same on 8 cores with test B's hot bins gave 5,431 ms. Once a call takes 200 ms, a session's two credits cannot carry ten a second. A session now has a credit for every four turns that it has saved, and the p99 was 1,090 ms.
+
+## Twice the capacity on 80 machines
+
+These runs were of `6db8771`, for 60 s each, with a node killed at 20 s and restarted at 40 s. Capacity is the higher closed-loop rate of that build and `c7ac247`, on the same machines. Rates are in thousands a second.
+
+| | closed loop: new, old | offered | first 5 s | last 5 s | late wakes | leads moved | light workers' p99 | drained |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| `dispatch` | 429, 369 | 860 | 594 | 491 | 0 | 2 | 13 s | in 54 s |
+| `--plain` | 44, about 48 | 97 | 87 | 57 | 0 | 13 | 15 s | not waited for |
+| `--skew global` | 116, 135 | 270 | 234 | 123 | 82 | 70 | 20 s | **never** |
+
+They showed three faults.
+
+**`--skew global` stopped for good,** with 1.6 million calls open and the oldest waiting to read for 141 s. A gateway takes a lock's queue to be stuck if it has seen none of its own requests there end for a second, and such requests used no credit.
+Among 80 gateways any long queue looks like that, so nothing bounded it. A leader with 131,072 waiting requests answered `Busy` to every query and commit, including those of the calls that held the locks.
+We found this by reading, and a unit test shows it. The leader's count was not recorded in the run. Now only a request that would itself have to wait is turned away, and stalled requests have an allowance.
+
+**A gateway whose delay was a little over the target was cut to its least window,** which is 4 requests for 300 workers. That is the lot of a node that takes over a busy host, or has a noisy machine. We think that it caused the light workers' waits.
+The target now rises, up to threefold, while a session has less than one request of the window. Swift scales its target in the same way.
+
+**Leads were given away for flushes of 2 to 10 ms,** which a busy leader has because it writes more. A flush now counts for a third of a stall.
+
+## The tests of one machine again
+
+These are single runs of `e0d36fe` on a 32-core machine, for 60 s, before the three changes above. Every backlog drained, and the books balanced.
+
+| test | offered a second | first 5 s | last 5 s | late wakes | notes |
+| --- | ---: | ---: | ---: | ---: | --- |
+| A, with a kill | 2,000 | 1,168 | 1,214 | 0 | |
+| A, with a kill | 4,000 | 988 | 1,386 | 0 | its first second had 321 |
+| the burst | 400 | | | 0 | latency was normal 2 s after the backlog's end |
+| C | 600 | 628 | 587 | 0 | |
+| B | 25,500 | 20,735 | 25,549 | 0 | |
+| B | 51,000 | 30,432 | 24,158 | 0 | this is only about twice its capacity |
+| the crowd, with a kill | 260,000 | 137,705 | 135,759 | 0 | the light workers' p99 was 15 s |
+| the crowd, with a kill | 520,000 | 140,299 | 101,323 | **632** | theirs was 10 s, and 13 leads moved |
+
+Two runs of `tessel torture --overload --seconds 120` passed, with standstills of at most 1.3 s, and garbage gone within 2.6 s.

@@ -40,3 +40,27 @@ So **the gain of the first set did not hold.** The last run had two bursts about
 Every worker of `dispatch` holds handles on every host, so it is enrolled at every host: 1.9 million enrolments, each of which every collection asks about. That grows as workers times hosts, and is the first thing to look at.
 
 Without the tunnel's own segments, one machine sent 49,000 packets in 5 s where `c7ac247` sent 69,000. That is 71%, against a target of two thirds.
+
+## A third set, with sponsors
+
+This set was noisier again: its host took a fifth of a core from the median machine, and up to two cores from the worst. The build was `6db8771`, with [sponsors](sponsors.md). Each row is one run, with TLS and unrelated workers.
+
+| 200,000 a second | seconds | bare commit's p99, ms | worst kind's p99 | claims' p99 | packets a commit |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `c7ac247` | 20 | | 133 | 85 | 16.8 |
+| new | 180 | 21.8 | 87 | 75 | 13.5 |
+| with one slow disk, and two machines at half their CPU | 40 | | 58 | 51 | 13.7 |
+| with a power loss | 30 | 16.7 | 136 | 319 | 13.6 |
+
+So the tail is four times the floor, and the packets are 81% of the old. In a closed loop the new build did 429,000 a second and the old 369,000. Failover took 290 ms, and bystanders had a p99 of 113 ms meanwhile.
+The long run had four bursts of 0.8 to 1.9 s, at no regular interval, which looked like [one gateway falling behind](overload.md#twice-the-capacity-on-80-machines).
+Every machine also retransmitted 39 segments a second, where the old build had none. Probes for a lost tail, set off by the delayed acknowledgements, are a guess.
+
+## 1,000 nodes on 250 machines
+
+One run of `d97899a`, on machines of 2 cores, with TLS and 24,000 workers. **It was cut short after 71 of its 180 s, so no check was reached,** and these are only the live counts.
+
+- With no load, the median machine sent 240 packets a second and the first 413. Its four nodes used 0.03 of a core, and at most 0.05.
+- The workers took 100 s to start, against 2 to 4 s among 80 nodes, and 128 leads were given away meanwhile. That was not profiled. Each opens handles on 1,000 hosts.
+- It then kept up with 100,000 a second, where `c7ac247` committed almost nothing. Each second's p99 was 120 to 230 ms. The median machine had 1.43 cores busy, of which the tunnel took 0.59.
+- A power loss cost one second at 87,000. After the restart the counts read 92, 54, 38 and 62 thousand, and then 100 again.
