@@ -102,7 +102,8 @@ The median time to reclaim was 20 s and the longest 113 s. Node CPU was 1,355 µ
 In 5 of 15 overloaded torture runs, garbage left memory late. While a gateway's budget was spent, its collector had one request outstanding
 and rested 10 ms between steps. A collection is some dozens of requests, each of which then takes 30 ms or more, and garbage can need
 three collections. A collector now gives way for only half of its period. `overload_does_not_make_collections_late` checks that in the simulator.
-We have not repeated those torture runs on quiet machines.
+That was not the whole cause: a later run kept garbage for 12.2 s. Under overload a collector waited 8 s for a reply, whatever its period, and a reply that another node forwards can be lost
+with no word of it. That fits this run and the earlier 7.8 s, though neither was traced. The wait is now three periods at most. It had never mattered at the shipped period of 20 s.
 
 ## Slow commits
 

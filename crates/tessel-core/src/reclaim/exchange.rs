@@ -16,7 +16,7 @@ use tessel_wire::reclaim::{Body, Party, Reply, Request};
 use tessel_wire::{ClusterMap, NodeId, RequestId};
 
 use super::{Outbox, Pace, Site};
-use crate::{Time, timing};
+use crate::Time;
 
 /// The most requests that are outstanding.
 const WINDOW: usize = 8;
@@ -128,7 +128,7 @@ impl Exchange {
                 continue;
             }
             (call.tried, call.deadline) = (call.tried + 1, now + pace.reply_timeout());
-            call.last_deadline = now + timing::COLLECTOR_LONG_TIMEOUT;
+            call.last_deadline = now + pace.long_reply_timeout();
             let id = out.next_id();
             out.send(call.node(), id, Body::Request(call.party, Box::new(call.request.clone())));
             self.sent.insert(id, call);
@@ -194,4 +194,17 @@ fn under_overload_one_request_is_out_and_is_not_soon_repeated() {
         exchange.send(window, &ClusterMap::default(), Pace::default(), now, &mut out);
         assert_eq!(out.messages.len(), sent);
     }
+}
+
+#[test]
+fn under_overload_a_lost_reply_costs_only_a_few_periods() {
+    let (pace, mut exchange) = (Pace::QUICKEST, Exchange::default());
+    let mut out = Outbox { me: NodeId(1), last_id: 0, messages: Vec::new(), effects: Vec::new() };
+    exchange.ask(Party::Gateway(NodeId(2)), Request::Enrol(Vec::new()));
+    for period in 0..5 {
+        let now = Time(0) + pace.0 * period;
+        exchange.extend_deadlines(pace, now);
+        exchange.send(WINDOW, &ClusterMap::default(), pace, now, &mut out);
+    }
+    assert!(matches!(exchange.take(), Some((_, _, None))));
 }

@@ -169,6 +169,12 @@ impl Pace {
         (self.0 * 3 / 2).min(timing::COLLECTOR_TIMEOUT)
     }
 
+    /// The same under overload. A reply can be lost on another node's link, and must then cost only a
+    /// few of the periods that P5 allows.
+    fn long_reply_timeout(self) -> Duration {
+        (self.0 * 3).min(timing::COLLECTOR_LONG_TIMEOUT)
+    }
+
     /// How long to wait before going on with work that could not be finished.
     fn retry(self) -> Duration {
         self.0 / 10
