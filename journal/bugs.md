@@ -234,7 +234,7 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
 | `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. |
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and [1,000 nodes kept up with 100,000 a second](tail.md#1000-nodes-on-250-machines) for 71 s. **Open** until they have been overloaded, and a run has reached its checks. |
-| Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
+| Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. At `7ec88c0` they took up to 1.75 s. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
 | On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | Enrolments [no longer grow as workers times hosts](sponsors.md), but four such bursts were seen afterwards, at no regular interval. [A starved gateway](overload.md#twice-the-capacity-on-80-machines) is now suspected. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |

@@ -103,3 +103,10 @@ Jobs piled up in every run. Each rush job stops every claim in the cluster: its 
 
 With 20,000 workers, `storm --commit` gave bystanders a p99 of 260, 260 and 103 ms, where it had been 800. Their quiet p99 is about 2 ms, so the target of five times that is missed. A woken call's commit is work under way,
 which never waits for the budget. To hold it back would bring the queue down to about the budget's target of 25 ms, and no further. That was not built.
+
+## On 80 machines
+
+These are single runs of `7ec88c0`, with 24,000 workers. Both passed every check.
+
+- `dispatch --plain` at 60,000 a second committed 59,600 a second for 20 s. But each second's p99 climbed from 0.2 to 4.8 s, so the calls on the hottest bins did not keep up.
+- `hot --kind queue` drained in 2.9 s. It took only 1,721 items a second, beside 68,000 puts, and 447 workers had no commit in its 10 s.

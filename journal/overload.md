@@ -217,6 +217,9 @@ The target now rises, up to threefold, while a session has less than one request
 
 **Leads were given away for flushes of 2 to 10 ms,** which a busy leader has because it writes more. A flush now counts for a third of a stall.
 
+`--skew global` was run again at `7ec88c0`, with the same seed and rate, on a quieter set of machines. It did 250,000 a second at first and 157,000 at the end, had no late wake, and drained in 71 s with every check passed.
+Its worst second had 87,000. **Still missed:** the light workers' p99 was 3.0 s, and 28 leads moved, mostly during the drain, while three nodes stood still for up to 1.75 s. Those turns were not profiled.
+
 ## The tests of one machine again
 
 These are single runs of `e0d36fe` on a 32-core machine, for 60 s, before the three changes above. Every backlog drained, and the books balanced.

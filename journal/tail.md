@@ -56,6 +56,9 @@ So the tail is four times the floor, and the packets are 81% of the old. In a cl
 The long run had four bursts of 0.8 to 1.9 s, at no regular interval, which looked like [one gateway falling behind](overload.md#twice-the-capacity-on-80-machines).
 Every machine also retransmitted 39 segments a second, where the old build had none. Probes for a lost tail, set off by the delayed acknowledgements, are a guess.
 
+A fourth set was quieter, and ran `7ec88c0`, in which that gateway's window is no longer starved. In three minutes at 200,000 a second it had no burst, and no lead moved. The worst kind's p99 was 48.4 ms, and a bare commit's 16.5: 2.9 times. A commit took 13.9 packets.
+The old build was not run there, so the quieter machines may be the whole reason.
+
 ## 1,000 nodes on 250 machines
 
 One run of `d97899a`, on machines of 2 cores, with TLS and 24,000 workers. **It was cut short after 71 of its 180 s, so no check was reached,** and these are only the live counts.
