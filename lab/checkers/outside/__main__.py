@@ -18,7 +18,7 @@ from time import monotonic, sleep
 
 import tessel
 
-from . import load, safety, specialists, timing
+from . import jobs, load, safety, specialists, timing
 from .backups import Backups
 from .faults import TIMEOUT, Nodes, Stuck, Workers, ask, holding, line_from, until
 from .growth import FIRST_VARIABLE, GrownNodes
@@ -83,6 +83,7 @@ class Run:
             self.nodes.program = self.workers.start("work", program)
             hosts.add(int(line_from(self.nodes.program)))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
+        self.world["jobs"] = persist(t.atomically, jobs.make, sorted(hosts))
         if options.grown:
             self.world["registers"]["elder"] = persist(t.lookup, FIRST_VARIABLE)
         persist(t.atomically, lambda tx: tx.register(prefix + "world", tx.var(self.world)))
@@ -92,7 +93,8 @@ class Run:
         held, began = [holding(sleeper) for sleeper in sleepers], monotonic()
         for sleeper in sleepers:
             sleeper.send_signal(signal.SIGSTOP)
-        for role in ["flood", "crowd", *specialists.ROLES] + ["work"] * self.options.workers:
+        roles = ["flood", "crowd", "scheduler", "scheduler", *specialists.ROLES]
+        for role in roles + ["work"] * self.options.workers:
             self.workers.start(role)
         if self.options.grown:
             self.workers.start("elder")
@@ -178,6 +180,7 @@ def audit(t, world, journal, folder):
         registers={key: read(load.read_register, world, key) for key in keys},
         balances=[read(load.balance, account) for account in world["accounts"]],
         containers={container: drain(container) for container in load.CONTAINERS},
+        jobs=jobs.drain(t, world["jobs"]),
     )
     for name in persist(t.names, world["prefix"]):
         persist(t.unregister, name)
@@ -195,7 +198,8 @@ def judge(record, untimed):
     calls, notes = record.calls.values(), record.notes
     commits = Counter(call.load for call in calls if call.outcome == "ok")
     delays = [rerun - wake["acked"] for wake, rerun in timing.reruns(record)]
-    for idle in ({work.__name__ for work in load.CONTENDED} | specialists.LOADS) - commits.keys():
+    loads = {work.__name__ for work in load.CONTENDED} | specialists.LOADS | jobs.LOADS
+    for idle in loads - commits.keys():
         found["violations"].append(f"no call of {idle} succeeded")
     return {
         "calls": len(calls),
@@ -206,6 +210,7 @@ def judge(record, untimed):
         "wakes": len(delays),
         "slowest wake": round(max(delays, default=0), 3),
         "rounds": len(notes["round"]),
+        "jobs and timers": {verb: len(it) for verb, it in jobs.effects(record).items()},
         "cycles": {"kept": len(notes["kept"]), **Counter(it["state"] for it in notes["state"])},
         "faults": Counter(fault["kind"] for fault in notes["fault"]),
         **{f"first {heap}": findings[:10] for heap, findings in found.items() if findings},

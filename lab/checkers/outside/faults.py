@@ -110,7 +110,8 @@ class Nodes(Faults):
         self.addresses = [node["address"] for node in self.nodes]
         self.deck = [self.kill_node, self.pause_node, self.stop_node, self.empty_disk]
         self.deck += [self.old_disk, self.kill_two, self.pause_two, self.kill_all, self.outage]
-        self.deck += [self.kill_seat, self.pause_seat]
+        self.deck += [self.kill_seat, self.pause_seat, self.move_node, self.restart_beside_dead]
+        self.deck += [self.bad_disk_beside_dead, self.earlier_stop_beside_dead]
         self.seat = min(self.nodes, key=lambda node: node["address"])
 
     def status(self):
@@ -214,6 +215,81 @@ class Nodes(Faults):
     def old_disk(self):
         return self.swap_disk(old=True)
 
+    def replicas(self):
+        """The three nodes of some host, in any order."""
+        by_number = {node["node"]: node for node in self.nodes}
+        groups = [[it["node"] for it in host["copies"]] for host in self.status()["hosts"]]
+        group = self.rng.choice([it for it in groups if len(by_number.keys() & it) == 3])
+        return [by_number[number] for number in self.rng.sample(group, 3)]
+
+    @contextmanager
+    def lagging(self, node):
+        """The other two replicas commit alone for a while, and then the block runs."""
+        os.kill(node["pid"], signal.SIGSTOP)
+        self.linger()
+        yield
+        os.kill(node["pid"], signal.SIGCONT)
+
+    def start_on(self, node, copy):
+        """Starts a node on a copy of its folder, or else on an empty one."""
+        shutil.rmtree(node["dir"])
+        if copy:
+            shutil.copytree(node["dir"] + copy, node["dir"])
+        self.start(node)
+
+    def restart_beside_dead(self):
+        """A node that stopped cleanly must come back by itself, although a third is dead."""
+        dead, node, _ = self.replicas()
+        with self.down([dead], signal.SIGKILL):
+            self.linger()
+            self.stop([node], signal.SIGTERM)
+            self.start(node)
+            until(lambda: self.status().get("served"), "serving again beside a dead node", 30)
+            self.linger()
+        return ["all"]
+
+    def bad_disk_beside_dead(self):
+        """The same, but the third replica has lagged, and the node's folder is old or empty."""
+        dead, node, slow = self.replicas()
+        with self.lagging(slow):
+            self.stop([dead], signal.SIGKILL)
+        self.stop([node], signal.SIGTERM)
+        self.start_on(node, self.rng.choice([".old", None]))
+        sleep(5)
+        self.start(dead)
+        self.heal()
+        return ["all"]
+
+    def earlier_stop_beside_dead(self):
+        """A node gets back the folder of its last clean stop, and only a dead node has the rest."""
+        dead, node, slow = self.replicas()
+        with self.down([node], signal.SIGTERM):
+            shutil.copytree(node["dir"], node["dir"] + ".stopped")
+        with self.lagging(slow):
+            self.stop([dead, node], signal.SIGKILL)
+        self.start_on(node, ".stopped")
+        shutil.rmtree(node["dir"] + ".stopped")
+        sleep(5)
+        self.start(dead)
+        self.heal()
+        return ["all"]
+
+    def move_node(self):
+        """A node stops and starts at a new address. Then it is killed, and moves back."""
+        node = self.rng.choice(self.nodes)
+        home, usual = node["address"], node["command"]
+        away = home.replace("127.0.0.", "127.0.1.")
+        for address, how in [(away, signal.SIGTERM), (home, signal.SIGKILL)]:
+            with self.down([node], how):
+                node["command"] = list(usual)
+                node["command"][usual.index("--listen") + 1] = address
+            until(
+                lambda it=address: it in [at["address"] for at in self.status().get("nodes", [])],
+                "showing a new address",
+            )
+            self.linger()
+        return []
+
     def close(self):
         for node in self.nodes:
             if is_running(node["pid"]):
@@ -233,6 +309,7 @@ class Workers(Faults):
             self.pause_worker,
             self.kill_specialist,
             self.pause_specialist,
+            self.kill_scheduler,
         ]
 
     def start(self, role, node=None):
@@ -287,6 +364,11 @@ class Workers(Faults):
     def pause_specialist(self):
         self.freeze((worker := self.specialist()).pid)
         return [worker.number]
+
+    def kill_scheduler(self):
+        self.kill(self.rng.choice([it for it in self.live if it.role == "scheduler"]))
+        self.start("scheduler")
+        return []
 
     def kill_program_node(self):
         """Its host may have no other replica, so every call that needs that host waits for it."""

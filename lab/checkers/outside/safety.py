@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from functools import cache
 
 from . import model
+from .jobs import jobs, timers
 from .load import BALANCE, CONTAINERS, DAMAGED
 from .record import RECEIPT
 from .rounds import rounds
@@ -218,3 +219,4 @@ def reclaiming(record):
 
 
 CHECKS = [fates, errors, order, snapshots, intact, kinds, bank, containers, rounds, reclaiming]
+CHECKS += [jobs, timers]

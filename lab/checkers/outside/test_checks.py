@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import safety, timing
+from . import jobs, safety, timing
 from .load import CONTAINERS, unwrap, wrap
 from .record import RECEIPT, Record
 
@@ -111,6 +111,18 @@ def delivered(padding):
     return lasting(1, read={"x": unwrap([id, padding(sent), checksum])})
 
 
+def scheduled(*steps, **left):
+    """One applied call for each step, and what was found afterwards."""
+    calls = [call(str(n), "jobs", n, n + 0.5, **step) for n, step in enumerate(steps)]
+    return record(*calls, receipts={str(n): RECEIPT + 1 for n in range(len(steps))}, jobs=left)
+
+
+def tried(*tries, finished=(), **left):
+    claims = [{"claimed": ["j", n]} for n in tries]
+    return scheduled({"offered": "j"}, *claims, *({"finished": ["j", n]} for n in finished), **left)
+
+
+ARM, CANCEL, RECEIVE = ({verb: "i"} for verb in ("armed", "cancelled", "received"))
 GIVE, SPEND, PUT, TAKE = ["add", "a", 2], ["add", "a", -2], ["put", "a", "x"], ["take", "a", "x"]
 QUICK = [10.2 + n / 10 for n in range(20)]
 IN_ORDER = filled("queue", "a.1", "b.1", None)
@@ -201,6 +213,17 @@ PLANTED = {
     "an item lent twice": (
         safety.rounds,
         *(played(PUT, ["put", "a", "y"], TAKE, ["take", "a", item]) for item in "yx"),
+    ),
+    "a lost job": (jobs.jobs, tried(1, finished=[1]), tried(1)),
+    "a job finished twice": (jobs.jobs, tried(1, finished=[1]), tried(1, finished=[1, 1])),
+    "a lost lease that finishes": (jobs.jobs, *(tried(1, 2, finished=[n]) for n in (2, 1))),
+    "a try given twice": (jobs.jobs, tried(1, 2, finished=[2]), tried(2, 2, finished=[2])),
+    "an early dead letter": (jobs.jobs, tried(1, 2, 3, dead=["j"]), tried(1, 2, dead=["j"])),
+    "a lost timer": (jobs.timers, scheduled(ARM, received=["i"]), scheduled(ARM)),
+    "a cancelled timer that fires": (
+        jobs.timers,
+        scheduled(ARM, CANCEL),
+        scheduled(ARM, CANCEL, RECEIVE),
     ),
     "a wake for an old change": (timing.stale_wakes, roused(9, 11), roused(8, 9)),
     "a wake before any change": (timing.stale_wakes, roused(11, 14), roused(13, 14)),

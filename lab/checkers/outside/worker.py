@@ -17,7 +17,7 @@ from time import monotonic, sleep
 import tessel
 import tessel.aio
 
-from . import load, specialists
+from . import jobs, load, specialists
 from .load import persist
 from .record import Journal
 
@@ -261,6 +261,9 @@ class Worker:
             threads.append(self.repeat(self.overload))
         elif role == "elder":
             threads += [self.repeat(lambda: self.transact(load.elder)) for _ in range(2)]
+        elif role == "scheduler":
+            self.spawn(meter, self.journal, self.number, lambda: sleep(0.02))
+            threads += map(self.repeat, jobs.scheduler(self))
         elif role == "work":
             self.spawn(meter, self.journal, self.number, lambda: sleep(0.02))
             other = persist(tessel.connect, self.addresses[::-1])
