@@ -83,6 +83,11 @@ fn so_do_they_when_workers_have_sponsors() {
     check_seeds(Options { sponsors: true, ..Options::default() }, &paths);
 }
 
+#[test]
+fn so_do_they_when_most_faults_are_clean_stops() {
+    check_seeds(Options { stops: true, ..Options::default() }, &[]);
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

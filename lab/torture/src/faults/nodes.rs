@@ -237,7 +237,7 @@ impl NodeFaults<'_> {
         let earlier_lines = fs::read(process.log())?;
         let mut log = fs::File::options().append(true).open(process.log())?;
         log.set_len(0)?;
-        let room = rng.random_range(2_000..20_000);
+        let room = rng.random_range(2_000..120_000);
         disks::fill(process.pid().context("a settled node is running")?, room)?;
         let deadline = Instant::now() + Duration::from_secs(5);
         while process.exit_status().is_none() && Instant::now() < deadline {
