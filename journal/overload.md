@@ -236,3 +236,24 @@ These are single runs of `e0d36fe` on a 32-core machine, for 60 s, before the th
 | the crowd, with a kill | 520,000 | 140,299 | 101,323 | **632** | theirs was 10 s, and 13 leads moved |
 
 Two runs of `tessel torture --overload --seconds 120` passed, with standstills of at most 1.3 s, and garbage gone within 2.6 s.
+
+## Old and new on one machine again
+
+These are alternating runs of 5 s, of `c7ac247`'s product and of `7ec88c0`, on 32 cores with 8 nodes. Time ran out before most had a third repeat. The old runs happened to wait twice as long for the machine's host.
+
+| run | `c7ac247` | `7ec88c0` |
+| --- | --- | --- |
+| `dispatch --unrelated`, closed loop, thousands a second | 153, 137, 97 | **129, 125**, 101 |
+| the same at 40,000: the worst p99, ms | 60, 15, 18 | 4.4, 4.6, 4.5 |
+| at 60,000 | 37, 135 | 5.6, 7.8 |
+| at 90,000 | 9.0, 746 | 9.1, 73 |
+| `dispatch --plain`, thousands a second | 30.1, 25.6 | 32.7, 24.3 |
+| `transfer` | 18.0, 16.1 | **16.5, 14.6** |
+| `hot --kind var` | 9.0, 7.2 | **8.3, 6.6** |
+| `hot --kind queue`, takes | 4.1, 3.5 | 7.6, 6.3 |
+| `hot --kind bag` | 182, 154 | **156, 143** |
+| `hot --kind counter` | 258, 237 | **231, 205** |
+| `long`: the short calls' p99, ms | 19, 11 | **32, 24** |
+| cores for each of three nodes, at 500 calls a second each | 0.73, 0.72 | 0.36, 0.34 |
+
+The closed loops lost 8 to 16%, which has not been profiled. One of two kills gave a `failover_ms` of 0.07, which cannot be right, so that measure has a fault.
