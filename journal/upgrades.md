@@ -75,6 +75,8 @@ times say more about the machine than about Tessel.
 | 5,000 | 36 to 142 | 1.7 s; 10.5 s; twice the backlog of jobs grew | the release against the same |
 | 20,000 | 76 to 142 | twice the backlog of jobs grew | the same |
 | 5,000, with no restart at all | 38 to 62 | 2.8 s, and a median of 26 ms | a control, straight afterwards |
+| 5,000 | beside the test command | 1.3 s | an optimised build against an unoptimised next format |
+| 5,000 | 11 | 452 ms | both optimised, at `eda5b15` |
 
 No run lost a commit or gave a wrong answer. From the wheel alone, a first transaction took 6.6 s.
 

@@ -68,10 +68,9 @@ pub struct Collector {
     hurried_until: Time,
     /// Where the last collection stopped in some long chain of garbage. The next one starts there.
     frontier: Vec<VarId>,
-    /// The gateways whose workers held suspects in the last period, which are asked again. (They
-    /// are unrelated to a replica's witnesses.) `last_routine` is where the rotation through the
-    /// other gateways has got to.
-    witnesses: BTreeSet<NodeId>,
+    /// The gateways whose workers held suspects in the last period, which are asked again.
+    /// `last_routine` is where the rotation through the other gateways has got to.
+    holding_gateways: BTreeSet<NodeId>,
     last_routine: NodeId,
     condemned: BTreeSet<String>,
     /// For each absentee, when it was first missed, and the period in which it was last missed.
@@ -84,7 +83,8 @@ pub struct Collector {
 
 impl Collector {
     pub fn new(host: HostId, retention: Retention, pace: Pace, now: Time) -> Self {
-        let (exchange, witnesses, condemned, absentees, orphans, unheard) = Default::default();
+        let (exchange, holding_gateways, condemned, absentees, orphans, unheard) =
+            Default::default();
         Self {
             host,
             retention,
@@ -100,7 +100,7 @@ impl Collector {
             budget: USUAL_BUDGET,
             hurried_until: Time(0),
             frontier: Vec::new(),
-            witnesses,
+            holding_gateways,
             last_routine: NodeId(host.0),
             condemned,
             absentees,
@@ -200,8 +200,8 @@ impl Collector {
                 let suspects = state.heap().references().suspects().clone();
                 let turn = Turn { host: self.host, period: self.periods as usize };
                 let mut roots = RootSet::new(suspects.hosts(), suspects, map, turn);
-                let witnesses = self.witnesses.iter().copied().chain([out.me]);
-                roots.ask(holders, witnesses, &mut self.exchange);
+                let holding_gateways = self.holding_gateways.iter().copied().chain([out.me]);
+                roots.ask(holders, holding_gateways, &mut self.exchange);
                 Stage::AskingGateways(Box::new(roots), condemned)
             }
             Stage::AskingGateways(roots, condemned) => {
@@ -216,8 +216,8 @@ impl Collector {
                 let ended = self.note_holders(&roots, &condemned, step.speculative.state());
                 leader.participant().retire(&ended, &mut step);
                 let heap = step.speculative.state().heap().clone();
-                let RootSet { live, witnesses, suspects, .. } = *roots;
-                self.witnesses = witnesses;
+                let RootSet { live, holding_gateways, suspects, .. } = *roots;
+                self.holding_gateways = holding_gateways;
                 let seed = move |var| {
                     let is_doubtful = !live.contains(var) || heap.is_dormant(var);
                     is_doubtful.then(|| (var, heap.references().is_cycle_suspect(var)))
@@ -293,8 +293,8 @@ impl Collector {
                 || condemned.contains(&holder.process.machine)
         };
         let doubtful = state.holders().values().filter(is_doubtful).map(|holder| holder.node);
-        let witnesses = self.witnesses.iter().copied().chain([NodeId(self.host.0)]);
-        routine.into_iter().chain(doubtful).chain(witnesses).collect()
+        let holding_gateways = self.holding_gateways.iter().copied().chain([NodeId(self.host.0)]);
+        routine.into_iter().chain(doubtful).chain(holding_gateways).collect()
     }
 
     /// Notes which of the enrolled connections are unheard. Returns the sessions that have ended.
@@ -322,7 +322,7 @@ impl Collector {
     /// Chooses the size and the time of the next collection.
     fn learn_from(&mut self, collection: &Collection, pace: Pace, now: Time) {
         let took = now - self.began;
-        self.witnesses.extend(&collection.roots.witnesses);
+        self.holding_gateways.extend(&collection.roots.holding_gateways);
         self.was_interrupted = collection.is_interrupted;
         let Collection { scope, settled, is_partial, is_interrupted, .. } = *collection;
         self.budget = match (is_interrupted, is_partial) {

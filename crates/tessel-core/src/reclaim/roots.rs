@@ -65,7 +65,7 @@ pub struct RootSet {
     pub live: Union,
     pub possibly_live: Union,
     /// Gateways that between them hold all the suspects that are in `live`.
-    pub witnesses: BTreeSet<NodeId>,
+    pub holding_gateways: BTreeSet<NodeId>,
     /// How many gateways and sponsors were asked.
     pub parties: usize,
     /// The answer of each pair of sponsors that has given one, without its roots.
@@ -191,7 +191,7 @@ impl RootSet {
     fn add(&mut self, node: NodeId, roots: &Roots) {
         for &(block, bits) in &roots.live {
             if self.live.add((block, bits)) & self.suspects.bitmap(block) != 0 {
-                self.witnesses.insert(node);
+                self.holding_gateways.insert(node);
             }
         }
         roots.possibly_live.iter().for_each(|&bitmap| _ = self.possibly_live.add(bitmap));

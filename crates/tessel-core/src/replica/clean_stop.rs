@@ -169,6 +169,8 @@ impl Replica {
     }
 
     /// Whether no change of configuration can be committed without either this replica or `node`.
+    /// While a change is under way, a leader may be counting votes by either of the last two
+    /// configurations. So in each of them, every majority must include one of the two nodes.
     fn can_vouch_for(&self, node: NodeId) -> bool {
         let needs_one_of_us = |configuration: &&Configuration| {
             let voters = &configuration.voters;

@@ -79,6 +79,8 @@ impl Participant {
 
     /// Returns a timestamp that no other registration has, and that the session's horizon has reached.
     fn register_firmly(&mut self, session: SessionId, step: &mut Step) -> Timestamp {
+        // An ordinary registration is a reading of the clock. The second step moves the clock past
+        // this one, so that no ordinary registration can be mistaken for it.
         let [registration, _] = [(); 2].map(|()| self.next_registration(step));
         self.note_contact(session);
         let (all, snapshots_before) = self.enrolments.firm.entry(session).or_default();
