@@ -75,6 +75,9 @@ Jobs waited in front of workers that were waiting elsewhere. Bags had never had 
 its speculative take, and came back to wait at the overflow queue alone, so the old fault returned. Nearly all of a host's 300 workers then stood in that line for 4 s at a time. A query now stays in a queue's line whole, and is attempted again every 90 ms.
 On 12 cores that took the rate from 17,200 to 26,800, against 27,800 for `dispatch`. Our first version also waited for a *younger* holder without limit, and deadlocked within a second. Past its first moment a consumer must follow wound-wait like anyone else.
 
+**The 12 cores hid the limit that remains.** On 32 idle cores at `eda5b15`, three alternating runs of 5 s gave 25,100, 28,500 and 36,600 a second, against 216,000, 234,000 and 236,000 for `dispatch`. That is 12 to 16%, where the target is 70%.
+Calls took up to 16, 26 and 29 attempts. Those runs were not traced. The busiest host's overflow queue, whose pops are in a later branch and so go one at a time, is the first suspect.
+
 ## A rush queue that everyone tries first
 
 Every claim relies on the rush bag being empty, so it leaves an intent there. That intent was the same as one that changes the count. So each reader of "empty" waited for the other claims' intents, and a put waited for
