@@ -6,6 +6,28 @@ each design. P1 to P6 are [the promises](../docs/promises.md). Each is fixed unl
 Most were a late answer or something left behind. The few that could have given a wrong answer or lost data are
 marked **(safety)**. Most of those were found by reading; the worst took the simulator 140,000 seeds.
 
+## One file for each bug
+
+Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
+
+### Replicas and moving nodes
+
+### Handles
+
+### Transactions in the clients
+
+### Values and commands
+
+### Security and hostile callers
+
+### Starting, joining and removing nodes
+
+### Calls that wait too long
+
+### Wakeups
+
+### Reclaiming
+
 ## Simulator seeds
 
 | what was wrong | how it showed | the fix |
