@@ -21,11 +21,11 @@ figures are of the commit and the machine that it names. Older entries use older
 | [parking](parking.md) | waking thousands on time, without a stampede | current |
 | [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
-| [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [clean-stops](clean-stops.md) for planned restarts |
+| [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bug-two-processes-as-one-node.md) |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
-| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | current |
-| [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | current |
+| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | no: [the note was unsafe](bug-spent-stop-note.md), and is gone |
+| [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bug-two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
 | [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |

@@ -12,6 +12,14 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Replicas and moving nodes
 
+- [A replica was ignored after a crash before its map was saved](bug-replica-ignored-after-a-crash.md).
+- [Two processes counted as one node](bug-two-processes-as-one-node.md).
+- [A paused original answered for its copy](bug-original-answers-for-its-copy.md).
+- [A paused original handed back a stop note that was out of date](bug-spent-stop-note.md).
+- [A copy of a host's only replica served beside its original](bug-copy-of-an-only-replica.md).
+- [A once-lone replica could lead alone with an old disk](bug-lone-replica-misses-an-order.md).
+- [An old folder at a new address was locked out](bug-old-folder-at-a-new-address.md).
+
 ### Handles
 
 ### Transactions in the clients

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tessel_wire::consistency::Digest;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
-use tessel_wire::{ClusterMap, HostId, Term};
+use tessel_wire::{ClusterMap, HostId, Runs, Term};
 
 pub use crate::replica::CheckId;
 use crate::state::{Bundle, Fetch, Fetched, State};
@@ -30,6 +30,8 @@ pub enum DiskJob {
     Snapshot(HostId, Box<Snapshot>),
     /// Replaces the node's saved map atomically.
     Map(Arc<ClusterMap>),
+    /// Replaces the saved runs atomically, without waiting for the map or for snapshots.
+    Runs(Runs),
     /// Moves dormant variables out of memory, with [`Bundle::spill`]. It need not be durable.
     Spill(Arc<Bundle>),
     /// Calls [`Fetch::read`], without waiting for appends or snapshots.
@@ -77,6 +79,8 @@ pub enum DiskEvent {
     Discarded(HostId),
     /// This map is durable.
     MapSaved(Arc<ClusterMap>),
+    /// These runs are durable.
+    RunsSaved(Runs),
 }
 
 /// A host's committed state as of a point in its log.

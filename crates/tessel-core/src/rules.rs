@@ -154,25 +154,14 @@ rules! {
     /// A replica acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
 
-    // Coming back after a clean stop.
+    // One process at a time counts as a node.
 
-    /// A replica that is handed its stop note backs no one whose log ends before the note's.
-    NoteSetsFloor,
-    /// A replica that has not caught up leaves no stop note.
-    NoteNeedsCaughtUpWriter,
-    /// A replica takes no part once it has chosen the custodian of its stop note.
-    SilentAfterNote,
-    /// It leaves the note with no one else.
-    NoteHasOneCustodian,
-    /// The custodian hands the note only to the first incarnation that it meets after the writer.
-    NoteIsGivenOnce,
-    /// And only if the custodian has caught up, since it may otherwise have forgotten a
-    /// configuration.
-    NoteNeedsCaughtUpCustodian,
-    /// And only if no majority of the voters can do without both the custodian and the writer.
-    NoteNeedsFewVoters,
-    /// And only if the writer's last configuration is one of the custodian's last two.
-    NoteNeedsSameConfiguration,
+    /// A run of a node that a later run has superseded is not believed, and stops.
+    EarlierRunsAreIgnored,
+    /// A node saves the runs in a question or an answer before it acts on that message.
+    RunsAreSavedFirst,
+    /// An answer tells the asker the runs of the host's other replicas too.
+    AnswersCarryAllRuns,
 
     // Moving replicas.
 
@@ -191,6 +180,10 @@ rules! {
     /// A replica that remembers being the only one first asks its witnesses, which its map and its
     /// node's seeds name.
     LoneReplicaAsksWitnesses,
+    /// It also asks the nodes of an order that a later one has replaced.
+    LoneReplicaAsksAllVisited,
+    /// A replica on the disk whose host is newer than the saved map is kept until the map has it.
+    UnmappedReplicasAreKept,
     /// A host's only replica gains others only once its witnesses have saved the order.
     GrowthIsWitnessed,
     /// If a node has the directory's only replica, that host grows only once one of the node's

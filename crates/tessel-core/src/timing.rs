@@ -221,8 +221,6 @@ pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
 /// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
 /// elsewhere.
 pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
-/// And then on leaving its replicas' stop notes, which takes two round trips and a flush.
-pub const STOP_NOTE_LIMIT: Duration = times(WAKE_DEADLINE, 2);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// How much unused time workers may save up for advancing a gateway's clock.

@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
-use tessel_core::node::{Effect, Input, Node as Core, Seeds};
+use tessel_core::node::{Effect, Fence, Input, Node as Core, Seeds};
 use tessel_store::{Folder, Store};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
@@ -21,11 +21,14 @@ use crate::network::Network;
 use crate::process::{Machine, ProcessChecker};
 use crate::reactor::Reactor;
 use crate::stalls::Stalls;
+use crate::succession::Tenure;
 use crate::{NodeError, Pace, Retention, system};
 
 pub struct Driver {
     /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
     network: Network,
+    /// This field is dropped while the store still has the folder locked.
+    tenure: Tenure,
     store: Store,
     core: Core,
     process_checker: ProcessChecker,
@@ -52,17 +55,21 @@ impl Driver {
             return Err(NodeError::Dismissed(id));
         }
         let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
+        let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
+        let tenure = Tenure::begin(&folder, &address)?;
+        let fence = Fence::new(id, folder.runs()?, SystemTime::now().into(), system::random());
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
                 Ok(event) => Mail::Input(Input::Disk(event)),
                 Err(error) => Mail::Stop(error.into()),
             });
         })?;
-        let core = Core::start(id, map.clone(), stored, seeds, system::random(), Time(0));
+        let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
             process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
-            address: map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default(),
+            address,
+            tenure,
             network: Network::new(id, map, reactor, acceptor)?,
             store,
             id,
@@ -89,6 +96,9 @@ impl Driver {
             self.core.set_wall_clock(SystemTime::now().into(), time(now));
             self.core.poll(time(now), &mut self.effects);
             self.check_address()?;
+            if self.core.is_superseded() {
+                return Err(self.tenure.give_way(self.id));
+            }
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));

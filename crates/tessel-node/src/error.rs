@@ -1,11 +1,12 @@
 //! Why a node did not start, or stopped.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tessel_store::StoreError;
 use tessel_wire::format::Unsupported;
-use tessel_wire::{ClusterId, NodeId};
+use tessel_wire::{ClusterId, HostId, NodeId};
 
 /// Why a node did not start, or stopped.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -65,6 +66,35 @@ pub enum NodeError {
         node: NodeId,
         /// Where the cluster now has it.
         address: String,
+    },
+    /// Another process has since been started as the same node, and has taken its place.
+    #[error(
+        "node {node} has since been started elsewhere, on another folder, and only one process can \
+         be that node; to go back to this folder, stop the other process and delete {}",
+        mark.display()
+    )]
+    Replaced {
+        /// The folder's node.
+        node: NodeId,
+        /// The file that keeps the folder from starting.
+        mark: PathBuf,
+    },
+    /// The folder has a host's only replica, and was copied or moved while its node was in use.
+    #[error(
+        "node {node} may still be running at {address}, on the folder that this one came from, and \
+         no other node could stop both from serving host {host}; make sure that the original has \
+         stopped for good, and then delete {}",
+        mark.display()
+    )]
+    MayBeRunning {
+        /// The folder's node.
+        node: NodeId,
+        /// A host whose only replica it has.
+        host: HostId,
+        /// Where it last ran.
+        address: String,
+        /// The file that keeps the folder from starting.
+        mark: PathBuf,
     },
     /// The cluster has been upgraded to a format that this build does not know.
     #[error("the cluster is in {0}")]

@@ -29,6 +29,7 @@ mod relocation;
 mod restoring;
 mod seeds;
 mod stalls;
+mod succession;
 mod system;
 mod unjoined;
 

@@ -15,6 +15,7 @@ use crate::acceptor::Acceptor;
 use crate::driver::Driver;
 use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
+use crate::succession::Tenure;
 use crate::unjoined::UnjoinedNode;
 use crate::{Listener, NodeError, Pace, Retention, relocation, seeds, system};
 
@@ -155,6 +156,7 @@ fn run(
         // A folder that was empty cannot be an old disk, so there is no need to wait for the seeds.
         witnesses.unheard.clear();
     }
+    Tenure::check(&folder, &address)?;
     relocation::claim(&mut folder, &address, &seeds)?;
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);

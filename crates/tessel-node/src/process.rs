@@ -90,8 +90,12 @@ impl Machine {
         &self.me.machine
     }
 
+    pub fn boot(&self) -> u64 {
+        self.me.boot
+    }
+
     /// Whether it is certain that no process is left of `holder`'s session.
-    fn has_lost(&self, holder: &Holder) -> bool {
+    pub fn has_lost(&self, holder: &Holder) -> bool {
         let (me, other) = (&self.me, &*holder.process);
         if other.machine != me.machine || other.boot == 0 || me.boot == 0 {
             return false;

@@ -4,20 +4,16 @@
 //! generation, and saves it before it speaks to anyone as a peer. The other nodes need no one's
 //! leave to accept it, so any number of nodes can move at once, the directory's included.
 //!
-//! The folder may be a copy, whose original is still running. Two things keep them apart:
-//!
-//! - The node does not start if a node of its own number answers at its last address.
-//! - An original that is paused or cut off cannot answer. But a peer saves the new claim before it
-//!   links to the new address, and never again links to an earlier one (`network/addresses.rs`). So
-//!   at every peer the original's last message comes before the copy's first, just as if it had
-//!   crashed and restarted.
+//! The folder may be a copy, whose original is still running. The node does not start if a node of
+//! its own number answers at its last address. An original that is paused or cut off cannot answer,
+//! and is shut out like any other earlier process (`succession`).
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tessel_store::Folder;
 use tessel_wire::handshake::{Hello, LinkId, Rejection};
-use tessel_wire::{AddressClaim, ClusterId, NodeId};
+use tessel_wire::{AddressClaim, ClusterId, NodeId, WallTime};
 
 use crate::call::{Call, in_parallel};
 use crate::{CallError, NodeError, fetch_map};
@@ -30,9 +26,12 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub fn claim(folder: &mut Folder, address: &str, seeds: &[String]) -> Result<(), NodeError> {
     let (identity, map) = folder.membership().expect("only a member has an address to change");
     let (cluster, me) = (map.cluster, identity.node);
-    let Some(own) = map.claim(me).filter(|it| it.address != address && !address.is_empty()) else {
+    let Some(own) = map.claim(me).filter(|_| !address.is_empty()) else { return Ok(()) };
+    // A claim that the directory has yet to record may have been made from an old folder while no
+    // peer was up, and so be too low.
+    if own.address == address && !map.unrecorded.contains(&me) {
         return Ok(());
-    };
+    }
     // The folder may be old, and the node may have moved since it was copied.
     let members = map.others_from(0, me).take(ASKED).map(|node| &map.members[&node].address);
     let asked: BTreeSet<_> = seeds.iter().take(ASKED).chain(members).collect();
@@ -47,6 +46,9 @@ pub fn claim(folder: &mut Folder, address: &str, seeds: &[String]) -> Result<(),
         return Err(NodeError::OtherCluster { ours: cluster, seed, theirs });
     }
     let latest = ours.iter().filter_map(|(_, it)| it.claim(me)).fold(own.clone(), Ord::max);
+    if latest == own && own.address == address {
+        return Ok(());
+    }
 
     let earlier = BTreeSet::from([&own.address, &latest.address]);
     let earlier = earlier.into_iter().filter(|&it| it != address);
@@ -55,7 +57,8 @@ pub fn claim(folder: &mut Folder, address: &str, seeds: &[String]) -> Result<(),
         return Err(NodeError::AlreadyRunning { node: me, address });
     }
     tracing::info!(from = latest.address, to = address, "this node's address has changed");
-    let generation = latest.generation.saturating_add(1);
+    // By the clock, this claim is most likely above any that neither the folder nor a peer showed.
+    let generation = latest.generation.saturating_add(1).max(WallTime::from(SystemTime::now()).0);
     let mut map = (*map).clone();
     map.accept(me, AddressClaim { generation, address: address.to_owned() });
     Ok(folder.enrol(identity, &map, &[])?)

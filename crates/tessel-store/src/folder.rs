@@ -4,12 +4,15 @@
 //! in it once belonged to a member, and it is never overwritten to found a cluster.
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tessel_core::disk::{DiskEvent, Snapshot, Stored};
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
 
 use crate::error::{Doing, Result, StoreError, survivable};
 use crate::file::{self, OwnedDir, Owner, Reader};
@@ -22,6 +25,7 @@ const BOOTS: &str = "boots";
 const STORE: &str = "store";
 const IDENTITY: &str = "identity";
 const MAP: &str = "map";
+pub(crate) const RUNS: &str = "runs";
 /// How many of its machine's boots a folder remembers.
 const MAX_BOOTS: usize = 64;
 
@@ -105,6 +109,20 @@ impl Folder {
         Ok(known.into_iter().filter(|(on, _)| *on == hardware).map(|(_, boot)| boot).collect())
     }
 
+    /// The runs that the node has saved. If their file is damaged, the peers tell them again.
+    pub fn runs(&self) -> Result<Runs> {
+        let Some((identity, map)) = &self.membership else { return Ok(Runs::new()) };
+        Ok(survivable(self.dir(*identity, map).load(RUNS))?.unwrap_or_default())
+    }
+
+    /// The inode and the time of birth of the file that this process has locked. A copy of the
+    /// folder's files has others.
+    pub fn lock_identity(&self) -> Result<(u64, u64)> {
+        let file = self.lock.0.metadata().doing("examine", &self.path.join(LOCK))?;
+        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok((file.ino(), born.map_or(0, |since| since.as_nanos() as u64)))
+    }
+
     /// Makes the folder a member, all or nothing. The hosts in `founded` get their founding
     /// snapshot, and its other replicas are blank.
     ///
@@ -181,6 +199,44 @@ impl Folder {
         let dir = OwnedDir::new(self.path.join(STORE), owner);
         dir.set_format(map.formats.required);
         dir
+    }
+}
+
+/// A file beside a folder's data that may keep a node from starting, until an operator deletes it.
+#[derive(Clone, Copy, Debug)]
+pub enum Mark {
+    /// Describes the process that is using the folder.
+    Running,
+    /// Says that another process has taken the node's place.
+    Superseded,
+}
+
+impl Mark {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Superseded => "superseded",
+        }
+    }
+
+    /// Where the file is, in the data folder at `folder`.
+    pub fn path(self, folder: &Path) -> PathBuf {
+        folder.join(self.name())
+    }
+
+    /// What the file says, unless it is missing or damaged.
+    pub fn read<T: DeserializeOwned>(self, folder: &Path) -> Result<Option<T>> {
+        Ok(survivable(OwnedDir::new(folder, Owner::default()).load(self.name()))?.ok())
+    }
+
+    /// Creates or replaces the file, durably.
+    pub fn write(self, folder: &Path, value: &impl Serialize) -> Result<()> {
+        OwnedDir::new(folder, Owner::default()).save(self.name(), value)
+    }
+
+    /// Deletes the file.
+    pub fn remove(self, folder: &Path) -> Result<()> {
+        fs::remove_file(self.path(folder)).doing("remove", &self.path(folder))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The four threads that use a data folder. Each sleeps until it has work.
 //!
-//! One thread appends to the log and does nothing else. The second saves snapshots and dormant
+//! One thread appends to the log, and saves the peers' runs when one has restarted. The second saves snapshots and dormant
 //! variables, hashes states and drops large values. The third, the *maintainer*, does the log's
 //! slow work ahead of need, and saves the map. The fourth reads dormant variables back.
 //!
@@ -19,12 +19,12 @@ use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_core::state::{Bundle, Fetch, State};
 use tessel_wire::activity::Histogram;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{ClusterMap, HostId};
+use tessel_wire::{ClusterMap, HostId, Runs};
 
 use crate::dormant::SpillWriter;
 use crate::error::{Doing, Result, StoreError};
 use crate::file::OwnedDir;
-use crate::folder::{Lock, save_map};
+use crate::folder::{Lock, RUNS, save_map};
 use crate::log::{Appender, Limit, Maintainer, SharedLedger};
 use crate::snapshot;
 
@@ -37,6 +37,7 @@ type Notify = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
 
 enum Append {
     Records(HostId, u64, Vec<Record>),
+    Runs(Runs),
     Discard(HostId),
 }
 
@@ -143,6 +144,7 @@ impl Store {
                 DiskJob::Append { host, number, records } => {
                     appends.push(Append::Records(host, number, records))
                 }
+                DiskJob::Runs(runs) => appends.push(Append::Runs(runs)),
                 DiskJob::Discard(host) => discards.push(Chore::Discard(host)),
                 DiskJob::Snapshot(host, snapshot) => {
                     self.ledger.lock().begin_saving(host);
@@ -223,11 +225,18 @@ impl Shared {
                         numbers.retain(|&(other, _)| other != host);
                         numbers.push((host, number));
                     }
+                    Append::Runs(runs) => {
+                        self.dir.save(RUNS, &runs)?;
+                        self.report([DiskEvent::RunsSaved(runs)]);
+                    }
                     Append::Discard(host) => {
                         batch.push((host, vec![Record::Restart(Point::default())]));
                         discarded.push(host);
                     }
                 }
+            }
+            if batch.is_empty() {
+                continue;
             }
             let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;

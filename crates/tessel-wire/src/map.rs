@@ -48,6 +48,17 @@ pub struct AddressClaim {
     pub address: String,
 }
 
+/// One run of a node, from a start to the next stop. Of two runs, only the greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    pub generation: u64,
+    /// Drawn at random, since two copies of a folder may reach the same generation.
+    pub nonce: u64,
+}
+
+/// The greatest run that is known of each of some nodes.
+pub type Runs = BTreeMap<NodeId, Run>;
+
 /// An order for a host's leader to take its replicas elsewhere. A later one replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {

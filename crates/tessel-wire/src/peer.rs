@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
-use crate::{ClusterMap, HostId, TxId, reclaim, replica};
+use crate::{ClusterMap, HostId, Runs, TxId, reclaim, replica};
 
 /// A message is never delivered twice. It may be lost, or overtaken by much later ones, only if its
 /// link breaks. Both nodes learn of a break by the time that they next hear each other.
@@ -28,6 +28,8 @@ pub enum PeerMessage {
     /// moving.
     Present(u64, Vec<(HostId, Configuration)>),
     Timing(Timing),
+    /// The sender's run, and the receiver's as far as the sender knows.
+    Runs(Runs),
 }
 
 /// Travels with other messages to measure a link's round trip, or alone as a ping or its answer.

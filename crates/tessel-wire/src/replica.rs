@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Configuration, Entry, Point};
-use crate::{NodeId, Term};
+use crate::{NodeId, Runs, Term};
 
 /// One run of a replica, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,35 +40,13 @@ impl From<&Configuration> for KnownReplicas {
     }
 }
 
-/// What a replica that stops cleanly leaves with one peer, for its own next incarnation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StopNote {
-    /// It has voted in no later term.
-    pub term: Term,
-    /// The end of its log, all of which was flushed.
-    pub end: Point,
-    /// The entry of the last configuration in that log.
-    pub configuration: Point,
-}
-
-/// The steps by which a replica leaves a [`StopNote`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CleanStop {
-    /// Asks whether the receiver would keep the note. Gets `Offer` or `Decline`.
-    Seek,
-    Offer,
-    Decline,
-    /// Goes to one replica only. Gets `Kept`.
-    Leave(StopNote),
-    Kept,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// Asks for the other's term and the end of its log. Always answered.
-    Ask { incarnation: Incarnation, question: u64 },
+    /// Asks for the other's term and the end of its log. `runs` has the sender's, and the
+    /// receiver's as far as the sender knows. Their nodes fill it in and check it.
+    Ask { incarnation: Incarnation, question: u64, runs: Runs },
     /// `end` counts unflushed entries too. `saved_epoch` is of the map on the sender's disk.
-    /// `stop_note` is what the asker's previous incarnation left with the sender.
+    /// `runs` is as in `Ask`, and also has the runs of the host's other replicas.
     Answer {
         incarnation: Incarnation,
         question: u64,
@@ -76,7 +54,7 @@ pub enum Message {
         end: Point,
         known_replicas: KnownReplicas,
         saved_epoch: u64,
-        stop_note: Option<Box<StopNote>>,
+        runs: Runs,
     },
     /// Valid only between the two incarnations that `link` was made from.
     Linked {
@@ -149,7 +127,6 @@ pub enum Body {
         delays: Delays,
         probation_ticks: u32,
     },
-    CleanStop(CleanStop),
 }
 
 /// How long a machine has recently made a node's work wait, on average.

@@ -238,13 +238,20 @@ class Nodes(Faults):
         self.start(node)
 
     def restart_beside_dead(self):
-        """A node that stopped cleanly must come back by itself, although a third is dead."""
+        """A node that kept its disk must come back by an override, although a third is dead."""
         dead, node, _ = self.replicas()
         with self.down([dead], signal.SIGKILL):
             self.linger()
             self.stop([node], signal.SIGTERM)
             self.start(node)
-            until(lambda: self.status().get("served"), "serving again beside a dead node", 30)
+            gone = ["override", "--gone", str(dead["node"]), "--accept-data-loss"]
+
+            def is_served():
+                command = [self.binary, *gone, "--address", ",".join(self.addresses)]
+                subprocess.run(command, capture_output=True)
+                return self.status().get("served")
+
+            until(is_served, "serving again beside a dead node", 30)
             self.linger()
         return ["all"]
 

@@ -57,6 +57,12 @@ pub enum Hazard {
     Absence,
     /// A node is stopped cleanly, and started again.
     CleanRestart,
+    /// A node is replaced while it is only paused, and the two processes then take turns.
+    Twins,
+    /// The original wakes beside peers that lack the latest commits, or have restarted.
+    OriginalWakes,
+    /// Nodes are slow to save their maps, often as one joins, and may lose power meanwhile.
+    SlowMaps,
 }
 
 impl Hazard {
@@ -169,6 +175,9 @@ impl Strike<'_> {
             }
             Hazard::DeclareGone => self.replace(Order::Stand(node, Standing::Gone)),
             Hazard::Absence => self.replace(Order::Miss(node)),
+            Hazard::Twins => self.twins(),
+            Hazard::OriginalWakes => self.original_wakes(),
+            Hazard::SlowMaps => self.slow_maps(),
             Hazard::CleanRestart => {
                 self.lasts += ms(400);
                 self.spell(Fault::Retire(node), Fault::Restart(node, Comeback::Intact));
@@ -272,8 +281,7 @@ impl Strike<'_> {
     }
 
     /// As in `amnesia`, only the leader and the forgetful replica have the latest commits. The
-    /// third replica may be the custodian of the stop note. The forgetful one crashes, or stops
-    /// cleanly again.
+    /// forgetful one crashes, or stops cleanly again.
     fn old_disk_after_stop(&mut self) {
         let Some([leader, forgetful, lagging]) = self.cast() else { return };
         let back = self.dice.span(ms(30), ms(200));
@@ -293,6 +301,56 @@ impl Strike<'_> {
             (returns + ms(500) + self.lasts, Fault::Heal),
         ] {
             self.world.inflict_after(wait, fault);
+        }
+    }
+
+    fn any_disk(&mut self) -> Comeback {
+        self.dice.pick(&[Comeback::Intact, Comeback::Old, Comeback::Empty])
+    }
+
+    fn twins(&mut self) {
+        let (node, comeback, mut wait) = (self.node, self.any_disk(), us(0));
+        self.world.inflict(Fault::Replace(node, comeback));
+        for _ in 0..2 * self.dice.within(1..=4) {
+            wait += self.dice.span(us(100), ms(600));
+            self.world.inflict_after(wait, Fault::Swap(node));
+        }
+    }
+
+    /// The replacement and one peer have the latest commits. That peer then restarts with any disk,
+    /// or is cut off, and the original wakes within reach of only some of the others.
+    fn original_wakes(&mut self) {
+        let Some(mut cast) = self.cast() else { return };
+        cast.rotate_left(self.dice.pick(&[0, 0, 1]));
+        let [twin, peer, lagging] = cast;
+        let comeback = self.any_disk();
+        self.world.inflict(Fault::Replace(twin, comeback));
+        let lags = self.dice.span(ms(200), ms(600));
+        let wakes = lags + self.dice.span(ms(20), ms(400));
+        self.world.inflict_after(lags, Fault::Isolate(lagging));
+        let mut faults = vec![Fault::Swap(twin), Fault::Heal];
+        for node in self.dice.some_of(&[peer, peer, lagging]) {
+            let comeback = self.any_disk();
+            faults.extend([Fault::Kill(node), Fault::Restart(node, comeback)]);
+        }
+        let mut unreachable = self.world.nodes();
+        let reachable = self.dice.pick(&[peer, peer, lagging]);
+        unreachable.retain(|&node| node != reachable && self.dice.chance(0.9));
+        faults.push(Fault::Cut(vec![twin], unreachable.clone()));
+        faults.push(Fault::Cut(unreachable, vec![twin]));
+        faults.into_iter().for_each(|fault| self.world.inflict_after(wakes, fault));
+        self.world.inflict_after(wakes + ms(500) + self.lasts, Fault::Heal);
+        self.world.inflict_after(wakes + ms(500) + self.lasts, Fault::Swap(twin));
+    }
+
+    fn slow_maps(&mut self) {
+        let (slow, dies) = (self.dice.some_of(&self.world.nodes()), ms(200) + self.lasts);
+        slow.iter().for_each(|&node| self.world.inflict(Fault::StallMap(node, 2 * dies)));
+        if self.dice.chance(0.5) {
+            self.world.inflict(Fault::Order(Order::Join));
+        }
+        if self.dice.chance(0.7) {
+            self.power_off(&slow, dies);
         }
     }
 

@@ -61,6 +61,8 @@ pub struct Options {
     pub sponsors: bool,
     /// Whether most faults are clean stops, after which nodes come back with any disk.
     pub stops: bool,
+    /// Whether most faults start a second process as a node whose first still lives.
+    pub twins: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -85,7 +87,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
+    let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
+    world.loses_clocks = options.twins;
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| {
         let mix = lay_out(&mut world, &plan, &mut dice)?;

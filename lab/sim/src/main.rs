@@ -50,6 +50,9 @@ struct Arguments {
     /// Make most faults clean stops, after which nodes come back with any disk
     #[arg(long, conflicts_with = "hours")]
     stops: bool,
+    /// Make most faults start a second process as a node whose first still lives
+    #[arg(long, conflicts_with_all = ["hours", "stops"])]
+    twins: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         timers: arguments.timers,
         sponsors: arguments.sponsors,
         stops: arguments.stops,
+        twins: arguments.twins,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

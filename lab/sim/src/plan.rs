@@ -106,7 +106,7 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
-    /// Makes clean stops the commonest fault, on enough nodes for a stop note to have a custodian.
+    /// Makes clean stops the commonest fault, on enough nodes for hosts to have three replicas.
     pub fn with_clean_stops(mut self, dice: &mut Dice) -> Self {
         self.hardware.nodes = self.hardware.nodes.max(3);
         self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();
@@ -116,6 +116,17 @@ impl Plan {
             Hazard::OldDiskAfterStop,
         ]);
         Self { lull: dice.span(ms(200), ms(1600)), ..self }
+    }
+
+    /// Makes two processes as one node the commonest fault, among clean stops and lost disks.
+    pub fn with_twins(mut self, dice: &mut Dice) -> Self {
+        use Hazard::*;
+        self.hardware.nodes = self.hardware.nodes.max(3);
+        self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();
+        self.hazards.extend(dice.some_of(&[CleanStop, DiskLoss, Twins]));
+        self.hazards.extend([Twins, OriginalWakes, OriginalWakes]);
+        self.hazards.extend(self.reshapes.then_some(SlowMaps));
+        Self { lull: dice.span(ms(200), ms(2500)), length: self.length + ms(1000), ..self }
     }
 
     /// A run of hours at the default collection period, in which a fault may last an hour.

@@ -451,13 +451,20 @@ fn back_no_one_behind() {
 }
 
 #[test]
-fn note_sets_floor() {
-    seeds_with_options_need(Rule::NoteSetsFloor, Options { stops: true, ..Options::default() });
+fn earlier_runs_are_ignored() {
+    let options = Options { twins: true, ..Options::default() };
+    seeds_with_options_need(Rule::EarlierRunsAreIgnored, options);
 }
 
 #[test]
-fn note_is_given_once() {
-    seeds_with_options_need(Rule::NoteIsGivenOnce, Options { stops: true, ..Options::default() });
+fn runs_are_saved_first() {
+    seeds_with_options_need(Rule::RunsAreSavedFirst, Options { twins: true, ..Options::default() });
+}
+
+#[test]
+fn answers_carry_all_runs() {
+    let options = Options { twins: true, ..Options::default() };
+    seeds_with_options_need(Rule::AnswersCarryAllRuns, options);
 }
 
 #[test]

@@ -32,7 +32,6 @@ const RARE_PATHS: &[&str] = &[
     "sent: deposed, unknown",
     "sent: new leader",
     "sent: not enrolled",
-    "sent: stop note handed over",
     "snapshot saved",
     "worker forked",
     "worker hung up on a stalled node",
@@ -86,6 +85,18 @@ fn so_do_they_when_workers_have_sponsors() {
 #[test]
 fn so_do_they_when_most_faults_are_clean_stops() {
     check_seeds(Options { stops: true, ..Options::default() }, &[]);
+}
+
+#[test]
+fn so_do_they_when_two_processes_run_as_one_node() {
+    let paths = ["node replaced while it lived", "superseded process exited"];
+    check_seeds(Options { twins: true, ..Options::default() }, &paths);
+}
+
+#[test]
+fn so_do_they_when_nodes_also_come_and_go_and_are_slow_to_save_their_maps() {
+    let paths = ["node joined", "superseded process exited"];
+    check_seeds(Options { twins: true, reshapes: true, ..Options::default() }, &paths);
 }
 
 fn check_seeds(options: Options, rare_paths: &[&str]) {

@@ -7,10 +7,11 @@ use tessel::{HostId, NodeId, Tessel};
 use tessel_launch::{Claim, Survey};
 
 use crate::ledger::Ledger;
+use crate::recovery::await_wait_for_node_3;
 use crate::rig::{PATIENCE, Process, Rig, eventually, tessel, text};
 
 /// Waits until every running node has the directory's own word that `node` is at `address`.
-fn await_record(rig: &Rig, node: NodeId, address: &str) {
+pub fn await_record(rig: &Rig, node: NodeId, address: &str) {
     for asked in rig.nodes().iter().filter(|it| it.pid().is_some()) {
         eventually("the address is recorded", || {
             let map = tessel_node::fetch_map(asked.address(), PATIENCE).ok()?;
@@ -39,7 +40,7 @@ async fn every_node_in_turn_moves_under_load_and_the_workers_follow() {
     let ports = Claim::any(4).unwrap();
     for (index, port) in ports.iter().enumerate() {
         ledger.expect_progress();
-        // Half of them are killed, and so leave no stop note.
+        // Half of them are killed, and so hand nothing over.
         if index % 2 == 0 {
             rig.node_mut(index).stop()
         } else {
@@ -86,6 +87,8 @@ async fn a_node_moves_while_another_is_dead_which_then_finds_it() {
     rig.node_mut(1).stop();
     rig.node_mut(1).set_flag("--listen", &port.address());
     rig.node_mut(1).restart().unwrap();
+    await_wait_for_node_3(&rig, NodeId(2));
+    rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();
     await_record(&rig, NodeId(2), &port.address());
     ledger.expect_progress();
     rig.start().unwrap();

@@ -26,5 +26,6 @@ mod siblings;
 mod starting;
 mod stranded;
 mod tls;
+mod twins;
 #[path = "../verdict/mod.rs"]
 mod verdict;

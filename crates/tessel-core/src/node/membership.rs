@@ -20,12 +20,14 @@ use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Incarnation, Message};
 use tessel_wire::{
-    AddressClaim, Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame,
+    AddressClaim, Cell, ClusterMap, Content, HostId, NodeId, RequestId, Runs, Term, Timestamp,
+    frame,
 };
 
 use super::{HostedReplica, Node, Retirement, controller};
 use crate::disk::{Stored, StoredReplica};
 use crate::replica::{Assignment, Lead, Replica};
+use crate::rules::Rule;
 use crate::{Time, timing};
 
 /// How many nodes each one passes a new map to.
@@ -158,7 +160,7 @@ impl Node {
             let known_replicas =
                 Assignment::of(self.map(), host, self.id, &self.seeds).known_replicas();
             let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
-            let (saved_epoch, stop_note) = (self.saved_epoch, None);
+            let (saved_epoch, runs) = (self.saved_epoch, Runs::new());
             let answer = Message::Answer {
                 incarnation,
                 question,
@@ -166,7 +168,7 @@ impl Node {
                 end,
                 known_replicas,
                 saved_epoch,
-                stop_note,
+                runs,
             };
             self.outbox.send(from, PeerMessage::Replica(host, answer));
         }
@@ -211,7 +213,8 @@ impl Node {
             // No one would listen to a dismissed node, so it has nothing to hand over.
             self.retirement = Retirement::Over;
         }
-        self.match_replicas(now);
+        let unmapped = std::mem::take(&mut self.unmapped);
+        self.start_stored(unmapped, now);
     }
 
     /// Sends the map to a few members: the member at position `p` sends it to those from position
@@ -251,11 +254,15 @@ impl Node {
     }
 
     /// Starts every replica that is on the disk. The saved map may be older than the log, so it
-    /// does not decide which replicas start.
+    /// does not decide which replicas start. A replica whose host it lacks waits for a newer map.
     pub(super) fn start_stored(&mut self, stored: Stored, now: Time) {
         let map = self.map().clone();
-        for (host, hosted) in stored.into_iter().filter(|(host, _)| map.hosts.contains_key(host)) {
-            if hosted.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
+        for (host, hosted) in stored {
+            if !map.hosts.contains_key(&host) {
+                if Rule::UnmappedReplicasAreKept.kept() {
+                    self.unmapped.insert(host, hosted);
+                }
+            } else if hosted.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
                 self.start_replica(host, hosted, now);
             }
         }
@@ -263,6 +270,7 @@ impl Node {
     }
 
     pub(super) fn match_replicas(&mut self, now: Time) {
+        self.note_taking_part();
         let map = self.map().clone();
         let is_surplus = |&host: &HostId, hosted: &mut HostedReplica| {
             let is_held = map.holders(host).any(|node| node == self.id);

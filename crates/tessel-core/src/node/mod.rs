@@ -7,6 +7,7 @@
 
 mod controller;
 mod delays;
+mod fencing;
 mod heat;
 mod hosted;
 mod membership;
@@ -29,6 +30,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, b
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
+pub use self::fencing::Fence;
 pub(crate) use self::hosted::HostedReplica;
 use self::outbox::Outbox;
 use self::retirement::Retirement;
@@ -49,11 +51,14 @@ pub struct Node {
     id: NodeId,
     seed: u64,
     seeds: Seeds,
+    fence: Fence,
     detector: Detector,
     delay_meter: DelayMeter,
     wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
+    /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
+    unmapped: Stored,
     reclaimer: Reclaimer,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
@@ -85,6 +90,7 @@ impl Node {
         id: NodeId,
         map: Arc<ClusterMap>,
         stored: Stored,
+        fence: Fence,
         seeds: Seeds,
         seed: u64,
         now: Time,
@@ -100,11 +106,13 @@ impl Node {
             id,
             seed,
             seeds,
+            fence,
             detector: Detector::new(id),
             delay_meter: DelayMeter::default(),
             wall_clock: WallClock::default(),
             gateway,
             replicas,
+            unmapped: Stored::new(),
             reclaimer,
             discarding: BTreeSet::new(),
             controller: None,
@@ -151,7 +159,10 @@ impl Node {
                 self.gateway.handle_left(conn, now);
                 self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
             }
-            Input::PeerLinked(peer) => self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch)),
+            Input::PeerLinked(peer) => {
+                self.compare_runs(peer);
+                self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
+            }
             Input::Peer(from, message)
                 if self.map().has_dismissed(from) && Rule::DismissedAreIgnored.kept() =>
             {
@@ -225,6 +236,8 @@ impl Node {
         self.follow_directory(now);
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
+        self.attach_runs(&mut effects[first..]);
+        self.note_taking_part();
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
@@ -309,6 +322,7 @@ impl Node {
                 self.saved_epoch = map.epoch;
                 self.replicas.values_mut().for_each(|it| it.replica.set_saved_epoch(map.epoch));
             }
+            DiskEvent::RunsSaved(runs) => self.handle_runs_saved(runs, now),
             DiskEvent::Fetched(host, fetched) => {
                 self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));
             }
@@ -381,7 +395,8 @@ impl Node {
         match message {
             PeerMessage::ToHost(message) => self.requests.push((from, message)),
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
-            PeerMessage::Replica(host, message) => self.handle_replica(from, host, message, now),
+            PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
+            PeerMessage::Runs(runs) => self.learn_runs(&runs, now),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {

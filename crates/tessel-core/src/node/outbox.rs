@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
 
 use super::Effect;
 use crate::detector::Detector;
@@ -37,6 +37,10 @@ impl Outbox {
 
     pub fn save(&mut self, map: Arc<ClusterMap>) {
         self.map = Some(map);
+    }
+
+    pub fn save_runs(&mut self, runs: Runs) {
+        self.ready.push(Effect::Disk(DiskJob::Runs(runs)));
     }
 
     pub fn discard(&mut self, host: HostId) {

@@ -1,11 +1,9 @@
-//! Stopping a node so that no one notices, in three stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in two stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
 //! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
-//! 3. Each replica leaves a stop note with a peer, so that it can come back though another peer is
-//!    down.
 
 use super::Node;
 use crate::{Time, timing};
@@ -16,7 +14,6 @@ pub enum Retirement {
     NotBegun,
     HandingOver(Time),
     Closing(Time),
-    LeavingNotes(Time),
     Over,
 }
 
@@ -47,12 +44,8 @@ impl Node {
         while self.retirement_timer() <= now {
             self.retirement = match self.retirement {
                 Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
-                Retirement::Closing(_) => Retirement::LeavingNotes(now + timing::STOP_NOTE_LIMIT),
                 _ => Retirement::Over,
             };
-        }
-        if let Retirement::LeavingNotes(_) = self.retirement {
-            self.replicas.values_mut().for_each(|hosted| hosted.replica.begin_clean_stop());
         }
     }
 
@@ -63,7 +56,6 @@ impl Node {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
             Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
-            Retirement::LeavingNotes(limit) => (replicas.all(|it| it.has_stopped()), limit),
         };
         if is_done { Time(0) } else { limit }
     }

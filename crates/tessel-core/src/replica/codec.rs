@@ -117,7 +117,6 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         Body::TakeOver => MessageType::MsgTimeoutNow,
         Body::Resign
         | Body::Retiring
-        | Body::CleanStop(_)
         | Body::Consistency(_)
         | Body::Behind { .. }
         | Body::Slowness { .. }

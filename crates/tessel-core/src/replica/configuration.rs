@@ -37,6 +37,9 @@ pub struct Assignment {
     pub settled: Configuration,
     /// Where they should be, the home first.
     pub replicas: Vec<NodeId>,
+    /// Every node that an unfinished order has named, and that has not been dismissed. Any of them
+    /// may have a vote.
+    pub visited: Vec<NodeId>,
     /// The number of the order to move them there, if a move has been ordered.
     pub order: Option<u64>,
     /// The nodes that would know if a replica on this node were no longer its host's only one.
@@ -56,6 +59,10 @@ impl Assignment {
                 ..Configuration::default()
             },
             replicas: map.wanted(host).to_vec(),
+            visited: match Rule::LoneReplicaAsksAllVisited.kept() {
+                true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),
+                false => map.wanted(host).to_vec(),
+            },
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
         }
@@ -66,7 +73,7 @@ impl Assignment {
     pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         if self.settled.voters.len() == 1 {
-            known_replicas.nodes.extend(&self.replicas);
+            known_replicas.nodes.extend(&self.visited);
         }
         known_replicas
     }
@@ -76,7 +83,7 @@ impl Replica {
     /// Uses a newer map from now on.
     pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
         if self.is_alone() {
-            self.rejoin.suspect(&assignment.replicas);
+            self.rejoin.suspect(&assignment.visited);
         }
         self.rejoin.hear_of((&assignment.settled).into());
         self.assignment = assignment;

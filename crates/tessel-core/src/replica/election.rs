@@ -155,7 +155,6 @@ impl Replica {
     /// restarted replica will vote for no other candidate.
     pub(super) fn may_campaign(&self) -> bool {
         self.rejoin.may_back(self.end())
-            && !self.is_silent()
             && self.configuration().names(self.me)
             && !self.raft.store().is_blank()
             && !self.is_installing()

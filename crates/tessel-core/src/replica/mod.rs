@@ -4,7 +4,6 @@
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
-//! - `clean_stop` spares it most of that wait, if it was stopped on purpose;
 //! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
@@ -22,7 +21,6 @@
 //! and that entry is both committed and flushed here. Only a leader that has applied its own first
 //! entry has mutations beyond that.
 
-mod clean_stop;
 mod codec;
 mod configuration;
 mod consistency;
@@ -49,7 +47,7 @@ use tessel_wire::log::{Mutation, Point};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId, Term, VarId};
+use tessel_wire::{HostId, NodeId, Runs, Term, VarId};
 
 pub use self::configuration::Assignment;
 pub use self::consistency::CheckId;
@@ -105,7 +103,6 @@ pub struct Replica {
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
     retiring: bool,
-    stop_stage: clean_stop::Stage,
     sizes: Sizes,
     raft: Raft<Log>,
     speculative: SpeculativeState,
@@ -189,7 +186,6 @@ impl Replica {
             assignment: assignment.clone(),
             applied_configuration: None,
             retiring: false,
-            stop_stage: clean_stop::Stage::default(),
         };
         replica.checker.note_restart(me);
         replica.apply_configuration();
@@ -203,7 +199,9 @@ impl Replica {
             return;
         }
         match message {
-            Message::Ask { incarnation, question } => self.handle_ask(from, incarnation, question),
+            Message::Ask { incarnation, question, .. } => {
+                self.handle_ask(from, incarnation, question)
+            }
             Message::Answer {
                 incarnation,
                 question,
@@ -211,7 +209,7 @@ impl Replica {
                 end,
                 known_replicas,
                 saved_epoch,
-                stop_note,
+                ..
             } => {
                 self.meet(from, incarnation);
                 if codec::is_sane(term.max(known_replicas.since.term).0)
@@ -219,7 +217,6 @@ impl Replica {
                 {
                     self.note_witness_epoch(from, saved_epoch);
                     self.handle_answer(from, term, end, known_replicas);
-                    stop_note.inspect(|note| self.join_by_note(note));
                 }
             }
             Message::Linked { link, term, body } => {
@@ -241,7 +238,10 @@ impl Replica {
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
             DiskEvent::WantSnapshot(_) => self.free_old_log(),
-            DiskEvent::Fetched(..) | DiskEvent::Discarded(_) | DiskEvent::MapSaved(_) => {}
+            DiskEvent::Fetched(..)
+            | DiskEvent::Discarded(_)
+            | DiskEvent::MapSaved(_)
+            | DiskEvent::RunsSaved(_) => {}
         }
         self.keep_up();
     }
@@ -264,7 +264,6 @@ impl Replica {
     /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
     pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
         self.doubt(node);
-        self.stop_waiting_for_custodian(node);
     }
 
     /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.
@@ -292,7 +291,6 @@ impl Replica {
         self.fan_out(ticks, now);
         self.hand_over_if_drained();
         self.write();
-        self.send_note_if_flushed();
         self.watch_for_stall(now);
         self.dispatch();
         effects.append(&mut self.outbox);
@@ -393,7 +391,6 @@ impl Replica {
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
         self.ask_around();
-        self.repeat_clean_stop();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
         if self.leader_state.is_some() {
@@ -407,7 +404,6 @@ impl Replica {
         self.meet(from, incarnation);
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
-        let stop_note = self.note_for(from).map(Box::new);
         self.send(
             from,
             Message::Answer {
@@ -417,7 +413,7 @@ impl Replica {
                 end,
                 known_replicas,
                 saved_epoch,
-                stop_note,
+                runs: Runs::new(),
             },
         );
     }
@@ -425,8 +421,6 @@ impl Replica {
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
         let current = term == self.term();
         match body {
-            Body::CleanStop(message) => self.handle_clean_stop(from, message),
-            _ if self.is_silent() => {}
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Slowness { delays, probation_ticks } if current => {

@@ -10,16 +10,13 @@
 //! message. So hearing of a different incarnation only takes the link down. The link comes up when
 //! that incarnation answers a question that was drawn afterwards, which no earlier incarnation can
 //! do.
-//!
-//! A peer's stop note (`clean_stop`) is kept here, because it lasts for exactly one change of
-//! incarnation.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use tessel_wire::replica::{Body, Incarnation, Message, StopNote};
-use tessel_wire::{NodeId, Term};
+use tessel_wire::replica::{Body, Incarnation, Message};
+use tessel_wire::{NodeId, Runs, Term};
 
 use crate::rules::Rule;
 
@@ -36,10 +33,6 @@ struct Peer {
     question: u64,
     /// Whether that incarnation has answered the current question.
     linked: bool,
-    /// The stop note that this incarnation has left, and the one that the incarnation before it
-    /// left.
-    left_note: Option<StopNote>,
-    claimed_note: Option<StopNote>,
 }
 
 impl Peers {
@@ -67,27 +60,13 @@ impl Peers {
             Some(peer) => peer.question.wrapping_add(1),
             None => self.incarnation.0,
         };
-        let claimed_note = self.peers.get(&node).and_then(|peer| {
-            peer.left_note.or(peer.claimed_note.filter(|_| !Rule::NoteIsGivenOnce.kept()))
-        });
-        let peer = Peer { incarnation, question, linked: false, left_note: None, claimed_note };
-        self.peers.insert(node, peer);
+        self.peers.insert(node, Peer { incarnation, question, linked: false });
         true
-    }
-
-    /// Keeps `note` for the next incarnation of `node` that this replica meets.
-    pub fn keep_note(&mut self, node: NodeId, note: StopNote) {
-        self.peers.entry(node).and_modify(|peer| peer.left_note = Some(note));
-    }
-
-    /// The note that was kept for the incarnation of `node` that was last heard of.
-    pub fn claimed_note(&self, node: NodeId) -> Option<StopNote> {
-        self.peers.get(&node)?.claimed_note
     }
 
     pub fn question(&self, node: NodeId) -> Message {
         let question = self.peers.get(&node).map_or(self.incarnation.0, |peer| peer.question);
-        Message::Ask { incarnation: self.incarnation, question }
+        Message::Ask { incarnation: self.incarnation, question, runs: Runs::new() }
     }
 
     /// Draws a new question for `node`. Answers to earlier questions no longer count.

@@ -27,20 +27,20 @@
 //!
 //! That argument fails for a replica that remembers being its host's only one, since it may have
 //! committed newer configurations by itself. Such a replica gets the newest map from its witnesses
-//! (`witness`), and also asks the nodes on which that map places its host's replicas.
+//! (`witness`), and also asks every node to which that map has ordered its host's replicas.
 //!
-//! There is one short cut. A **stop note** (`clean_stop`) has the term and the floor, so the
-//! replica that is handed one takes part at once. It goes on asking until it has caught up, since
-//! the note's end may be an entry that only its own lost disk had. It backs whoever either floor
-//! allows.
+//! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
+//! from its node's latest. `node/fencing.rs` makes that so. There is no short cut after a clean
+//! stop: fewer answers might all come from a superseded process.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Incarnation, KnownReplicas, StopNote};
+use tessel_wire::replica::{Incarnation, KnownReplicas};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
+use super::peers::Peers;
 use super::{Replica, codec};
 use crate::rules::Rule;
 use crate::{Time, timing};
@@ -60,8 +60,6 @@ pub struct Rejoin {
     /// Nodes that may have replicas, even if no known configuration names them.
     suspects: BTreeSet<NodeId>,
     term: Term,
-    /// The end of the log by this replica's stop note, if it was handed one.
-    noted_end: Option<Point>,
     /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
 }
@@ -101,7 +99,6 @@ impl Rejoin {
             waived: BTreeSet::new(),
             suspects: BTreeSet::new(),
             term: Term(1),
-            noted_end: None,
             callers: BTreeSet::new(),
         }
     }
@@ -130,24 +127,13 @@ impl Rejoin {
     }
 
     pub fn has_joined(&self) -> bool {
-        !self.is_asking() || self.noted_end.is_some()
-    }
-
-    pub fn has_caught_up(&self) -> bool {
-        self.phase == Phase::CaughtUp
-    }
-
-    /// As with the floor, `end` must also reach the newest configuration heard of. A replica may
-    /// have taken that from its map, and must not campaign by it without the log that led there.
-    fn reaches_note(&self, end: Point) -> bool {
-        self.noted_end.is_some_and(|noted| end >= noted.max(self.known_replicas.since))
+        !self.is_asking()
     }
 
     /// Whether this replica may vote for a candidate, perhaps itself, whose log ends at `end`.
     pub fn may_back(&self, end: Point) -> bool {
         match self.phase {
-            _ if self.reaches_note(end) => true,
-            Phase::Asking => self.has_joined() && !Rule::NoteSetsFloor.kept(),
+            Phase::Asking => false,
             Phase::Behind => end >= self.floor() || !Rule::BackNoOneBehind.kept(),
             Phase::CaughtUp => true,
         }
@@ -184,11 +170,37 @@ impl Rejoin {
 }
 
 impl Replica {
+    /// Whether all have answered this replica, so that it may have voted.
+    pub fn has_joined(&self) -> bool {
+        self.rejoin.has_joined()
+    }
+
+    /// Whether this replica's configuration names any other.
+    pub fn has_peers(&self) -> bool {
+        self.configuration().nodes().any(|node| node != self.me)
+    }
+
+    /// Notes that `node` has a later run than the one that may have answered. If this replica has
+    /// joined, that run has yet to ask it, and so started afterwards.
+    pub fn forget_answer(&mut self, node: NodeId) {
+        if self.rejoin.is_asking() {
+            let is_waived = self.rejoin.is_waived(node);
+            let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
+            self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
+            self.witness_epochs.remove(&node);
+        }
+    }
+
+    /// Becomes a new incarnation that no one has answered. The replica must not have taken part with
+    /// any other.
+    pub fn ask_afresh(&mut self, seed: u64, now: Time) {
+        self.peers = Peers::new(seed, self.me);
+        self.rejoin.those(|_| true).into_iter().for_each(|node| self.forget_answer(node));
+        self.next_tick = now;
+    }
+
     /// Notes whether this replica's own log has caught up.
     pub(super) fn observe_own_log(&mut self) {
-        if self.rejoin.reaches_note(self.end()) {
-            self.rejoin.phase = Phase::CaughtUp;
-        }
         if self.rejoin.phase != Phase::Behind {
             return;
         }
@@ -281,26 +293,13 @@ impl Replica {
         if !self.rejoin.is_asking() || (!has_heard_all() && Rule::AskBeforeVoting.kept()) {
             return;
         }
-        if !self.rejoin.has_joined() {
-            self.start_after(self.rejoin.term);
-        }
+        self.start_after(self.rejoin.term);
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
             self.peers.renew_question(node);
             self.send(node, self.peers.question(node));
         }
         self.observe_own_log();
-    }
-
-    pub(super) fn join_by_note(&mut self, note: &StopNote) {
-        if !codec::is_sane(note.term.0) {
-            return;
-        }
-        if !self.rejoin.has_joined() {
-            tracing::info!(host = %self.host, "a peer has this replica's stop note");
-            self.start_after(note.term);
-        }
-        self.rejoin.noted_end = Some(note.end);
     }
 
     /// Begins to take part, in terms after the last in which this replica may have voted.

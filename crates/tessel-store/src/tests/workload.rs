@@ -53,7 +53,8 @@ impl Workload {
             | DiskEvent::Fetched(..)
             | DiskEvent::Digested(..)
             | DiskEvent::Discarded(_)
-            | DiskEvent::MapSaved(_) => {}
+            | DiskEvent::MapSaved(_)
+            | DiskEvent::RunsSaved(_) => {}
         }
     }
 

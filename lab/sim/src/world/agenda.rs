@@ -37,6 +37,11 @@ impl<E> Agenda<E> {
         self.events.retain(|_, event| keep(event));
     }
 
+    /// Takes out the events that `picks` chooses, in their order.
+    pub fn extract(&mut self, picks: impl Fn(&E) -> bool) -> Vec<E> {
+        self.events.extract_if(.., |_, event| picks(event)).map(|(_, event)| *event).collect()
+    }
+
     /// Moves on to the next event, or to `limit` if that comes first.
     pub fn advance(&mut self, limit: Time) -> Option<E> {
         let due = self.events.first_entry().filter(|first| first.key().0 <= limit);

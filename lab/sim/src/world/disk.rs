@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
 use tessel_core::state::State;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{ClusterMap, HostId, frame};
+use tessel_wire::{ClusterMap, HostId, Runs, frame};
 
 use crate::dice::Dice;
 
@@ -17,6 +17,7 @@ use crate::dice::Dice;
 #[derive(Clone, Default)]
 pub struct DurableState {
     pub map: Arc<ClusterMap>,
+    pub runs: Runs,
     pub replicas: BTreeMap<HostId, Files>,
 }
 
@@ -56,7 +57,8 @@ impl Disk {
     ) -> Self {
         let files = |host| Files { snapshot: Some(first(host)), records: Vec::new() };
         let replicas = hosts.map(|host| (host, files(host))).collect();
-        Self { durable_state: DurableState { map: map.clone(), replicas }, ..Self::default() }
+        let durable_state = DurableState { map: map.clone(), runs: Runs::new(), replicas };
+        Self { durable_state, ..Self::default() }
     }
 
     pub fn has_snapshot(&self, host: HostId) -> bool {

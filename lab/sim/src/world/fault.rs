@@ -27,6 +27,11 @@ pub enum Fault {
     Order(Order),
     /// A dead node starts again.
     Restart(NodeId, Comeback),
+    /// The node's process is paused, and another starts as the same node. [`Comeback::Intact`]
+    /// gives it a copy of the disk.
+    Replace(NodeId, Comeback),
+    /// The running one of a node's two processes is paused, and the other runs.
+    Swap(NodeId),
     /// Notes what the node's disk holds now, for [`Comeback::Old`].
     BackUp(NodeId),
     /// The node stops running. Its input waits for it.
@@ -43,6 +48,8 @@ pub enum Fault {
     Weather(Weather),
     /// The node's disk finishes nothing for this long.
     StallDisk(NodeId, Duration),
+    /// The node does not save its map for this long, or until it crashes.
+    StallMap(NodeId, Duration),
     /// Each of the node's flushes takes this much longer. Zero ends that.
     SlowFlushes(NodeId, Duration),
     /// The node gets half of its CPU, in slices of this length. Zero ends that.
@@ -104,6 +111,8 @@ impl World {
             Fault::Retire(node) => self.feed(node, Input::Retire),
             Fault::Order(order) => self.give(order),
             Fault::Restart(node, comeback) => self.restart(node, comeback),
+            Fault::Replace(node, comeback) => self.replace(node, comeback),
+            Fault::Swap(node) => self.swap(node),
             Fault::BackUp(node) => {
                 let machine = self.machine(node);
                 machine.backup = machine.disk.durable_state.clone();
@@ -121,6 +130,7 @@ impl World {
                 let until = &mut self.machine(node).disk_stalled_until;
                 *until = (now + span).max(*until);
             }
+            Fault::StallMap(node, span) => self.machine(node).map_stalled_until = now + span,
             Fault::SlowFlushes(node, extra) => self.machine(node).extra_flush = extra,
             Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
@@ -165,8 +175,10 @@ impl World {
         self.network.cuts.clear();
         self.network.weather = Weather::default();
         for node in self.all_nodes() {
+            self.bury_original(node);
             let machine = self.machine(node);
-            (machine.extra_flush, machine.time_slice) = Default::default();
+            (machine.extra_flush, machine.time_slice, machine.map_stalled_until) =
+                Default::default();
             match self.process(node) {
                 None => self.inflict(Fault::Restart(node, Comeback::Intact)),
                 Some(process) if process.schedule.paused => self.inflict(Fault::Resume(node)),
@@ -186,6 +198,9 @@ impl World {
     }
 
     pub(super) fn crash(&mut self, node: NodeId, noticed: bool) {
+        if self.runs_original(node) {
+            return self.bury_original(node);
+        }
         self.note_shown_commits(node);
         let machine = &mut self.machines[node.0 as usize - 1];
         if machine.process.take().is_none() {
@@ -196,6 +211,7 @@ impl World {
         self.probes.hit("node crashed");
         let written_none = !noticed && machine.disk_stalled_until > self.agenda.now();
         machine.disk_stalled_until = self.agenda.now();
+        machine.map_stalled_until = self.agenda.now();
         if machine.disk.crash(written_none, &mut self.dice) > 0 {
             self.probes.hit("node crashed, losing writes");
         }
@@ -225,7 +241,7 @@ impl World {
         }
     }
 
-    fn restart(&mut self, node: NodeId, comeback: Comeback) {
+    pub(super) fn restart(&mut self, node: NodeId, comeback: Comeback) {
         if self.process(node).is_some() {
             return;
         }
@@ -256,7 +272,7 @@ impl World {
         self.sight("node restarted", node, node);
     }
 
-    fn may_lose_disk(&self, node: NodeId) -> bool {
+    pub(super) fn may_lose_disk(&self, node: NodeId) -> bool {
         let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
         let sound = |replica: NodeId| {
             replica == node || !(machine(replica).suspect || self.is_dying(replica))

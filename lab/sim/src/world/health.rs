@@ -88,7 +88,10 @@ impl World {
         self.history.borrow_mut().troubles.set(worker, true, self.now());
     }
 
-    fn ails(&mut self, id: NodeId) -> bool {
+    pub(super) fn ails(&mut self, id: NodeId) -> bool {
+        if self.runs_original(id) {
+            return true;
+        }
         let caught_up = self.node(id).is_some_and(|node| {
             let replicas = node.status().copies;
             // A new replica, or one that has been removed, does not weaken its host by lagging.
@@ -105,6 +108,7 @@ impl World {
     fn is_out(&self, id: NodeId) -> bool {
         let process = &self.machines[id.0 as usize - 1].process;
         process.as_ref().is_none_or(|it| it.schedule.paused || it.node.is_retiring())
+            || self.runs_original(id)
             || self.is_isolated(id)
     }
 

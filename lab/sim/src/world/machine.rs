@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use tessel_core::Time;
 use tessel_core::disk::{DiskEvent, DiskJob};
-use tessel_core::node::{Effect, Input, Node};
+use tessel_core::node::{Effect, Fence, Input, Node};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, WallTime};
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, DurableState};
+use super::twins::Twin;
 use super::{Event, World};
 use crate::dice::{ms, us};
 
@@ -24,6 +25,8 @@ pub struct Machine {
     pub disk: Disk,
     /// Nothing is flushed or saved before this.
     pub disk_stalled_until: Time,
+    /// The map is not saved before this, while the log and the snapshots go on.
+    pub map_stalled_until: Time,
     /// How much longer each flush takes than the hardware's.
     pub extra_flush: Duration,
     /// The machine runs its node for this long, then stops it for as long, and so on.
@@ -37,6 +40,7 @@ pub struct Machine {
     /// The nodes whose addresses the node is started with.
     pub seeds: Vec<NodeId>,
     pub wall_clock_ahead_ms: i64,
+    pub twin: Option<Twin>,
 }
 
 pub struct Process {
@@ -45,7 +49,7 @@ pub struct Process {
     pub schedule: Schedule,
     /// The peers that it knows it has a connection to.
     pub linked: BTreeSet<NodeId>,
-    inbox: Vec<Input>,
+    pub inbox: Vec<Input>,
     /// When the running flush began, and the stall that the node is in.
     flush_began: Time,
     stall_began: Option<Time>,
@@ -59,6 +63,7 @@ impl Machine {
             life: 0,
             disk,
             disk_stalled_until: Time(0),
+            map_stalled_until: Time(0),
             extra_flush: Duration::ZERO,
             time_slice: Duration::ZERO,
             backup,
@@ -66,7 +71,12 @@ impl Machine {
             condemned: false,
             seeds: Vec::new(),
             wall_clock_ahead_ms: 0,
+            twin: None,
         }
+    }
+
+    fn wall_clock(&self, now: Time) -> WallTime {
+        WallTime((EPOCH_US + now.0).saturating_add_signed(1000 * self.wall_clock_ahead_ms))
     }
 
     pub fn is_slow(&self) -> bool {
@@ -101,10 +111,14 @@ impl World {
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
         self.ends.reset(id);
-        let machine = self.machine(id);
+        let machine = &mut self.machines[id.0 as usize - 1];
         machine.life += 1;
+        // No promise may depend on the clock that a run starts with, so it is often lost.
+        let is_lost = self.loses_clocks && seed.is_multiple_of(2);
+        let wall_clock = if is_lost { WallTime(0) } else { machine.wall_clock(now) };
+        let fence = Fence::new(id, machine.disk.durable_state.runs.clone(), wall_clock, seed);
         machine.process = Some(Process {
-            node: Node::start(id, map, machine.disk.recover(), seeds, seed, clock.read(now))
+            node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
                 .reclaiming(pace, retention, name),
             clock,
             schedule: Schedule::new(),
@@ -135,8 +149,7 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let now = self.now();
         let next_slice = self.machine(id).next_slice(now);
-        let wall =
-            (EPOCH_US + now.0).saturating_add_signed(1000 * self.machine(id).wall_clock_ahead_ms);
+        let wall_clock = self.machine(id).wall_clock(now);
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         if !process.schedule.claim(now) {
             return;
@@ -159,11 +172,14 @@ impl World {
             process.node.handle(input, local);
         }
         let mut effects = Vec::new();
-        process.node.set_wall_clock(WallTime(wall), local);
+        process.node.set_wall_clock(wall_clock, local);
         process.node.poll(local, &mut effects);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());
         process.schedule.watch_for_spin(had_input, timer, now);
+        if process.node.is_superseded() {
+            return self.stop_superseded(id);
+        }
         self.note_shown_commits(id);
         for effect in effects {
             self.carry_out(id, effect);
@@ -186,6 +202,11 @@ impl World {
                 let (encodes, takes) = (self.hardware.encodes, self.dice.span(us(200), ms(30)));
                 self.machine(id).disk.start_save(host, *snapshot, encodes);
                 self.after_disk(id, takes, Event::Saved);
+            }
+            Effect::Disk(DiskJob::Runs(runs)) => {
+                let takes = self.dice.span(self.hardware.flush / 2, self.hardware.flush * 2);
+                let event = DiskEvent::RunsSaved(runs);
+                self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
             }
             Effect::Disk(DiskJob::Spill(bundle)) => self.spill(&bundle),
             Effect::Disk(DiskJob::Fetch(host, fetch)) => {
@@ -215,6 +236,9 @@ impl World {
     }
 
     pub(super) fn finish_chores(&mut self, id: NodeId) {
+        if self.now() < self.machine(id).map_stalled_until {
+            return self.start_chores(id);
+        }
         for event in self.machine(id).disk.finish_chores() {
             self.feed(id, Input::Disk(event));
         }

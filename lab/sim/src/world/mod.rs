@@ -18,6 +18,7 @@ mod health;
 mod machine;
 mod membership;
 mod network;
+mod twins;
 
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
@@ -96,6 +97,8 @@ pub struct World {
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
+    /// Whether half of the nodes that start read a wall clock of zero.
+    pub(crate) loses_clocks: bool,
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
@@ -141,6 +144,7 @@ impl World {
             map,
             ordered: false,
             mended: false,
+            loses_clocks: false,
             hardware,
             dice: Dice::new(seed),
             agenda: Agenda::new(),
@@ -269,6 +273,9 @@ impl World {
                 self.finish_chores(node)
             }
             Event::Fetched(node, life, event) if self.machine(node).life == life => {
+                if let DiskEvent::RunsSaved(runs) = &event {
+                    self.machine(node).disk.durable_state.runs = runs.clone();
+                }
                 self.feed(node, Input::Disk(event))
             }
             Event::Flushed(..) | Event::Saved(..) | Event::Chores(..) | Event::Fetched(..) => {}

@@ -102,13 +102,7 @@ impl Packet {
                 _ => None,
             };
         }
-        if let PeerMessage::Replica(_, replica::Message::Answer { stop_note, .. }) = &self.message {
-            return stop_note.as_ref().map(|_| "sent: stop note handed over");
-        }
         if let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &self.message {
-            if let replica::Body::CleanStop(replica::CleanStop::Leave(_)) = body {
-                return Some("sent: stop note");
-            }
             let is_configuration = |entry: &Entry| {
                 entry.data.len() < 32
                     && matches!(

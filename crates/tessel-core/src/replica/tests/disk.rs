@@ -50,6 +50,7 @@ impl Disk {
                 self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))
             }
             DiskJob::Map(_)
+            | DiskJob::Runs(_)
             | DiskJob::Spill(_)
             | DiskJob::Fetch(..)
             | DiskJob::Digest(..)

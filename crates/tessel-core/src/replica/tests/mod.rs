@@ -12,7 +12,6 @@ mod leading;
 mod moving;
 mod seeded;
 mod slow_machines;
-mod stopping;
 
 /// The home, and its two followers.
 const A: usize = 0;

@@ -223,3 +223,27 @@ fn a_replica_that_dies_between_its_two_answers_is_replaced() {
     move_to(&mut group, &[A, B, D]);
     group.run_until(|group| group.role(B) == Some(Role::Follower));
 }
+
+/// The host grows to B and C, and a second order replaces the first before the map records that.
+/// D and E have nothing yet when A comes back with the disk that it had alone.
+#[test]
+fn a_once_lone_replica_asks_the_nodes_of_an_order_that_was_replaced() {
+    needs(Rule::LoneReplicaAsksAllVisited, || {
+        let mut group = Group::new(1, [Image::founded()]);
+        group.converge();
+        let old = group.image(A);
+        let mut map = order(&mut group, &[A, B, C]);
+        finish(&mut group, map.clone(), A);
+        settle(&mut group, A);
+
+        group.crash(A, 0);
+        map.epoch += 1;
+        let (to, visited) = (nodes(&[A, D, E]), BTreeSet::from_iter(nodes(&[A, B, C, D, E])));
+        map.moves.insert(HOST, Move { order: map.epoch, to, visited });
+        [A, D, E].into_iter().for_each(|member| tell(&mut group, member, &map));
+        group.block(|packet| crosses(packet, &[B, C]));
+        group.restart_from(A, old);
+        group.run(2000);
+        assert!(!group.serves(A));
+    });
+}

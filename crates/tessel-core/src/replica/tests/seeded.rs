@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 
 use fastrand::Rng;
 use tessel_wire::log::{Entry, Point};
-use tessel_wire::replica::{Body, Chunk, CleanStop, ElectionKind, Message, StopNote};
+use tessel_wire::replica::{Body, Chunk, ElectionKind, Message};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
@@ -14,7 +14,6 @@ use super::{A, B, C};
 use crate::Time;
 use crate::disk::{DiskEvent, DiskJob};
 use crate::io::Effect;
-use crate::replica::clean_stop::Stage;
 use crate::rules::Rule;
 
 const FAULTS: usize = 30;
@@ -57,7 +56,7 @@ impl Storm {
     fn revive(&mut self, member: usize) {
         let machine = &mut self.group.machines[member];
         (machine.paused, machine.disk.stalled) = (false, false);
-        if machine.replica.as_ref().is_none_or(|replica| replica.stop_stage != Stage::Running) {
+        if machine.replica.is_none() {
             self.group.restart(member);
         }
     }
@@ -95,11 +94,12 @@ impl Storm {
         }
     }
 
-    /// A clean stop, which may be cut short. The replica then lingers, stays down, or comes back
-    /// with any disk. Its disk may be copied just after the stop.
+    /// A stop a little later. The replica then lingers, stays down, or comes back with any disk. Its
+    /// disk may be copied just after the stop.
     fn stop(&mut self, member: usize) {
-        let Some(replica) = &mut self.group.machines[member].replica else { return };
-        replica.begin_clean_stop();
+        if self.group.machines[member].replica.is_none() {
+            return;
+        }
         let millis = self.pick([2, 10, 150, 150]);
         self.group.run(millis);
         let next = self.group.rng.u8(..6);
@@ -167,7 +167,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn the_faults_are_harsh_enough_to_expose_a_broken_rule() {
     let rules = [Rule::AskBeforeVoting, Rule::BackNoOneBehind, Rule::AckWaitsForDisk];
-    for rule in rules.into_iter().chain([Rule::NoteSetsFloor, Rule::NoteIsGivenOnce]) {
+    for rule in rules {
         let fails = |seed| catch_unwind(|| rule.broken_in(|| Storm::run(seed))).is_err();
         assert!((0..3000).any(fails), "{rule:?}");
     }
@@ -199,11 +199,6 @@ fn nonsense(rng: &mut Rng, near: u64) -> Body {
         9 => Body::Checked { round },
         10 => Body::Chunk(Chunk { stream: round, point, number: index % 2, last: flag, data }),
         11 => Body::Received { stream: round, chunks: index },
-        12 => {
-            let note = StopNote { term: next.term, end: point, configuration: next };
-            use CleanStop::*;
-            Body::CleanStop([Seek, Offer, Decline, Leave(note), Kept][index as usize % 5])
-        }
         _ => Body::Alive,
     }
 }

@@ -1,0 +1,183 @@
+//! Lets one process at a time count as a node.
+//!
+//! A node that seems dead may only be paused, and an operator or a supervisor may start it again
+//! elsewhere, on an empty folder or a copy, under any address. If both processes voted, a host would
+//! have two majorities. So each start of a node is a [`Run`], runs are ordered, and every node keeps
+//! the greatest run that it knows of each other node. These are the crash vectors of Michael, Ports,
+//! Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage" (2017).
+//!
+//! A replica takes no part until all its host's other replicas have answered its question
+//! (`replica/rejoin.rs`). Questions and answers carry runs, and are subject to three rules:
+//!
+//! 1. A question or an answer from an earlier run than the greatest known is dropped. No link
+//!    between replicas comes up without an answer, and the later run's question takes the earlier
+//!    run's link down. So to each peer, the earlier run has crashed.
+//! 2. A question or an answer waits until its runs are on this node's disk. So a peer that restarts
+//!    still refuses the earlier run.
+//! 3. An answer carries the runs of all the host's replicas, and a replica that is still asking
+//!    throws away any answer that turns out to be from an earlier run. So a peer that has lost its
+//!    disk learns of the fence before it takes part.
+//!
+//! Suppose that run A2 has joined a host with nodes B and C, and that B then counts the earlier run
+//! A1. The run of B that answered A2 refuses A1, and so does any later run that has its disk. So B
+//! has lost its disk, and therefore C has not. C answered both A2 and B's new run. If it answered A2
+//! first, it told B of A2. Otherwise it told A2 of B's new run, and A2 waited for that run's answer.
+//! Either way B knows of A2, which is a contradiction.
+//!
+//! Nothing above depends on which of two runs is the greater. A run starts above the last one on its
+//! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
+//! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
+//! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
+//! has already taken part has been **superseded**, and must stop.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::Message;
+use tessel_wire::{HostId, NodeId, Run, Runs, WallTime};
+
+use super::{Effect, Node};
+use crate::Time;
+use crate::rules::Rule;
+
+/// What a node knows of its own run and of the others'. See the [module](self).
+pub struct Fence {
+    /// The greatest run that has been heard of for each other node, and this node's own.
+    known: Runs,
+    saved: Runs,
+    is_saving: bool,
+    /// The last question, and the last answer, that wait for the disk from each peer for each host.
+    held: BTreeMap<(NodeId, HostId, bool), Message>,
+    /// Whether some peer has shown that it knows of this run.
+    is_acknowledged: bool,
+    has_taken_part: bool,
+    is_superseded: bool,
+}
+
+impl Fence {
+    /// Begins a run of the node `me`, whose disk holds `saved`. `nonce` must be drawn afresh.
+    pub fn new(me: NodeId, saved: Runs, wall_clock: WallTime, nonce: u64) -> Self {
+        let next = saved.get(&me).map_or(1, |last| last.generation.saturating_add(1));
+        let mut known = saved.clone();
+        known.insert(me, Run { generation: next.max(wall_clock.0), nonce });
+        Self {
+            known,
+            saved,
+            is_saving: false,
+            held: BTreeMap::new(),
+            is_acknowledged: false,
+            has_taken_part: false,
+            is_superseded: false,
+        }
+    }
+
+    fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
+        nodes.into_iter().filter_map(|node| Some((node, *self.known.get(&node)?))).collect()
+    }
+
+    fn is_from_earlier_run(&self, from: NodeId, runs: &Runs) -> bool {
+        runs.get(&from) < self.known.get(&from) && Rule::EarlierRunsAreIgnored.kept()
+    }
+
+    fn has_saved(&self, runs: &Runs) -> bool {
+        runs.keys().all(|node| self.saved.get(node) == self.known.get(node))
+            || !Rule::RunsAreSavedFirst.kept()
+    }
+}
+
+impl Node {
+    /// Whether a later run of this node has taken its place. The driver must then stop it at once.
+    pub fn is_superseded(&self) -> bool {
+        self.fence.is_superseded
+    }
+
+    /// Tells `peer` of this run, and of the greatest run of `peer` itself that is known here.
+    pub(super) fn compare_runs(&mut self, peer: NodeId) {
+        self.outbox.send(peer, PeerMessage::Runs(self.fence.runs_of([self.id, peer])));
+    }
+
+    pub(super) fn learn_runs(&mut self, runs: &Runs, now: Time) {
+        for (&node, &run) in runs {
+            let known = self.fence.known.get(&node).copied();
+            if node == self.id {
+                self.fence.is_acknowledged |= known == Some(run);
+                if known < Some(run) && Rule::EarlierRunsAreIgnored.kept() {
+                    self.meet_rival(run, now);
+                }
+            } else if known < Some(run) {
+                self.fence.known.insert(node, run);
+                self.replicas.values_mut().for_each(|hosted| hosted.replica.forget_answer(node));
+            }
+        }
+    }
+
+    fn meet_rival(&mut self, rival: Run, now: Time) {
+        self.note_taking_part();
+        if self.fence.has_taken_part {
+            return self.fence.is_superseded = true;
+        }
+        tracing::info!("the peers know of a later start of this node than its folder does");
+        let generation = rival.generation.saturating_add(1);
+        self.fence.known.entry(self.id).and_modify(|own| own.generation = generation);
+        self.fence.is_acknowledged = false;
+        for hosted in self.replicas.values_mut() {
+            self.seed = self.seed.wrapping_add(1);
+            hosted.replica.ask_afresh(self.seed, now);
+        }
+    }
+
+    /// A run has taken part once one of its replicas may have voted. A node whose replicas share no
+    /// host with others has done so once a peer knows of it, or two such runs would outbid each
+    /// other for ever.
+    pub(super) fn note_taking_part(&mut self) {
+        let replicas = || self.replicas.values().map(|hosted| &hosted.replica);
+        self.fence.has_taken_part = self.fence.has_taken_part
+            || replicas().any(|replica| replica.has_joined() && replica.has_peers())
+            || (self.fence.is_acknowledged && replicas().all(|replica| replica.has_joined()));
+    }
+
+    /// Passes on a message from another node's replica, if and when the rules allow it.
+    pub(super) fn screen(&mut self, from: NodeId, host: HostId, message: Message, now: Time) {
+        let (Message::Ask { runs, .. } | Message::Answer { runs, .. }) = &message else {
+            return self.handle_replica(from, host, message, now);
+        };
+        self.learn_runs(runs, now);
+        if self.fence.is_from_earlier_run(from, runs) {
+            self.compare_runs(from);
+        } else if self.fence.has_saved(runs) {
+            self.handle_replica(from, host, message, now);
+        } else {
+            let is_question = matches!(message, Message::Ask { .. });
+            self.fence.held.insert((from, host, is_question), message);
+            if !std::mem::replace(&mut self.fence.is_saving, true) {
+                self.outbox.save_runs(self.fence.known.clone());
+            }
+        }
+    }
+
+    pub(super) fn handle_runs_saved(&mut self, saved: Runs, now: Time) {
+        (self.fence.saved, self.fence.is_saving) = (saved, false);
+        for ((from, host, _), message) in std::mem::take(&mut self.fence.held) {
+            if !self.map().has_dismissed(from) {
+                self.screen(from, host, message, now);
+            }
+        }
+    }
+
+    /// Fills in the runs of the questions and answers that are about to be sent.
+    pub(super) fn attach_runs(&self, effects: &mut [Effect]) {
+        for effect in effects {
+            let Effect::Peer(to, PeerMessage::Replica(host, message)) = effect else { continue };
+            let pair = [self.id, *to];
+            match message {
+                Message::Ask { runs, .. } => *runs = self.fence.runs_of(pair),
+                Message::Answer { runs, known_replicas, .. } => {
+                    let others = self.map().holders(*host).chain(known_replicas.nodes.clone());
+                    let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());
+                    *runs = self.fence.runs_of(others.chain(pair));
+                }
+                Message::Linked { .. } => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Two live processes as one node.
+//!
+//! A node's **original** process is frozen, and a replacement starts on another disk. From then on
+//! the two take turns: one runs and gets the messages for the node, while the other is paused. Any
+//! order in which two running processes could act is some order of such turns. Messages go by a
+//! node's number, so it makes no difference whether the two share an address.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use tessel_core::node::{ConnId, Input};
+use tessel_wire::NodeId;
+
+use super::agenda::Schedule;
+use super::disk::Disk;
+use super::machine::Process;
+use super::{Comeback, Event, World};
+use crate::dice::ms;
+
+/// The one of a node's two processes that is paused, with its disk.
+pub struct Twin {
+    pub is_original: bool,
+    process: Option<Process>,
+    disk: Disk,
+    /// The work that its disk has yet to report.
+    pending: Vec<Event>,
+}
+
+impl World {
+    /// Whether the node has a process that has been replaced, and has not exited.
+    pub fn has_twin(&self, node: NodeId) -> bool {
+        self.machines[node.0 as usize - 1].twin.is_some()
+    }
+
+    /// Whether the process that is now running as the node is one that has been replaced.
+    pub(super) fn runs_original(&self, node: NodeId) -> bool {
+        self.machines[node.0 as usize - 1].twin.as_ref().is_some_and(|twin| !twin.is_original)
+    }
+
+    /// Even a copy of the disk is an old disk, since the original may go on after it was made.
+    pub(super) fn replace(&mut self, node: NodeId, comeback: Comeback) {
+        // An original that has yet to take part would outbid its replacement, as if it had restarted.
+        if self.has_twin(node) || self.ails(node) || !self.may_lose_disk(node) {
+            return;
+        }
+        let mut disk = Disk::default();
+        disk.durable_state = self.machine(node).disk.durable_state.clone();
+        let copy = Twin { is_original: false, process: None, disk, pending: Vec::new() };
+        self.machine(node).twin = Some(copy);
+        self.exchange(node, true);
+        self.restart(node, comeback);
+        self.machine(node).suspect = true;
+        self.probes.hit("node replaced while it lived");
+    }
+
+    /// Pauses the process that is running as the node, and lets the other one run.
+    pub(super) fn swap(&mut self, node: NodeId) {
+        if self.has_twin(node) {
+            self.exchange(node, self.runs_original(node));
+            self.restart(node, Comeback::Intact);
+            self.note_jolt(None);
+        }
+    }
+
+    /// The original is gone for good, and the replacement runs.
+    pub(super) fn bury_original(&mut self, node: NodeId) {
+        if self.runs_original(node) {
+            self.swap(node);
+        }
+        self.machine(node).twin = None;
+    }
+
+    /// A process that has no twin can be superseded by a dead one that few nodes heard of, if its
+    /// own disk was old and its clock behind. The operator then starts it again.
+    pub(super) fn stop_superseded(&mut self, node: NodeId) {
+        if self.runs_original(node) {
+            self.probes.hit("superseded process exited");
+            self.bury_original(node);
+        } else {
+            self.probes.hit("process superseded by a dead one");
+            self.crash(node, true);
+            self.restart(node, Comeback::Intact);
+            self.note_jolt(None);
+        }
+        self.review_health();
+    }
+
+    fn exchange(&mut self, node: NodeId, pauses_original: bool) {
+        self.note_shown_commits(node);
+        let (life, now) = (self.machine(node).life, self.now());
+        let mut inbox = Vec::new();
+        for conn in (0..self.connections.len() as u64).map(ConnId) {
+            if (self.connection(conn).node, self.connection(conn).life) == (node, life) {
+                let unnoticed = self.dice.span(ms(1), ms(200));
+                self.sever(conn, false, unnoticed);
+                inbox.push(Input::WorkerLeft(conn));
+            }
+        }
+        for peer in self.all_nodes().into_iter().filter(|&peer| peer != node) {
+            self.network.gaps.extend([(node, peer), (peer, node)]);
+            self.process(peer).into_iter().for_each(|process| _ = process.linked.remove(&node));
+        }
+        self.ends.reset(node);
+        let pending = self.agenda.extract(|event| event.of_disk() == Some((node, life)));
+
+        let machine = self.machine(node);
+        machine.life += 1;
+        let twin = machine.twin.as_mut().expect("the node has two processes");
+        mem::swap(&mut machine.process, &mut twin.process);
+        mem::swap(&mut machine.disk, &mut twin.disk);
+        twin.is_original = pauses_original;
+        if let Some(paused) = &mut twin.process {
+            (paused.linked, paused.schedule) = (BTreeSet::new(), Schedule::new());
+            paused.inbox.append(&mut inbox);
+        }
+        let life = machine.life;
+        for event in mem::replace(&mut twin.pending, pending) {
+            self.agenda.at(now, event.in_life(life));
+        }
+        self.run_node_at(node, now);
+    }
+}
+
+impl Event {
+    /// The node and the incarnation whose disk this event is from.
+    fn of_disk(&self) -> Option<(NodeId, u32)> {
+        match *self {
+            Self::Flushed(node, life)
+            | Self::Saved(node, life)
+            | Self::Chores(node, life)
+            | Self::Fetched(node, life, _) => Some((node, life)),
+            _ => None,
+        }
+    }
+
+    fn in_life(mut self, later: u32) -> Self {
+        if let Self::Flushed(_, life)
+        | Self::Saved(_, life)
+        | Self::Chores(_, life)
+        | Self::Fetched(_, life, _) = &mut self
+        {
+            *life = later;
+        }
+        self
+    }
+}
