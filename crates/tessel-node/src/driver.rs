@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use tessel_core::Time;
+use tessel_core::{Time, WallClock};
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Fence, Input, Node as Core, Seeds};
 use tessel_store::{Folder, Store};
@@ -57,13 +57,15 @@ impl Driver {
         let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
         let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
         let tenure = Tenure::begin(&folder, &address)?;
-        let fence = Fence::new(id, folder.runs()?, SystemTime::now().into(), system::random());
+        let runs = folder.runs()?;
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
                 Ok(event) => Mail::Input(Input::Disk(event)),
                 Err(error) => Mail::Stop(error.into()),
             });
         })?;
+        let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
+        let fence = Fence::new(id, runs, began, system::random());
         let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),

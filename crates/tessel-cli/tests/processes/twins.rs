@@ -17,13 +17,21 @@ fn copy(from: &Path, to: &Path) {
 /// Two processes cannot listen on one port, so the replacement only advertises the address.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_replaced_under_its_own_address_stops_when_it_wakes_and_stays_stopped() {
-    for is_copy in [false, true] {
+    for (is_copy, has_taken_part) in [(false, true), (true, true), (true, false)] {
         let mut rig = Rig::new(3);
         let (folder, port) = (rig.dir.path().join("second"), Claim::any(1).unwrap().remove(0));
         let (addresses, cluster) = (rig.addresses(), rig.settle().map.cluster);
         let ledger = Ledger::start(&addresses[1..]).await;
         ledger.expect_progress();
+        if !has_taken_part {
+            rig.kill_all();
+            rig.node_mut(0).restart().unwrap();
+            eventually("it is up", || tessel_node::fetch_map(&addresses[0], PATIENCE).ok());
+        }
         freeze(rig.node(0).pid().unwrap());
+        if !has_taken_part {
+            (1..3).for_each(|index| rig.node_mut(index).restart().unwrap());
+        }
         if is_copy {
             copy(rig.node(0).dir(), &folder);
         }

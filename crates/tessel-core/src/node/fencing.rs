@@ -28,23 +28,26 @@
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
 //! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
 //! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
-//! has already taken part has been **superseded**, and must stop.
+//! has already taken part has been **superseded**, and must stop. So has one whose rival, by the
+//! rival's generation, started while this run was waiting for its peers.
 
 use std::collections::BTreeMap;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{HostId, NodeId, Run, Runs, WallTime};
+use tessel_wire::{HostId, NodeId, Run, Runs};
 
 use super::{Effect, Node};
-use crate::Time;
 use crate::rules::Rule;
+use crate::{Time, WallClock};
 
 /// What a node knows of its own run and of the others'. See the [module](self).
 pub struct Fence {
     /// The greatest run that has been heard of for each other node, and this node's own.
     known: Runs,
     saved: Runs,
+    /// The wall clock as this run began. Later readings are not used, since the clock may be set.
+    began: WallClock,
     is_saving: bool,
     /// The last question, and the last answer, that wait for the disk from each peer for each host.
     held: BTreeMap<(NodeId, HostId, bool), Message>,
@@ -56,13 +59,14 @@ pub struct Fence {
 
 impl Fence {
     /// Begins a run of the node `me`, whose disk holds `saved`. `nonce` must be drawn afresh.
-    pub fn new(me: NodeId, saved: Runs, wall_clock: WallTime, nonce: u64) -> Self {
+    pub fn new(me: NodeId, saved: Runs, began: WallClock, nonce: u64) -> Self {
         let next = saved.get(&me).map_or(1, |last| last.generation.saturating_add(1));
         let mut known = saved.clone();
-        known.insert(me, Run { generation: next.max(wall_clock.0), nonce });
+        known.insert(me, Run { generation: next.max(began.reading.0), nonce });
         Self {
             known,
             saved,
+            began,
             is_saving: false,
             held: BTreeMap::new(),
             is_acknowledged: false,
@@ -113,7 +117,8 @@ impl Node {
 
     fn meet_rival(&mut self, rival: Run, now: Time) {
         self.note_taking_part();
-        if self.fence.has_taken_part {
+        let started_since = rival.generation <= self.fence.began.read(now).0;
+        if self.fence.has_taken_part || started_since {
             return self.fence.is_superseded = true;
         }
         tracing::info!("the peers know of a later start of this node than its folder does");

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_core::Time;
+use tessel_core::{Time, WallClock};
 use tessel_core::disk::{DiskEvent, DiskJob};
 use tessel_core::node::{Effect, Fence, Input, Node};
 use tessel_wire::peer::PeerMessage;
@@ -115,8 +115,9 @@ impl World {
         machine.life += 1;
         // No promise may depend on the clock that a run starts with, so it is often lost.
         let is_lost = self.loses_clocks && seed.is_multiple_of(2);
-        let wall_clock = if is_lost { WallTime(0) } else { machine.wall_clock(now) };
-        let fence = Fence::new(id, machine.disk.durable_state.runs.clone(), wall_clock, seed);
+        let reading = if is_lost { WallTime(0) } else { machine.wall_clock(now) };
+        let began = WallClock { reading, at: clock.read(now) };
+        let fence = Fence::new(id, machine.disk.durable_state.runs.clone(), began, seed);
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
                 .reclaiming(pace, retention, name),

@@ -39,7 +39,7 @@ impl World {
 
     /// Even a copy of the disk is an old disk, since the original may go on after it was made.
     pub(super) fn replace(&mut self, node: NodeId, comeback: Comeback) {
-        // An original that has yet to take part would outbid its replacement, as if it had restarted.
+        // An original that has yet to take part may outbid its replacement, as if it had restarted.
         if self.has_twin(node) || self.ails(node) || !self.may_lose_disk(node) {
             return;
         }
