@@ -66,9 +66,40 @@ fn number(text: &str) -> Result<u32, &'static str> {
     text.parse().or(Err("expected a node's number, which `tessel status` shows"))
 }
 
+/// What must have become of the node, once nothing moves, for a command to succeed.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    InService,
+    /// It leads nothing that another node could. A replica with nowhere else to go stays.
+    Drained,
+    /// The others ignore it for good. Its replicas may still wait for a machine to be rebuilt on.
+    Dismissed,
+    /// It is no longer a member.
+    Removed,
+}
+
+impl Goal {
+    fn is_met(self, map: &ClusterMap, node: NodeId) -> bool {
+        match self {
+            Self::InService => map.members.contains_key(&node) && !map.standings.contains_key(&node),
+            Self::Drained => map.standings.contains_key(&node) || map.has_dismissed(node),
+            Self::Dismissed => map.has_dismissed(node),
+            Self::Removed => !map.members.contains_key(&node),
+        }
+    }
+
+    fn participle(self) -> &'static str {
+        match self {
+            Self::InService => "put back in service",
+            Self::Drained => "drained",
+            Self::Dismissed | Self::Removed => "removed",
+        }
+    }
+}
+
 impl Drain {
     pub fn run(self) -> Result<()> {
-        self.subject.order(|map, node| {
+        self.subject.order(Goal::Drained, |map, node| {
             map.standings.entry(node).or_insert(Standing::Drained);
             Ok(())
         })
@@ -77,7 +108,7 @@ impl Drain {
 
 impl Undrain {
     pub fn run(self) -> Result<()> {
-        self.subject.order(|map, node| match map.standings.remove(&node) {
+        self.subject.order(Goal::InService, |map, node| match map.standings.remove(&node) {
             Some(Standing::Gone) => Err(format!(
                 "node {node} was declared gone, which cannot be undone; join as a new node instead"
             )),
@@ -97,7 +128,8 @@ impl Remove {
     fn run_with(self, heir: Option<NodeId>) -> Result<()> {
         let standing = if self.gone { Standing::Gone } else { Standing::Leaving };
         self.check_hosts(self.subject.client.survey()?)?;
-        self.subject.order(|map, node| {
+        let goal = if self.gone && heir.is_none() { Goal::Dismissed } else { Goal::Removed };
+        self.subject.order(goal, |map, node| {
             check_room(map, node).or_else(|why| if self.gone { Ok(()) } else { Err(why) })?;
             let before = map.standings.entry(node).or_insert(standing);
             *before = standing.max(*before);
@@ -162,7 +194,7 @@ fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), Stri
 }
 
 impl Subject {
-    fn order(&self, edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>) -> Result<()> {
+    fn order(&self, goal: Goal, edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>) -> Result<()> {
         let node = NodeId(self.node);
         let edit = |map: &mut ClusterMap| match map.members.contains_key(&node) {
             true => edit(map, node),
@@ -178,10 +210,20 @@ impl Subject {
             None if map.has_dismissed(node) => format!("Node {node} has been removed."),
             None => format!("Node {node} is in service."),
         };
-        match self.client.json {
-            true => say(json!({ "node": node, "done": is_still(&map), "outcome": outcome })),
-            false => say(outcome),
-        }?;
+        let is_met = goal.is_met(&map, node);
+        if self.client.json {
+            let awaits_room = goal == Goal::Dismissed && map.members.contains_key(&node);
+            let done = is_met && is_still(&map) && !awaits_room;
+            say(json!({ "node": node, "done": done, "outcome": outcome }))?;
+        }
+        ensure!(
+            is_met || self.no_wait,
+            "node {node} has not been {}, and nothing more can move; see `tessel status`. {outcome}",
+            goal.participle()
+        );
+        if !self.client.json {
+            say(outcome)?;
+        }
         Ok(())
     }
 

@@ -237,3 +237,15 @@ fn a_removed_node_that_knows_only_removed_nodes_learns_of_it_from_its_peers() {
     rig.node_mut(2).restart().unwrap();
     eventually("it stops again", || rig.node_mut(2).exit_status());
 }
+
+#[test]
+fn a_removal_that_cannot_finish_fails() {
+    let rig = Rig::new(4);
+    // A drained node counts as room for the replicas, but is not given them while node 4 runs.
+    rig.tessel(&["drain", "1"]).ok();
+    let ordered = rig.tessel(&["remove", "4", "--no-wait", "--json"]).json();
+    assert_eq!(ordered["done"], false);
+    rig.tessel(&["remove", "4"]).fails_with("node 4 has not been removed");
+    rig.tessel(&["undrain", "1"]).ok();
+    assert_eq!(rig.tessel(&["remove", "4", "--json"]).json()["done"], true);
+}
