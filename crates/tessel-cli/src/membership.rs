@@ -81,7 +81,9 @@ enum Goal {
 impl Goal {
     fn is_met(self, map: &ClusterMap, node: NodeId) -> bool {
         match self {
-            Self::InService => map.members.contains_key(&node) && !map.standings.contains_key(&node),
+            Self::InService => {
+                map.members.contains_key(&node) && !map.standings.contains_key(&node)
+            }
             Self::Drained => map.standings.contains_key(&node) || map.has_dismissed(node),
             Self::Dismissed => map.has_dismissed(node),
             Self::Removed => !map.members.contains_key(&node),
@@ -130,7 +132,7 @@ impl Remove {
         self.check_hosts(self.subject.client.survey()?)?;
         let goal = if self.gone && heir.is_none() { Goal::Dismissed } else { Goal::Removed };
         self.subject.order(goal, |map, node| {
-            check_room(map, node).or_else(|why| if self.gone { Ok(()) } else { Err(why) })?;
+            if self.gone { check_not_second(map, node) } else { check_room(map, node) }?;
             let before = map.standings.entry(node).or_insert(standing);
             *before = standing.max(*before);
             heir.map_or(Ok(()), |heir| bequeath(map, node, heir))
@@ -178,6 +180,20 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     }
 }
 
+/// Fails if another replica of one of the node's hosts is on a node that was declared gone. That
+/// cannot be undone, and the host would never have a majority again. A survey cannot rule this out,
+/// because two commands may both take theirs before either changes the map.
+fn check_not_second(map: &ClusterMap, node: NodeId) -> Result<(), String> {
+    let gone = |host| Some((host, map.holders(host).find(|&other| map.has_dismissed(other))?));
+    match map.replicas_on(node).find_map(gone).filter(|_| !map.has_dismissed(node)) {
+        None => Ok(()),
+        Some((host, other)) => Err(format!(
+            "host {host} would not be served without node {node}, since node {other} is gone too; \
+             wait until node {other}'s replicas have been rebuilt"
+        )),
+    }
+}
+
 fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
     if !map.members.contains_key(&heir) {
         return Err(format!(
@@ -194,7 +210,11 @@ fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), Stri
 }
 
 impl Subject {
-    fn order(&self, goal: Goal, edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>) -> Result<()> {
+    fn order(
+        &self,
+        goal: Goal,
+        edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>,
+    ) -> Result<()> {
         let node = NodeId(self.node);
         let edit = |map: &mut ClusterMap| match map.members.contains_key(&node) {
             true => edit(map, node),
@@ -261,4 +281,15 @@ fn is_handing_over(survey: &Survey) -> bool {
             survey.replica(host, replicas[0]).is_some_and(|it| it.replica.role == Role::Follower);
         is_ready && survey.leader(host).is_some()
     })
+}
+
+#[test]
+fn two_of_a_hosts_nodes_are_never_both_declared_gone() {
+    let member = tessel_wire::Member { permanent: true, ..Default::default() };
+    let mut map = placement::found(tessel_wire::ClusterId(1), vec![member; 9]);
+    assert_eq!(check_not_second(&map, NodeId(2)), Ok(()));
+    map.standings.insert(NodeId(2), Standing::Gone);
+    assert!(check_not_second(&map, NodeId(3)).is_err_and(|why| why.contains("node 2 is gone too")));
+    // The order may be repeated, and a node that shares no host with node 2 may go as well.
+    assert_eq!([2, 6].map(|node| check_not_second(&map, NodeId(node))), [Ok(()), Ok(())]);
 }
