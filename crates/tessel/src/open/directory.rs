@@ -20,6 +20,24 @@ use crate::{Abort, Attempt, Result, Tessel};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Recognises a member that has lost its folder by the seed's own map, if the directory does not
+/// answer. The directory's restarted replicas may be waiting for this very member, so it must not
+/// wait for them. It founds nothing, so an old map can do no harm.
+pub(super) async fn return_unaided(
+    tessel: &Tessel,
+    me: &Member,
+    fixed_address: bool,
+) -> Result<Option<(Enrolment, ClusterMap)>> {
+    let mut map = ClusterMap::clone(&*tessel.map().await?);
+    let enrolment = enrolment::apply(&mut map, me, fixed_address, &[]);
+    let Some(enrolment) = enrolment.ok().filter(|it| it.founded.is_empty()) else {
+        return Ok(None);
+    };
+    // The directory is asked first, because it would know if the member had just been removed.
+    let answer = tokio::time::timeout(CALL_TIMEOUT, change(tessel, |_| Ok(()))).await;
+    Ok((!matches!(answer, Ok(Ok(_)))).then_some((enrolment, map)))
+}
+
 /// Finds a place in the map for a folder with no data, and the hosts that it founds.
 pub(super) async fn apply(
     tessel: &Tessel,

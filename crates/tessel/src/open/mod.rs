@@ -239,7 +239,14 @@ impl Start {
     async fn join(mut self) -> Step<Self> {
         let seed = Tessel::connect(&self.options.seeds).await?;
         if self.folder.membership().is_none() {
-            let place = directory::apply(&seed, &self.member, self.options.has_fixed_address());
+            let fixed_address = self.options.has_fixed_address();
+            let returning = directory::return_unaided(&seed, &self.member, fixed_address).await?;
+            if let Some((Enrolment { node, token, founded }, map)) = returning {
+                seed.close().await;
+                self.member.token = token;
+                return self.enrol(Identity { node, token }, map, founded).await;
+            }
+            let place = directory::apply(&seed, &self.member, fixed_address);
             let (Enrolment { node, token, founded }, map) = place.await?;
             self.member.token = token;
             self = self.enrol(Identity { node, token }, map, founded).await?;
