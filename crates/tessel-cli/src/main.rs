@@ -20,6 +20,7 @@ mod node;
 mod overrule;
 mod path;
 mod place;
+mod refound;
 mod settings;
 mod siblings;
 mod status;
@@ -86,6 +87,8 @@ enum Command {
     Replace(membership::Replace),
     /// Make restarted replicas stop waiting for a node that is gone for good
     Override(overrule::Override),
+    /// Make a new folder for a node that lost its own before its host had any data
+    Refound(refound::Refound),
     /// Declare a machine gone for good, so that variables which only its workers held are deleted
     Gone(gone::Gone),
     /// Follow and finish an upgrade to a new release
@@ -133,6 +136,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Remove(remove) => remove.run(),
         Command::Replace(replace) => replace.run(),
         Command::Override(order) => order.run(),
+        Command::Refound(refound) => refound.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Backup(backup) => backup.run(),
         Command::Dump(dump) => dump.run(),

@@ -15,7 +15,6 @@ mod folder;
 mod node;
 mod plan;
 mod ports;
-mod probe;
 mod programs;
 mod survey;
 mod usage;
@@ -28,9 +27,9 @@ pub use error::Error;
 pub use node::{LIFELINE_VARIABLE, Node};
 pub use plan::Plan;
 pub use ports::Claim;
-pub use probe::{Line, Probe, in_plain_words};
 pub use programs::{lab_program, server_program};
 pub use survey::{Survey, newest_map};
+pub use tessel_node::{Line, Probe, in_plain_words};
 pub use usage::Usage;
 
 /// Tries for about three seconds, since a killed process keeps its locks and ports until it is

@@ -50,9 +50,11 @@ impl Request {
     /// given a role.
     pub fn needs(&self) -> Role {
         match self {
-            Self::Override { .. } | Self::OverrideSeed(_) | Self::Condemn(_) | Self::Backup(..) => {
-                Role::Operator
-            }
+            Self::Override { .. }
+            | Self::OverrideSeed(_)
+            | Self::Found(_)
+            | Self::Condemn(_)
+            | Self::Backup(..) => Role::Operator,
             Self::Commit { parts, .. }
                 if parts.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
             {

@@ -84,6 +84,9 @@ pub enum Request {
     /// An operator's order that this node stop waiting to hear from this seed address. The response
     /// is `Status`.
     OverrideSeed(String),
+    /// A joining node's order that this node give its blank replica of the joiner's new host the
+    /// first, empty state. The response is `Status`.
+    Found(HostId),
 }
 
 /// An attempt whose body called `retry`, and so waits for something that it read to change.

@@ -8,6 +8,7 @@ use tessel_wire::{HostId, NodeId};
 
 use super::under_way;
 use crate::output::listed;
+use crate::refound;
 
 /// Empty if the cluster is healthy.
 pub fn find(survey: &Survey) -> Vec<String> {
@@ -17,7 +18,10 @@ pub fn find(survey: &Survey) -> Vec<String> {
     });
     let returning = survey.nodes.keys().flat_map(|&node| returning_replicas(survey, node));
     let lone = survey.nodes.keys().flat_map(|&node| lone_replicas(survey, node));
-    let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
+    let hosts = survey.map.hosts.keys().filter_map(|&host| {
+        let trouble = host_trouble(survey, host)?;
+        Some([trouble].into_iter().chain(unborn_host(survey, host)).collect::<Vec<_>>().join(" "))
+    });
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
     divergent.chain(silent).chain(returning).chain(lone).chain(hosts).chain(stalled).collect()
@@ -171,6 +175,15 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
             Some(format!("Host {host} is not served: {why}."))
         }
     }
+}
+
+/// The way out for a host that may never have had any data.
+fn unborn_host(survey: &Survey, host: HostId) -> Option<String> {
+    refound::seems_unborn(survey, host).then(|| {
+        format!(
+            "If node {host} lost its folder before host {host} had any data, see `tessel refound {host}`."
+        )
+    })
 }
 
 #[test]

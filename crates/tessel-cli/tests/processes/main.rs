@@ -9,6 +9,7 @@ mod commands;
 mod divergence;
 mod hostile;
 mod inside;
+mod joining;
 mod large;
 mod ledger;
 mod membership;

@@ -151,6 +151,7 @@ impl Gateway {
             | Request::Backup(..)
             | Request::Override { .. }
             | Request::OverrideSeed(_)
+            | Request::Found(_)
             | Request::Why(_)
             | Request::Residences(_)
             | Request::Condemn(_) => {}

@@ -349,6 +349,10 @@ impl Node {
                 self.stop_waiting_for_seed(&address, now);
                 self.status_response(now)
             }
+            Request::Found(host) => {
+                self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());
+                self.status_response(now)
+            }
             Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
                 Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
                 None => backup::Report::Lapsed,

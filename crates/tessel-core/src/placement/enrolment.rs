@@ -77,6 +77,13 @@ pub fn is_applicant(map: &ClusterMap, node: NodeId, token: u64) -> bool {
     map.members.get(&node).is_some_and(|member| member.token == !token) && !is_founder(map, node)
 }
 
+/// Whether the map allows that `host` has never had data: it was made for a joiner, and has never
+/// moved. Only an operator can say that it has had none.
+pub fn may_be_unborn(map: &ClusterMap, host: HostId) -> bool {
+    let node = NodeId(host.0);
+    map.members.contains_key(&node) && !is_founder(map, node) && !map.arrivals.contains_key(&host)
+}
+
 /// Whether `node` has been a member since the cluster was founded or restored.
 fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
     map.name_hosts.contains(&home_host(node))

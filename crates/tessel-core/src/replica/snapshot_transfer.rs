@@ -223,6 +223,26 @@ impl Replica {
         self.tell(from, Body::Received { stream: id.1, chunks });
     }
 
+    /// Gives a blank replica its host's founding snapshot, as if a leader had sent it.
+    ///
+    /// The replica is then one whose disk dates from the founding, and `rejoin` allows for old
+    /// disks. So an order that comes late cannot hide data that another replica has.
+    pub fn found(&mut self) {
+        if self.raft.store().is_blank() && self.incoming.is_none() {
+            let snapshot = Snapshot::founding(self.host);
+            self.incoming = Some(Incoming {
+                leader: self.me,
+                id: Default::default(),
+                point: snapshot.point,
+                chunks: 0,
+                early: BTreeMap::new(),
+                state: snapshot.state.clone(),
+                phase: Phase::Saving,
+            });
+            self.save(snapshot);
+        }
+    }
+
     /// Frees what was built of a snapshot whose sender has lost the lead.
     pub(super) fn drop_abandoned_snapshot(&mut self) {
         let term = self.term();

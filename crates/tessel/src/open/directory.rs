@@ -4,7 +4,8 @@
 //! with a token and no data may have crashed while joining, or be a backup from that moment. So
 //! joining takes three steps, each safe to repeat, and the map tells the two apart:
 //!
-//! 1. [`apply`] adds the member as an *applicant*, under the complement of its token.
+//! 1. [`apply`] adds the member as an *applicant*, under the complement of its token. Its new
+//!    host's [followers](super::followers) are then founded.
 //! 2. The folder is enrolled, with its home host founded if the member is still an applicant.
 //! 3. [`record`] puts the true token in the map. Only then does the node start.
 

@@ -1,6 +1,7 @@
 //! Making a program a node.
 
 mod directory;
+mod followers;
 
 use std::error::Error as StdError;
 use std::path::PathBuf;
@@ -198,6 +199,8 @@ struct Start {
     listener: Option<Listener>,
     /// What the map should say of it.
     member: Member,
+    /// Whether this start has finished a join, so that its host is new.
+    is_new: bool,
 }
 
 impl Start {
@@ -225,7 +228,7 @@ impl Start {
             let hosts: Vec<_> = map.hosts.keys().copied().collect();
             folder.enrol(Identity { node: NodeId(1), token: member.token }, &map, &hosts)?;
         }
-        Ok(Self { options, folder, listener, member })
+        Ok(Self { options, folder, listener, member, is_new: false })
     }
 
     /// Whether joining has yet to begin, or was cut short.
@@ -251,6 +254,8 @@ impl Start {
             self.member.token = token;
             self = self.enrol(Identity { node, token }, map, founded).await?;
         }
+        // A member that is only returning is no applicant.
+        self.is_new = self.must_join();
         let identity = self.identity();
         let map = directory::record(&seed, identity.node, &self.member).await?;
         seed.close().await;
@@ -259,6 +264,7 @@ impl Start {
 
     async fn enrol(mut self, me: Identity, map: ClusterMap, founded: Vec<HostId>) -> Step<Self> {
         unblock(move || {
+            founded.iter().for_each(|&host| followers::found(&map, host));
             self.folder.enrol(me, &map, &founded)?;
             Ok(self)
         })
@@ -271,7 +277,7 @@ impl Start {
 
     async fn serve(self) -> Step<Tessel> {
         let me = self.identity().node;
-        let Self { options, folder, listener, member } = self;
+        let Self { options, folder, listener, member, is_new } = self;
         let address = listener.as_ref().map(|listener| listener.address().into());
         let config = Config {
             listener,
@@ -288,6 +294,10 @@ impl Start {
         // This comes after the start, since the directory may have its only replica here.
         if tessel.map().await?.members.get(&me) != Some(&member) {
             node.offer_map(directory::record(&tessel, me, &member).await?.into());
+        }
+        if is_new {
+            let (map, host) = (tessel.map().await?, placement::home_host(me));
+            tokio::task::spawn_blocking(move || followers::await_joined(&map, host)).await?;
         }
         Ok(tessel)
     }

@@ -211,6 +211,32 @@ fn a_new_host_fills_its_blank_followers() {
 }
 
 #[test]
+fn founded_followers_serve_a_new_host_whose_home_is_blank() {
+    let mut group = Group::new(1, vec![Image::default(); 3]);
+    for member in [B, C] {
+        group.replica(member).found();
+    }
+    group.converge();
+}
+
+#[test]
+fn a_late_order_to_found_loses_nothing() {
+    for delay in 0..20 {
+        let mut group = Group::running(delay);
+        group.write(A);
+        group.converge();
+        for member in [A, B] {
+            group.restart_from(member, Image::default());
+        }
+        group.run(delay);
+        for member in [A, B, C] {
+            group.replica(member).found();
+        }
+        group.converge();
+    }
+}
+
+#[test]
 fn blank_replicas_wait_for_ever_and_say_so() {
     for replicas in [1, 3] {
         let mut group = Group::new(1, vec![Image::default(); replicas]);

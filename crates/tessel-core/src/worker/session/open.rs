@@ -126,6 +126,7 @@ impl Open {
                 Request::Status
                 | Request::Override { .. }
                 | Request::OverrideSeed(_)
+                | Request::Found(_)
                 | Request::Condemn(_),
                 Response::Status(_),
             )

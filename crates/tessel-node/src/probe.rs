@@ -53,6 +53,14 @@ impl Probe<'_> {
         self.ask(Request::OverrideSeed(address.into())).map(drop).map_err(in_plain_words)
     }
 
+    /// Orders the node to found its replica of a joiner's `host`, and returns its report.
+    pub fn found(self, host: HostId) -> Result<NodeStatus, String> {
+        match self.ask(Request::Found(host)).map_err(in_plain_words)? {
+            Response::Status(status) => Ok(*status),
+            other => Err(format!("it answered {other:?}")),
+        }
+    }
+
     /// What the node knows of why a variable is kept.
     pub fn why(self, var: VarId) -> Result<Why, String> {
         match self.ask(Request::Why(var)).map_err(in_plain_words)? {

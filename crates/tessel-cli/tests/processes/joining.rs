@@ -1,0 +1,140 @@
+//! Joins that are cut short, and joiners whose folders are lost.
+
+use std::fs;
+
+use tessel::{HostId, NodeId, NodeOptions, Tessel};
+use tessel_core::placement;
+use tessel_launch::Claim;
+use tessel_wire::Member;
+use tessel_wire::status::Role;
+
+use crate::rig::{Process, Rig, eventually, in_time, tessel, text};
+
+/// Starts a node with `--join`, on the folder `joiner`.
+fn join(rig: &Rig, port: &Claim) -> Process {
+    let (dir, seeds) = (rig.dir.path().join("joiner"), rig.addresses().join(","));
+    tessel(&["node", "--dir", text(&dir), "--listen", &port.address(), "--join", &seeds])
+}
+
+/// Takes every step of a join, and then loses the folder before its node has run.
+async fn join_and_lose_folder(rig: &Rig, port: &Claim) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = NodeOptions::new(dir.path()).listen(port.address()).join(rig.addresses());
+    in_time(options.enrol()).await.unwrap();
+}
+
+fn wait_until_served(rig: &Rig, host: HostId) {
+    eventually("the host is served", || rig.survey().ok()?.leader(host));
+}
+
+fn back_up(rig: &Rig) {
+    rig.tessel(&["backup", text(&rig.dir.path().join("backup")), "--timeout", "50"]).ok();
+}
+
+fn port() -> Claim {
+    Claim::any(1).unwrap().remove(0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn programs_that_join_and_close_at_once_leave_their_hosts_served() {
+    let rig = Rig::new(3);
+    for _ in 0..5 {
+        let dir = tempfile::tempdir().unwrap();
+        let program = NodeOptions::new(dir.path()).join(rig.addresses()).open().await.unwrap();
+        let host = program.home();
+        program.close().await;
+        wait_until_served(&rig, host);
+    }
+    back_up(&rig);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_that_lost_its_folder_before_it_ran_comes_back_on_an_empty_one() {
+    let (rig, port) = (Rig::new(3), port());
+    join_and_lose_folder(&rig, &port).await;
+    let _node = join(&rig, &port);
+    wait_until_served(&rig, HostId(4));
+    back_up(&rig);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_that_lost_its_folder_before_it_ran_can_be_removed() {
+    let (rig, port) = (Rig::new(3), port());
+    join_and_lose_folder(&rig, &port).await;
+    eventually("both followers wait for node 4", || {
+        let survey = rig.survey().ok()?;
+        let waits = |role: &Role| *role == Role::Waiting(vec![NodeId(4)]);
+        let waiting = survey.replicas(HostId(4)).filter(|(_, it)| waits(&it.replica.role));
+        (waiting.count() == 2).then_some(())
+    });
+    rig.tessel(&["override", "--gone", "4", "--accept-data-loss"]).ok();
+    wait_until_served(&rig, HostId(4));
+    eventually("node 4 is removed", || {
+        rig.tessel(&["remove", "4", "--gone"]).output().status.success().then_some(())
+    });
+    back_up(&rig);
+}
+
+/// Leaves what a join does that dies just after the map has admitted it. Returns the node's number.
+async fn admit(rig: &Rig, port: &Claim) -> u32 {
+    let operator = Tessel::connect(rig.addresses()).await.unwrap();
+    let admit = |map: &mut tessel::ClusterMap| {
+        placement::join(map, Member { address: port.address(), ..Member::default() });
+        Ok(())
+    };
+    let node = in_time(operator.amend_map(admit)).await.unwrap().members.len() as u32;
+    eventually("status says what to do", || {
+        let said = rig.tessel(&["status"]).ok();
+        said.contains(&format!("`tessel refound {node}`")).then_some(())
+    });
+    node
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_never_had_data_is_refounded_with_three_replicas_or_with_one() {
+    for nodes in [3, 1] {
+        let (rig, port) = (Rig::new(nodes), port());
+        let node = admit(&rig, &port).await;
+        let (number, dir) = (node.to_string(), rig.dir.path().join("joiner"));
+        let refound = ["refound", &number, "--dir", text(&dir), "--accept-data-loss"];
+        eventually("it explains the risk", || {
+            let said = rig.tessel(&refound[..4]).output().stderr;
+            String::from_utf8_lossy(&said).contains("--accept-data-loss").then_some(())
+        });
+        assert!(!dir.exists());
+        eventually("it is refounded", || {
+            rig.tessel(&refound).output().status.success().then_some(())
+        });
+        let _node = join(&rig, &port);
+        wait_until_served(&rig, HostId(node));
+        back_up(&rig);
+    }
+}
+
+#[test]
+fn a_node_that_runs_with_join_comes_back_empty_while_the_directory_waits_for_it() {
+    let mut rig = Rig::new(3);
+    rig.tessel(&["set", "stock", "7", "--timeout", "50"]).ok();
+    rig.kill_all();
+    fs::remove_dir_all(rig.node(2).dir()).unwrap();
+    (0..2).for_each(|index| rig.node_mut(index).restart().unwrap());
+    eventually("the others answer", || rig.survey().ok());
+    let seeds = rig.addresses()[..2].join(",");
+    let (dir, address) = (text(rig.node(2).dir()), rig.node(2).address());
+    let _node = tessel(&["node", "--dir", dir, "--listen", address, "--join", &seeds]);
+    eventually("every host is served", || rig.survey().ok()?.is_settled().then_some(()));
+    assert_eq!(rig.tessel(&["get", "stock", "--timeout", "50"]).ok(), "7");
+}
+
+#[test]
+fn a_host_that_has_had_data_is_not_refounded() {
+    let mut rig = Rig::new(3);
+    rig.add_node(&[]).unwrap();
+    rig.settle();
+    let dir = rig.dir.path().join("again");
+    for (index, node) in [(3, "4"), (0, "1")] {
+        rig.node_mut(index).kill();
+        rig.tessel(&["refound", node, "--dir", text(&dir), "--accept-data-loss"])
+            .fails_with("nothing was changed");
+    }
+}
