@@ -75,7 +75,7 @@ fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
         signals.forever().next();
         tracing::info!("handing over, and then stopping");
         stopper.retire();
-        signals.forever().next();
+        signals.forever().find(|&signal| cuts_handover_short(signal, sibling.is_some()));
         stopper.stop();
     });
     if let (Some(console), Ok((cluster, id))) = (console, node.wait_serving()) {
@@ -88,6 +88,13 @@ fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
         ended => ended?,
     }
     Ok(())
+}
+
+/// Whether a second signal stops the node at once. A service manager may send SIGTERM to every
+/// process of `--nodes`, and then a sibling also gets the one that the first process passes on. So
+/// only SIGINT hurries a sibling, and the first process sends that when it is signalled again.
+fn cuts_handover_short(signal: i32, is_sibling: bool) -> bool {
+    signal == SIGINT || !is_sibling
 }
 
 fn start(
@@ -166,4 +173,10 @@ fn exit_with_stdin(log: &Spool) {
     tracing::warn!("stopping, since the process that launched this node is gone");
     log.finish();
     process::exit(1);
+}
+
+#[test]
+fn a_sibling_that_is_sent_sigterm_twice_still_hands_over() {
+    assert!(!cuts_handover_short(SIGTERM, true));
+    assert!(cuts_handover_short(SIGINT, true) && cuts_handover_short(SIGTERM, false));
 }

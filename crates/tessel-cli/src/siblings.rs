@@ -181,8 +181,9 @@ pub fn supervise(nodes: Nodes, settings: &Settings) -> Result<()> {
         }
         let wait = next_start.map_or(Duration::MAX, |at| at - Instant::now());
         if let Ok(SIGINT | SIGTERM) = signalled.recv_timeout(wait) {
+            let signal = if is_stopping { Signal::INT } else { Signal::TERM };
             is_stopping = true;
-            siblings.iter().for_each(Supervised::terminate);
+            siblings.iter().for_each(|sibling| sibling.signal(signal));
         }
     }
 }
@@ -235,10 +236,10 @@ impl Supervised {
         Ok(())
     }
 
-    fn terminate(&self) {
+    fn signal(&self, signal: Signal) {
         if let Some((process, _)) = &self.process {
             // Until it is reaped its pid cannot be reused, and signalling it cannot fail.
-            _ = kill_process(Pid::from_child(process), Signal::TERM);
+            _ = kill_process(Pid::from_child(process), signal);
         }
     }
 }
