@@ -121,9 +121,10 @@ fn start(
     let address = listener.local_addr().to_string();
     let serve = |http: String| Console::start(&http, settings.insecure, address, dir);
     let console = settings.http.map(serve).transpose()?;
+    let joining_in = settings.join.is_some().then(|| folder.path());
     let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     if let Some(sibling) = sibling {
-        listener = sibling.share_port(listener, &mut seeds)?;
+        listener = sibling.share_port(listener, &mut seeds, joining_in)?;
     }
     let zone = settings.zone.unwrap_or_default();
     let pace = settings

@@ -21,6 +21,7 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel_launch::LIFELINE_VARIABLE;
 use tessel_node::Listener;
+use tessel_store::Folder;
 
 use crate::settings::{DEFAULT_ADDRESS, Settings};
 
@@ -122,7 +123,15 @@ impl Sibling {
 
     /// Has its listener share the machine's port. With no `seeds` on other machines, it is given its
     /// siblings, from which it can learn who it is if its folder is lost.
-    pub fn share_port(self, listener: Listener, seeds: &mut Vec<String>) -> Result<Listener> {
+    ///
+    /// If the command has `--join`, `joining_in` is this node's folder, and the siblings that have yet
+    /// to join are left out. They wait for the directory, whose only replica waits for its seeds.
+    pub fn share_port(
+        self,
+        listener: Listener,
+        seeds: &mut Vec<String>,
+        joining_in: Option<&Path>,
+    ) -> Result<Listener> {
         let address_of = |number: u16| {
             shift_port(listener.address(), i32::from(number) - i32::from(self.number))
         };
@@ -130,7 +139,10 @@ impl Sibling {
         let machine = address_of(0)?;
         seeds.retain(|seed| *seed != machine);
         if seeds.is_empty() {
-            seeds.clone_from(&siblings);
+            let has_joined = |&number: &u16| {
+                joining_in.is_none_or(|own| Folder::is_member_at(&own.with_file_name(folder_name(number))))
+            };
+            *seeds = (1..=self.count).filter(has_joined).map(address_of).collect::<Result<_>>()?;
         }
         Ok(listener.share_port(self.shared_port, siblings)?)
     }
@@ -154,7 +166,7 @@ pub fn supervise(nodes: Nodes, settings: &Settings) -> Result<()> {
     let dir = settings.dir()?;
     ensure!(settings.core.is_none(), "--core is for one node, and cannot be used with --nodes");
     ensure!(
-        !tessel_store::Folder::is_at(dir),
+        !Folder::is_at(dir),
         "{} is a single node's folder; give --nodes a folder of its own",
         dir.display()
     );

@@ -66,6 +66,11 @@ impl Folder {
         path.join(LOCK).exists() || path.join(STORE).join(MAP).exists()
     }
 
+    /// Whether the folder at `path` has been made a member's. It may be in use, or damaged.
+    pub fn is_member_at(path: &Path) -> bool {
+        path.join(STORE).exists()
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
