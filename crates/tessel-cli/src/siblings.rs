@@ -5,6 +5,7 @@
 //! own port, and the kernel spreads connections among them, so nothing passes through the first
 //! process.
 
+use std::fs::{self, File};
 use std::io::{self, PipeReader};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -31,6 +32,8 @@ const SIBLING_VARIABLE: &str = "TESSEL_SIBLING";
 /// workers.
 const CORES_PER_NODE: usize = 4;
 const MAX_NODES: u16 = 256;
+/// The file in `--dir` that says how many nodes last ran there.
+const COUNT_FILE: &str = "nodes";
 /// The pause before a node that has failed is started again. It doubles while the node keeps failing.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -73,8 +76,10 @@ impl Nodes {
         let is_used = |&number: &u16| dir.join(folder_name(number)).exists();
         let used = (1..=MAX_NODES).rfind(is_used);
         match (self, used) {
-            (Self::Auto, Some(used)) => Ok(used),
-            (Self::Auto, None) => Ok((cores / CORES_PER_NODE).clamp(1, MAX_NODES.into()) as u16),
+            (Self::Auto, _) => {
+                let fitting = (cores / CORES_PER_NODE).clamp(1, MAX_NODES.into()) as u16;
+                Ok(recorded_count(dir).max(used).unwrap_or(fitting))
+            }
             (Self::Exactly(count), Some(used)) if count < used => bail!(
                 "{} holds {used} nodes; to run fewer, `tessel remove` the last and delete their folders",
                 dir.display()
@@ -82,6 +87,24 @@ impl Nodes {
             (Self::Exactly(count), _) => Ok(count),
         }
     }
+}
+
+/// How many nodes last ran in `dir`. Their folders cannot show that, since the last may be lost.
+fn recorded_count(dir: &Path) -> Option<u16> {
+    let count = fs::read_to_string(dir.join(COUNT_FILE)).ok()?.trim().parse().ok();
+    count.filter(|count| (1..=MAX_NODES).contains(count))
+}
+
+fn record_count(dir: &Path, count: u16) -> io::Result<()> {
+    if recorded_count(dir) == Some(count) {
+        return Ok(());
+    }
+    fs::create_dir_all(dir)?;
+    let draft = dir.join(COUNT_FILE).with_extension("new");
+    fs::write(&draft, format!("{count}\n"))?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, dir.join(COUNT_FILE))?;
+    File::open(dir)?.sync_all()
 }
 
 fn folder_name(number: u16) -> String {
@@ -140,7 +163,9 @@ impl Sibling {
         seeds.retain(|seed| *seed != machine);
         if seeds.is_empty() {
             let has_joined = |&number: &u16| {
-                joining_in.is_none_or(|own| Folder::is_member_at(&own.with_file_name(folder_name(number))))
+                joining_in.is_none_or(|own| {
+                    Folder::is_member_at(&own.with_file_name(folder_name(number)))
+                })
             };
             *seeds = (1..=self.count).filter(has_joined).map(address_of).collect::<Result<_>>()?;
         }
@@ -171,6 +196,7 @@ pub fn supervise(nodes: Nodes, settings: &Settings) -> Result<()> {
         dir.display()
     );
     let count = nodes.count(dir, thread::available_parallelism()?.get())?;
+    record_count(dir, count).with_context(|| format!("could not write to {}", dir.display()))?;
     tracing::info!("running {count} nodes");
 
     let (mut signals, (post, signalled)) =
@@ -261,6 +287,6 @@ fn the_number_of_nodes_follows_the_cores_until_the_folder_has_been_used() {
     let dir = tempfile::tempdir().unwrap();
     let count = |nodes: &str, cores| nodes.parse::<Nodes>().unwrap().count(dir.path(), cores).ok();
     assert_eq!([2, 4, 32].map(|cores| count("auto", cores)), [1, 1, 8].map(Some));
-    std::fs::create_dir(dir.path().join("node-3")).unwrap();
+    fs::create_dir(dir.path().join("node-3")).unwrap();
     assert_eq!(["auto", "2", "5"].map(|nodes| count(nodes, 32)), [Some(3), None, Some(5)]);
 }

@@ -21,15 +21,31 @@ struct Machine {
 
 impl Machine {
     fn start(dir: &Path, name: &str, more: &[&str]) -> Self {
-        let in_a_row = |it: &Vec<Claim>| it[0].port() + NODES as u16 == it[NODES].port();
-        let ports = std::iter::repeat_with(|| Claim::any(NODES + 1).unwrap()).find(in_a_row);
-        Self::start_on(ports.unwrap(), dir, name, more)
+        Self::start_on(ports_in_a_row(), dir, name, more)
     }
 
     fn start_on(ports: Vec<Claim>, dir: &Path, name: &str, more: &[&str]) -> Self {
-        let (dir, listen, nodes) = (dir.join(name), ports[0].address(), NODES.to_string());
+        Self::start_with(&NODES.to_string(), ports, dir, name, more)
+    }
+
+    fn start_with(nodes: &str, ports: Vec<Claim>, dir: &Path, name: &str, more: &[&str]) -> Self {
+        let (dir, listen) = (dir.join(name), ports[0].address());
         let flags = ["--dir", text(&dir), "--listen", &listen, "--machine", name];
-        Self { process: tessel(&[&["node", "--nodes", &nodes], &flags[..], more].concat()), ports }
+        Self { process: tessel(&[&["node", "--nodes", nodes], &flags[..], more].concat()), ports }
+    }
+
+    /// Founds a cluster of this many nodes, on one machine.
+    fn found(nodes: usize, dir: &Path) -> Self {
+        let machine = Self::start_with(&nodes.to_string(), ports_in_a_row(), dir, "a", &[]);
+        tessel(&["init", "--timeout", "60", &machine.address()]).ok();
+        machine.settle(nodes);
+        machine
+    }
+
+    fn stop(self) -> Vec<Claim> {
+        signal(self.process.pid(), Signal::TERM);
+        self.process.ok();
+        self.ports
     }
 
     fn address(&self) -> String {
@@ -53,6 +69,11 @@ impl Machine {
             (answered == members && survey.is_settled()).then_some(survey)
         })
     }
+}
+
+fn ports_in_a_row() -> Vec<Claim> {
+    let in_a_row = |it: &Vec<Claim>| it[0].port() + NODES as u16 == it[NODES].port();
+    std::iter::repeat_with(|| Claim::any(NODES + 1).unwrap()).find(in_a_row).unwrap()
 }
 
 fn is_listening(port: &Claim) -> bool {
@@ -135,4 +156,20 @@ fn a_mistake_that_stops_every_node_stops_the_command() {
     let dir = tempfile::tempdir().unwrap();
     let flags = ["node", "--nodes", "2", "--dir", text(dir.path()), "--listen", "127.0.0.1:0"];
     tessel(&flags).fails_with("fixed ports");
+}
+
+#[test]
+fn a_machine_of_two_nodes_grows_to_three() {
+    let dir = tempfile::tempdir().unwrap();
+    let ports = Machine::found(2, dir.path()).stop();
+    let address = ports[0].address();
+    Machine::start_on(ports, dir.path(), "a", &["--join", &address]).settle(NODES);
+}
+
+#[test]
+fn auto_starts_a_last_node_whose_folder_is_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let ports = Machine::found(NODES, dir.path()).stop();
+    fs::remove_dir_all(dir.path().join("a/node-3")).unwrap();
+    Machine::start_with("auto", ports, dir.path(), "a", &[]).settle(NODES);
 }
