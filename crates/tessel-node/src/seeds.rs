@@ -61,19 +61,32 @@ pub fn check_cluster(
     })
 }
 
-/// For a member: gives the core each seed's map, once. The nodes in the member's own map may not
-/// know that its disk is old, or may all have been removed.
+/// For a member: gives the core each seed's map. The nodes in the member's own map may not know that
+/// its disk is old, or may all have been removed.
 pub fn hear_all(seeds: &[String], ours: ClusterId, mailbox: Arc<Mailbox>) -> io::Result<Asking> {
-    let mut unheard = BTreeSet::from_iter(seeds.to_vec());
+    let mut unsettled = BTreeSet::from_iter(seeds.to_vec());
     ask(seeds, move |seeds| {
-        let heard = in_parallel(seeds.iter().filter(|&seed| unheard.contains(seed)), |seed| {
+        hear_round(seeds, &mut unsettled, |seed| {
             let map = fetch_map(seed, TIMEOUT).ok().filter(|map| map.cluster == ours)?;
-            mailbox.post(Mail::Input(Input::Seeded(seed.clone(), map)));
-            Some(seed)
-        });
-        unheard.retain(|seed| !heard.contains(&Some(seed)));
-        if unheard.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            mailbox.post(Mail::Input(Input::Seeded(seed.to_owned(), map.clone())));
+            Some(map)
+        })
     })
+}
+
+/// Hears those of `seeds` that are `unsettled`. A seed is settled once its map has no address that
+/// the directory has yet to record. Until then the nodes that have moved may not all have met: a
+/// port that several nodes share leads to only one of them each time.
+fn hear_round(
+    seeds: &[String],
+    unsettled: &mut BTreeSet<String>,
+    hear: impl Fn(&str) -> Option<Arc<ClusterMap>> + Sync,
+) -> ControlFlow<()> {
+    let settled = in_parallel(seeds.iter().filter(|&seed| unsettled.contains(seed)), |seed| {
+        hear(seed)?.unrecorded.is_empty().then_some(seed)
+    });
+    unsettled.retain(|seed| !settled.contains(&Some(seed)));
+    if unsettled.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
 /// Runs rounds on a thread of its own, each with a few of the seeds, ever less often.
@@ -98,4 +111,13 @@ fn ask(
         })?;
     }
     Ok(Asking { _stop: stop })
+}
+
+#[test]
+fn a_seed_is_asked_again_until_the_directory_has_recorded_the_new_addresses() {
+    let seeds = ["b:7400".to_owned()];
+    let mut unsettled = BTreeSet::from(seeds.clone());
+    let moved = ClusterMap { unrecorded: [tessel_wire::NodeId(2)].into(), ..ClusterMap::default() };
+    assert!(hear_round(&seeds, &mut unsettled, |_| Some(moved.clone().into())).is_continue());
+    assert!(hear_round(&seeds, &mut unsettled, |_| Some(Arc::default())).is_break());
 }
