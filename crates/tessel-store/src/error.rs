@@ -59,6 +59,21 @@ impl<T> Doing<T> for io::Result<T> {
     }
 }
 
+/// What Linux reports for a bad sector, and for a file whose checksum or structure the file system
+/// finds wrong: `EIO`, `EBADMSG` and `EUCLEAN`.
+const UNREADABLE: [i32; 3] = [5, 74, 117];
+
+/// As [`Doing::doing`], for opening or reading a file. A file that the disk cannot read is damaged.
+/// Any other error, such as a lack of memory or of permission, says nothing of the file.
+pub(crate) fn reading<T>(result: io::Result<T>, action: &'static str, path: &Path) -> Result<T> {
+    match result {
+        Err(error) if error.raw_os_error().is_some_and(|code| UNREADABLE.contains(&code)) => {
+            Err(StoreError::damaged(path, format!("the disk cannot read it ({error})")))
+        }
+        result => result.doing(action, path),
+    }
+}
+
 /// Separates damage, which a node may survive, from the errors that always stop it.
 pub(crate) fn survivable<T>(result: Result<T>) -> Result<Result<T>> {
     match result {

@@ -24,7 +24,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::next;
 use tessel_wire::{ClusterId, Format, NodeId, frame};
 
-use crate::error::{Doing, Result, StoreError};
+use crate::error::{Doing, Result, StoreError, reading};
 
 /// Every build reads every file from this format on, however old a cluster it will run in. A backup
 /// may be that old, and so may the snapshot of an idle host.
@@ -160,7 +160,7 @@ impl Reader {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Err(StoreError::damaged(path, "it is missing"));
             }
-            opened => opened.doing("open", path)?,
+            opened => reading(opened, "open", path)?,
         };
         let (owner, format) = Default::default();
         let mut reader =
@@ -234,7 +234,7 @@ impl Reader {
     fn fill(&mut self, length: u64) -> Result<()> {
         self.buffer.clear();
         let read = (&self.file).take(length).read_to_end(&mut self.buffer);
-        if read.doing("read", &self.path)? as u64 != length {
+        if reading(read, "read", &self.path)? as u64 != length {
             return Err(self.damage("it is cut short"));
         }
         Ok(())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessel_wire::log::Ballot;
 use tessel_wire::{HostId, frame};
 
-use crate::error::{Doing, Result};
+use crate::error::{Doing, Result, reading};
 use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
 const MANIFEST: &str = "manifest";
@@ -81,7 +81,7 @@ impl Segment {
         if reader.value::<Self>()? != self {
             return Err(reader.damage("it is not the segment that the manifest lists"));
         }
-        let bytes = std::fs::read(&reader.path).doing("read", &reader.path)?;
+        let bytes = reading(std::fs::read(&reader.path), "read", &reader.path)?;
         if (bytes.len() as u64) < self.size.max(FIRST_OFFSET) {
             return Err(reader.damage("it is cut short"));
         }

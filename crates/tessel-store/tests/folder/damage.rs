@@ -155,3 +155,22 @@ fn a_damaged_log_blanks_every_replica_unless_one_is_an_only_replica() {
     let [files, _] = history(&mixed);
     assert!(is_noticed(&files, |files| _ = files.remove("segment-1")));
 }
+
+#[test]
+fn a_file_that_the_disk_cannot_read_is_damaged() {
+    let unreadable = |nodes, name| {
+        let root = enrolled(&map(nodes));
+        fs::remove_file(stored_file(&root, name)).unwrap();
+        // Reading this from its start fails with EIO, as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", stored_file(&root, name)).unwrap();
+        root
+    };
+    let stored = read_back(&unreadable(3, "snapshot-0")).unwrap();
+    assert!(stored[&QUIET].snapshot.is_none() && stored[&BUSY].snapshot.is_some());
+    let stored = read_back(&unreadable(3, "segment-0")).unwrap();
+    assert!(stored.values().all(|replica| replica.snapshot.is_none()));
+
+    let lone = unreadable(1, "snapshot-0");
+    assert!(matches!(read_back(&lone), Err(StoreError::OnlyReplica { .. })));
+    assert!(stored_file(&lone, "snapshot-0").exists());
+}
