@@ -22,6 +22,16 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Starting, joining and removing nodes
 
+- [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
+- [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
+- [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
+- [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
+- [A stop by systemd skipped the handover of `--nodes`](bug-sigterm-to-every-process.md).
+- [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
+- [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
+- [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
+- [A file that the disk could not read failed every start](bug-unreadable-file.md).
+
 ### Calls that wait too long
 
 ### Wakeups
