@@ -1,0 +1,623 @@
+#!/usr/bin/env python3
+"""Checks Tessel's promises from outside, on real processes under real faults.
+
+It must run as root. See README.md.
+
+Exits with 0 if every promise that it judged held, 1 if any was broken, and 2 if the check itself
+could not run.
+"""
+
+import argparse
+import gc
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from collections import namedtuple
+from pathlib import Path
+
+import faults
+import joins
+import judge
+import load
+import twins
+from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
+
+import tessel
+
+Worker = namedtuple("Worker", "number role machine process")
+RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
+
+SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
+FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
+SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault is not faults.long_cut]
+DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
+
+
+class Run:
+    def __init__(self, options):
+        self.options, self.folder, self.rng = options, options.folder, random.Random(options.seed)
+        self.journal = os.open(
+            self.folder / "check.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644
+        )
+        self.workers, self.numbers, self.is_over = {}, itertools.count(), threading.Event()
+        self.scratch = private_scratch(self.folder)
+        flags = [
+            "--reclaim-every",
+            options.reclaim_every,
+            *self.rng.choice([[], ["--log-limit", "4MiB"]]),
+        ]
+        self.cluster = Cluster(
+            self.folder,
+            self.scratch,
+            options.nodes,
+            flags,
+            options.tls,
+            options.clocks and random.Random(options.seed),
+        )
+        os.environ.update(
+            self.cluster.identity("worker"),
+            TESSEL_MACHINE_ID="machine1",
+            **({"TESSEL_TCP": "1"} if options.clocks else {}),
+        )
+        self.machines = [node.machine for node in self.cluster.nodes]
+        self.machines += [
+            Machine(self.scratch, 100 + n, f"machine{min(n, options.nodes)}") for n in (1, 2)
+        ]
+        self.spare = Machine(self.scratch, 99, "spare")  # For nodes that stay only during a fault.
+        self.record(
+            "run",
+            arguments=sys.argv[1:],
+            seed=options.seed,
+            flags=flags,
+            heavy=options.bulk or options.flood or options.crowd,
+            clocks=options.clocks,
+            untimed=options.untimed,
+        )
+        self.attempt = load.persist if options.untimed else load.once
+        self.call_limit = UNTIMED_LIMIT if options.untimed else CALL_LIMIT
+
+    def record(self, event, **fields):
+        os.write(
+            self.journal,
+            json.dumps(dict(event=event, at=time.monotonic(), **fields)).encode() + b"\n",
+        )
+
+    def expect(self, promise, has_held, complaint):
+        self.record("expected", promise=promise, complaint=None if has_held else complaint)
+
+    def publish_addresses(self):
+        """Tells workers where to make their next connections."""
+        (self.folder / "addresses.new").write_text(",".join(self.cluster.addresses()))
+        (self.folder / "addresses.new").rename(self.folder / "addresses")
+
+    def last_words(self, node):
+        return (self.folder / f"{node.name}.log").read_text().splitlines()[-1:]
+
+    def notice_exit(self, node):
+        code = node.process.poll()
+        said = code is None or self.last_words(node)
+        self.expect("O1", code is None, f"node {node.number} exited by itself, with {code}: {said}")
+        return code is not None
+
+    def hire(self, role, machine):
+        """Starts a worker. One that is on a node's machine prefers that node, and so uses shared
+        memory.
+        """
+        number, addresses = next(self.numbers), self.cluster.addresses()
+        random.Random(f"{self.options.seed} {number}").shuffle(addresses)
+        addresses.sort(key=lambda address: not address.startswith(machine.ip + ":"))
+        command = [
+            sys.executable,
+            Path(__file__).with_name("worker.py"),
+            role,
+            number,
+            self.options.seed,
+            self.folder,
+            ",".join(addresses),
+        ]
+        process = machine.run(
+            ["nice"] * (role == "flood") + command,
+            self.folder / f"worker{number}.log",
+            THINK=str(self.options.think),
+            TIMED=str(int(not self.options.untimed)),
+        )
+        self.workers[number] = Worker(number, role, machine, process)
+        self.record("hired", worker=number, role=role, machine=machine.ip)
+        return self.workers[number]
+
+    def fire(self, worker):
+        code = worker.process.poll()
+        self.expect("O1", code is None, f"worker {worker.number} exited by itself, with {code}")
+        worker.process.kill()
+        worker.process.wait()
+        self.record("killed", worker=self.workers.pop(worker.number).number)
+
+    def await_workers(self, event, workers):
+        """Waits for each worker to make the file that says that it has reached `event`."""
+        deadline = time.monotonic() + self.call_limit
+        for worker in workers:
+            mark = self.folder / f"worker{worker.number}.{event}"
+            while (
+                not mark.exists() and time.monotonic() < deadline and worker.process.poll() is None
+            ):
+                time.sleep(0.1)
+            self.expect(
+                "G2",
+                mark.exists(),
+                f"worker {worker.number} ({worker.role}) had not reached `{event}` after "
+                f"{self.call_limit} s",
+            )
+
+    def measure_stalls(self, core):
+        os.sched_setaffinity(0, {core})
+        while True:
+            began = time.monotonic()
+            time.sleep(0.01)
+            if time.monotonic() - began > 0.06:
+                self.record("stall", began=began, core=core)
+
+    def measure_cores(self):
+        """Records, every second, the shares of this check's cores that were idle, and that a
+        hypervisor stole.
+        """
+        cores, last = {f"cpu{core}" for core in os.sched_getaffinity(0)}, [0] * 8
+        while True:
+            rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+            ticks = [
+                sum(int(row[column]) for row in rows if row[0] in cores) for column in range(1, 9)
+            ]
+            spent, last = [now - then for now, then in zip(ticks, last, strict=False)], ticks
+            self.record(
+                "cores", idle=spent[3] / max(1, sum(spent)), stolen=spent[7] / max(1, sum(spent))
+            )
+            time.sleep(1)
+
+    def trouble_workers(self):
+        rng = random.Random(self.options.seed + 1)
+        while not self.is_over.wait(rng.uniform(1, 5)):
+            worker = rng.choice(
+                [
+                    worker
+                    for worker in self.workers.values()
+                    if worker.role in ("mixed", "bulk", "parker")
+                ]
+            )
+            # Only time shows that a killed worker's last commit is no longer on its way.
+            if worker.role != "parker" and rng.random() < 0.5 and not self.options.untimed:
+                self.fire(worker)
+                self.hire(worker.role, worker.machine)
+            else:
+                began = time.monotonic()
+                worker.process.send_signal(signal.SIGSTOP)
+                self.is_over.wait(rng.choice([0.1, 1, 4, 12]))
+                worker.process.send_signal(signal.SIGCONT)
+                self.record("worker_paused", worker=worker.number, began=began)
+
+    def take_backups(self):
+        for serial in itertools.takewhile(lambda _: not self.is_over.wait(7), itertools.count()):
+            file, began = self.scratch / f"backup{serial}", time.monotonic()
+            done = (
+                self.cluster.command("dump") if serial % 2 else self.cluster.command("backup", file)
+            )
+            if serial % 2 and done.returncode == 0:
+                file.write_text(done.stdout)
+            elif serial % 2 == 0:
+                self.expect(
+                    "D6",
+                    done.returncode == 0 or not file.exists(),
+                    f"a backup that failed left {file.name}",
+                )
+                self.expect(
+                    "X2",
+                    done.returncode or not file.stat().st_mode & 0o077,
+                    "others can read a backup",
+                )
+            self.record(
+                "backup",
+                file=file.name,
+                began=began,
+                error=done.stderr[-300:] if done.returncode else None,
+            )
+
+    def trouble_nodes(self, deck):
+        """Deals faults one at a time, each once the cluster has recovered from the last."""
+        deadline, hand = time.monotonic() + self.options.seconds, []
+        owed = len(deck) * self.options.each
+        while deck and (time.monotonic() < deadline or owed > 0):
+            owed -= 1
+            time.sleep(self.rng.uniform(0.3, 2.5))
+            hand = hand or self.rng.sample(deck, len(deck))
+            fault, trouble, began = (
+                hand.pop(),
+                faults.Trouble(self, random.Random(self.rng.random())),
+                time.monotonic(),
+            )
+            fault(trouble)
+            mended = time.monotonic()
+            self.publish_addresses()
+            self.await_recovery("served", mended)
+            self.record(
+                "fault",
+                name=fault.__name__,
+                details=trouble.details,
+                began=began,
+                mended=mended,
+                severe=trouble.severe,
+                cut_off=[machine.ip for machine in trouble.cut_off],
+            )
+            status = self.await_recovery("healthy", mended)
+            self.record(
+                "recovery",
+                name=fault.__name__,
+                details=trouble.details,
+                mended=mended,
+                status=None if status.get("healthy") else status,
+            )
+            if not status.get("healthy"):
+                return
+        time.sleep(max(0, deadline - time.monotonic()))
+
+    def await_recovery(self, key, mended):
+        """A node that exits meanwhile is a broken promise. It is started again, with `--peers`, so
+        that the run goes on.
+        """
+        while (
+            not (status := self.cluster.wait_until(key, 1)).get(key)
+            and time.monotonic() < mended + RECOVERY_LIMIT
+        ):
+            for node in filter(self.notice_exit, self.cluster.nodes):
+                node.has_joined = False
+                self.cluster.start(node)
+        return status
+
+    def probe_security(self):
+        node, cluster = self.cluster.nodes[0], self.cluster
+        self.expect("X2", not node.folder.stat().st_mode & 0o077, "others can read a node's folder")
+        exposed = cluster.command(
+            "node",
+            "--dir",
+            self.scratch / "exposed",
+            "--listen",
+            "10.9.0.254:7400",
+            role=None,
+            limit=60,
+        )
+        self.expect(
+            "X2", exposed.returncode not in (0, 124), "a node listened beyond loopback, with no TLS"
+        )
+        orders = [
+            "drain 1 --no-wait",
+            "remove 1 --gone --no-wait",
+            "gone machine1 --for-good",
+            "override --gone 2 --accept-data-loss",
+        ]
+        for role, words in (
+            [(None, "names"), (None, "status"), *(("worker", order) for order in orders)]
+            if self.options.tls
+            else []
+        ):
+            done = cluster.command(*words.split(), "--timeout", 1, role=role)
+            self.expect(
+                "X1",
+                done.returncode != 0,
+                f"`tessel {words}` worked with the certificate of: {role}",
+            )
+
+    def variables(self):
+        status = self.cluster.ask("status")
+        return (
+            status["live_variables"] + status["dormant_variables"] if status.get("served") else None
+        )
+
+    def await_reclaiming(self, stage, most):
+        if not self.cluster.wait_until("served", 10).get("served"):
+            return
+        began = time.monotonic()
+        while (
+            (count := self.variables()) is None or count > most
+        ) and time.monotonic() - began < RECLAIM_LIMIT:
+            time.sleep(0.5)
+        self.record("reclaimed", stage=stage, began=began, count=count, most=most)
+        if count is None or count > most:
+            (self.folder / f"garbage-{stage}.jsonl").write_text(
+                self.cluster.command("dump").stdout + self.cluster.command("status").stdout
+            )
+
+    def await_dormancy(self, hoarder):
+        hoarded = json.loads(
+            (self.folder / f"worker{hoarder.number}.jsonl").read_text().splitlines()[-1]
+        )
+        while (
+            "link" in hoarded
+            and (state := self.cluster.ask("why", hoarded["link"]).get("state")) == "live"
+        ):
+            if time.monotonic() > hoarded["at"] + RECLAIM_LIMIT:
+                break
+            time.sleep(1)
+        self.expect(
+            "R3",
+            "link" not in hoarded or state != "live",
+            "a paused worker's variable was still in memory after 5 minutes",
+        )
+
+    def survey(self, of, addresses, receipts):
+        try:
+            with self.attempt(tessel.connect, addresses) as t:
+                self.record("survey", of=of, state=load.survey(t, receipts, self.attempt))
+        except Exception as error:
+            self.record("survey", of=of, error=repr(error))
+
+    def survey_backup(self, name, nodes, receipts):
+        """Restores a backup or a dump into a new cluster, and surveys that."""
+        command = [
+            TESSEL,
+            "up",
+            "--json",
+            "--nodes",
+            str(nodes),
+            "--restore",
+            self.scratch / name,
+            "--dir",
+            self.scratch / f"{name}.restored",
+        ]
+        with open(self.folder / "restore.log", "a") as log:
+            restored = subprocess.Popen(
+                command,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                env=os.environ | self.cluster.identity("node"),
+            )
+        if ready := restored.stdout.readline():
+            self.survey(name, [node["address"] for node in json.loads(ready)["nodes"]], receipts)
+        else:
+            self.record("survey", of=name, error="it could not be restored: see restore.log")
+        restored.terminate()
+        restored.wait()
+
+    def go_untimed(self):
+        """A run with only those steps whose outcome does not depend on the machine's speed."""
+        with load.persist(tessel.connect, self.cluster.addresses()) as t:
+            load.persist(load.create_world, t)
+        self.await_workers("ready", [self.hire("mixed", machine) for machine in self.machines])
+        self.probe_security()
+        self.cause_trouble(self.trouble_workers)
+        self.await_workers("stop", self.workers.values())
+        self.audit(judge.Record(judge.read_events(self.folder)))
+        for node in self.cluster.nodes:
+            self.notice_exit(node)
+
+    def cause_trouble(self, *meanwhile):
+        """Deals the faults, with each of `meanwhile` on a thread. Then tells workers to stop."""
+        threads = [threading.Thread(target=job, daemon=True) for job in meanwhile]
+        for thread in threads:
+            thread.start()
+        self.trouble_nodes([fault for name in self.options.scenarios for fault in DECKS[name]])
+        self.is_over.set()
+        for thread in threads:
+            thread.join()
+        self.record("load_ended")
+        (self.folder / "stop").touch()
+
+    def go(self):
+        options, cluster, local, remote = (
+            self.options,
+            self.cluster,
+            self.machines[:-2],
+            self.machines[-2:],
+        )
+        self.publish_addresses()
+        with tessel.connect(cluster.addresses()) as t:
+            load.create_world(t)
+        time.sleep(0.5)
+        baseline = self.variables()
+        hoarder = self.hire("hoarder", self.rng.choice(self.machines))
+        for role, machines in [
+            ("mixed", self.machines),
+            ("parker", local[:2] + remote),
+            ("bulk", [local[-1], remote[0]] * options.bulk),
+            ("flood", [local[0], local[-1], remote[1]] * options.flood),
+            ("crowd", [remote[0]] * options.crowd),
+            ("bystander", [local[-1]] * options.crowd),
+            ("handles", [local[0], remote[1]] * options.handles),
+        ]:
+            for machine in machines:
+                self.hire(role, machine)
+        for core in sorted(os.sched_getaffinity(0))[:16]:
+            threading.Thread(target=self.measure_stalls, args=(core,), daemon=True).start()
+        threading.Thread(target=self.measure_cores, daemon=True).start()
+        self.probe_security()
+        self.await_workers("hoarded", [hoarder])
+        hoarder.process.send_signal(signal.SIGSTOP)
+        self.cause_trouble(self.trouble_workers, self.take_backups)
+        self.await_dormancy(hoarder)
+        hoarder.process.send_signal(signal.SIGCONT)
+        self.await_workers("stop", self.workers.values())
+        record = judge.Record(judge.read_events(self.folder))
+        self.audit(record)
+        baseline += 1  # The export is a variable too.
+        self.await_reclaiming("idle", baseline + record.links_held())
+        (self.folder / "exit").touch()
+        # Half of the workers exit, and the others are killed with their handles.
+        self.await_workers("exit", list(self.workers.values())[::2])
+        for worker in self.workers.values():
+            worker.process.kill()
+        self.await_reclaiming(
+            "exited", baseline + sum(event["links"] for event in record.events["exported"])
+        )
+        for node in cluster.nodes:
+            self.notice_exit(node)
+        self.record("last_status", status=cluster.ask("status"))
+
+    def audit(self, record):
+        """Resolves each doubt a second time, and surveys the final state and some backups."""
+        try:
+            with self.attempt(tessel.connect, self.cluster.addresses()) as t:
+                for call in (call for call in record.calls.values() if call.outcome == "InDoubt"):
+                    try:
+                        limit = None if self.options.untimed else 20
+                        answer = self.attempt(t.resolve, call.end["doubt"], timeout=limit)
+                    except tessel.Forgotten as error:
+                        answer = repr(error)
+                    self.record("resolved", call=call.id, answer=answer, by_owner=False)
+        except tessel.Error as error:
+            self.expect("E3", False, f"a healed cluster could not resolve a doubt: {error!r}")
+        receipts, backups = (
+            sorted(record.receipt_names()),
+            [event["file"] for event in record.events["backup"] if not event["error"]],
+        )
+        surveys = [
+            threading.Thread(target=self.survey, args=("final", self.cluster.addresses(), receipts))
+        ]
+        surveys += [
+            threading.Thread(
+                target=self.survey_backup, args=(name, self.rng.randint(1, 4), receipts)
+            )
+            for name in self.rng.sample(backups, min(4, len(backups)))
+        ]
+        for survey in surveys:
+            survey.start()
+        for survey in surveys:
+            survey.join()
+        gc.collect()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "scenarios",
+        nargs="*",
+        default=["all"],
+        help=f"any of: {', '.join(SCENARIOS)}; or single faults: {', '.join(FAULTS)}",
+    )
+    parser.add_argument(
+        "--seed",
+        type=int,
+        default=random.getrandbits(24),
+        help="repeats the faults and the calls, but not their timing",
+    )
+    parser.add_argument(
+        "--seconds", type=float, default=90, help="how long to go on starting faults"
+    )
+    parser.add_argument(
+        "--each", type=int, default=0, help="go on until each fault has been dealt this often"
+    )
+    parser.add_argument(
+        "--untimed", action="store_true", help="judge only what does not depend on time"
+    )
+    parser.add_argument(
+        "--try-machine", action="store_true", help="only find out whether the check can run here"
+    )
+    parser.add_argument(
+        "--nodes",
+        type=int,
+        default=5,
+        choices=range(1, 13),
+        help="with fewer than 3, use only power_twice, power_several, kill_several and twin_wakes",
+    )
+    parser.add_argument(
+        "--bulk",
+        action="store_true",
+        help="add 1 MiB values, 7 MiB transactions, and some over the limits",
+    )
+    parser.add_argument(
+        "--flood", action="store_true", help="add 12,000 calls that are always open"
+    )
+    parser.add_argument(
+        "--crowd", action="store_true", help="add 12,000 calls on one connection and one variable"
+    )
+    parser.add_argument(
+        "--handles", action="store_true", help="add programs that close, fork and exit with handles"
+    )
+    parser.add_argument("--tls", action="store_true", help="use certificates, and test their roles")
+    parser.add_argument(
+        "--clocks",
+        action="store_true",
+        help="give each node a new monotonic clock at each start; all workers then use TCP",
+    )
+    parser.add_argument(
+        "--think", type=float, default=0.02, help="a task's mean pause between calls, in seconds"
+    )
+    parser.add_argument(
+        "--reclaim-every", type=float, default=1, help="the nodes' setting; their own default is 20"
+    )
+    parser.add_argument(
+        "--folder",
+        type=Path,
+        help="a new folder for the record; by default a temporary one, kept only on failure",
+    )
+    options = parser.parse_args()
+    if unknown := set(options.scenarios) - set(DECKS):
+        parser.error(f"there is no such scenario or fault: {unknown}")
+    return options
+
+
+def main():
+    options = parse_options()
+    # As the first process of its namespaces, it takes every process, link and mount with it.
+    if os.getpid() != 1:
+        os.execvp(
+            "unshare",
+            [
+                "unshare",
+                "--net",
+                "--pid",
+                "--mount-proc",
+                "--kill-child=SIGTERM",
+                sys.executable,
+                *sys.argv,
+                "--seed",
+                str(options.seed),
+            ],
+        )
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if options.try_machine:
+        try:
+            try_machine()
+        except (SetupFailed, OSError) as error:
+            print(f"The check cannot run on this machine: {error}")
+            return 2
+        return 0
+    is_temporary = not options.folder
+    options.folder = (
+        Path(tempfile.mkdtemp(prefix="promise-check-"))
+        if is_temporary
+        else options.folder.resolve()
+    )
+    options.folder.mkdir(parents=True, exist_ok=is_temporary)
+    print(
+        f"seed {options.seed}, {' '.join(options.scenarios)}, recorded in {options.folder}",
+        flush=True,
+    )
+    run = Run(options)
+    if options.untimed:
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.alarm(2 * UNTIMED_LIMIT)  # Its calls never give up, so a hang has to end here.
+        run.go_untimed()
+    else:
+        run.go()
+    for node in run.cluster.nodes:
+        node.process.kill()
+    has_held = judge.report(options.folder)
+    if has_held and is_temporary:
+        subprocess.run(["umount", "--lazy", run.scratch])
+        shutil.rmtree(options.folder)
+    return 0 if has_held else 1
+
+
+if __name__ == "__main__":
+    try:
+        code = main()
+    except (Exception, KeyboardInterrupt):
+        traceback.print_exc()
+        code = 2
+    sys.stdout.flush()
+    os._exit(code)

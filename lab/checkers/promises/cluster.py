@@ -1,0 +1,266 @@
+"""Real nodes, each on a machine of its own: a network namespace on a bridge, and an ext4 disk on a
+loop device.
+"""
+
+import fcntl
+import itertools
+import json
+import os
+import shutil
+import struct
+import subprocess
+import tempfile
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+TESSEL = shutil.which(os.environ.get("TESSEL", "tessel"))
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+
+class SetupFailed(Exception):
+    """The check itself could not go on."""
+
+
+def sh(script):
+    done = subprocess.run(["sh", "-ec", script], capture_output=True, text=True)
+    if done.returncode:
+        raise SetupFailed(f"{script}: {done.stderr}")
+    return done.stdout
+
+
+def insist(script):
+    """Repeats a command that fails while a mount or a loop device is briefly in use."""
+    for _ in range(50):
+        with suppress(SetupFailed):
+            return sh(script)
+        time.sleep(0.1)
+    return sh(script)
+
+
+class Machine:
+    """A network namespace. Machines with one `identity` can see each other's processes die, as
+    containers can.
+    """
+
+    def __init__(self, scratch, index, identity):
+        self.ip, self.port, self.identity = f"10.9.0.{index}", f"port{index}", identity
+        namespace = scratch / f"net{index}"
+        self.enter = ["nsenter", f"--net={namespace}"]
+        inside = f"ip addr add {self.ip}/24 dev eth0; ip link set eth0 up; ip link set lo up"
+        sh(f"""touch {namespace}; unshare --net={namespace} true
+               ip link add name {self.port} type veth peer name eth0 netns {namespace}
+               ip link set dev {self.port} master switch up
+               {" ".join(self.enter)} sh -ec '{inside}'""")
+
+    def run(self, command, log, **env):
+        env = dict(os.environ, TESSEL_MACHINE_ID=self.identity, **env)
+        with open(log, "a") as output:
+            return subprocess.Popen(
+                [*self.enter, *map(str, command)], env=env, stdout=output, stderr=output
+            )
+
+
+class Disk:
+    def __init__(self, path):
+        self.path = path
+        sh(f"mkdir {path}; truncate -s 1500M {path}.img; mkfs.ext4 -q -m0 {path}.img")
+        self.mount()
+
+    def mount(self):
+        """Mounts it with the options that keep the least that was not flushed."""
+        options = "loop,discard,data=writeback,noauto_da_alloc"
+        insist(f"mount -o {options} {self.path}.img {self.path}")
+
+    def lose_power(self):
+        """Stops the file system dead, so that whatever was not flushed never reaches the device."""
+        (self.path / "unflushed").write_text("lost")
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        os.close(folder)
+
+    def regain_power(self):
+        """Returns whether an unflushed write was indeed lost."""
+        insist(f"umount {self.path}")
+        self.mount()
+        canary = self.path / "unflushed"
+        was_lost = not canary.exists() or canary.read_text() != "lost"
+        canary.unlink(missing_ok=True)
+        return was_lost
+
+
+class Node:
+    def __init__(self, number, machine, disk, port):
+        self.number, self.machine, self.disk, self.port = number, machine, disk, port
+        self.name, self.process, self.has_joined = f"node{number}", None, False
+        self.folder = disk.path / self.name
+
+    @property
+    def address(self):
+        return f"{self.machine.ip}:{self.port}"
+
+
+class Cluster:
+    def __init__(self, folder, scratch, count, flags, tls, clocks=None):
+        self.folder, self.scratch, self.flags, self.tls, self.clocks = (
+            folder,
+            scratch,
+            flags,
+            tls,
+            clocks,
+        )
+        self.tables, self.ports, self.numbers = (
+            itertools.count(),
+            itertools.count(7401),
+            itertools.count(count + 1),
+        )
+        self.redirected = set()
+        self.visitors = []  # Replacements at new addresses, which stay only during one fault.
+        create_switch()
+        if tls:
+            sh(f"{TESSEL} certs {folder}/certs")
+        self.nodes = [
+            Node(n, Machine(scratch, n, f"machine{n}"), Disk(scratch / f"disk{n}"), 7400)
+            for n in range(1, count + 1)
+        ]
+        for node in self.nodes:
+            self.start(node)
+        done = self.command("init", "--timeout", 100, *self.addresses())
+        if done.returncode:
+            raise SetupFailed(done.stderr)
+
+    def addresses(self):
+        return [node.address for node in self.nodes + self.visitors]
+
+    def identity(self, role):
+        return {"TESSEL_TLS": f"{self.folder}/certs/{role}"} if self.tls and role else {}
+
+    def start(self, node, *flags, under=()):
+        peers = ",".join(other.address for other in self.nodes if other.number != node.number)
+        command = [
+            *under,
+            TESSEL,
+            "node",
+            "--dir",
+            node.folder,
+            "--listen",
+            node.address,
+            "--machine",
+            f"m{node.number}",
+            *["--join" if node.has_joined else "--peers", peers] * bool(peers),
+            *self.flags,
+            *flags,
+            *([] if self.tls else ["--insecure"]),
+        ]
+        if self.clocks:  # As after a reboot, or on a machine that has been up for a day or a year.
+            offset = self.clocks.choice([1 - int(time.monotonic()), 0, 86400, 86400 * 365])
+            command = [
+                "unshare",
+                "--time",
+                f"--monotonic={offset}",
+                f"--boottime={offset}",
+                *command,
+            ]
+        node.process = node.machine.run(
+            command, self.folder / f"{node.name}.log", **self.identity("node")
+        )
+
+    def command(self, *words, role="operator", limit=120):
+        env = {name: value for name, value in os.environ.items() if name != "TESSEL_TLS"}
+        env.update(self.identity(role), TESSEL_ADDRESS=",".join(self.addresses()))
+        try:
+            return subprocess.run(
+                [TESSEL, *map(str, words)], env=env, capture_output=True, text=True, timeout=limit
+            )
+        except subprocess.TimeoutExpired as late:
+            return subprocess.CompletedProcess(
+                words, 124, "", f"it had not ended after {limit} s: {late.stdout} {late.stderr}"
+            )
+
+    def ask(self, *words):
+        done = self.command(*words, "--json", "--timeout", 3)
+        return json.loads(done.stdout) if done.returncode == 0 else {"error": done.stderr}
+
+    def wait_until(self, key, limit):
+        """Waits until `tessel status` says `healthy` or `served`. Returns the last status."""
+        deadline = time.monotonic() + limit
+        while not (status := self.ask("status")).get(key) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return status
+
+    def is_ready(self, node, page):
+        command = [*node.machine.enter, TESSEL, "health", "--ready", "--http", page]
+        env = {name: value for name, value in os.environ.items() if name != "TESSEL_TLS"}
+        return subprocess.run(command, env=env, capture_output=True).returncode == 0
+
+    def redirect(self, original, replacement, machines):
+        """Sends these machines' new connections for `original` to `replacement`, and no others'.
+
+        `None` among the machines stands for the operator's.
+        """
+        for machine in self.redirected | set(machines):
+            nft = " ".join([*(machine.enter if machine else []), "nft"])
+            rule = f"ip daddr {original.machine.ip} tcp dport {original.port} tcp flags syn"
+            rule = f"{rule} dnat to {replacement.address};" * (machine in machines)
+            # The last rule does nothing, but keeps the kernel translating open connections.
+            chain = f"type nat hook output priority -100; {rule} tcp dport 1 dnat to 127.0.0.1;"
+            table = f"table ip names {{ chain out {{ {chain} }}; }}"
+            sh(f"{nft} 'add table ip names; flush table ip names; {table}'")
+        self.redirected = set(machines)
+
+    @contextmanager
+    def filtering(self, rules, machine=None):
+        """Applies nftables rules on the bridge, or else to what one machine receives."""
+        table, hook = (
+            f"{'inet' if machine else 'bridge'} fault{next(self.tables)}",
+            "input" if machine else "forward",
+        )
+        nft = " ".join([*(machine.enter if machine else []), "nft"])
+        sh(
+            f"{nft} 'table {table} "
+            f"{{ chain wire {{ type filter hook {hook} priority 0; {'; '.join(rules)}; }}; }}'"
+        )
+        try:
+            yield
+        finally:
+            sh(f"{nft} delete table {table}")
+
+    def dropping(self, senders, receivers, both_ways=True, only=""):
+        """Drops packets between machines in silence: neither end's kernel is told."""
+        ends = [
+            "{" + ",".join(machine.ip for machine in side) + "}" for side in (senders, receivers)
+        ]
+        return self.filtering(
+            [
+                f"ip saddr {a} ip daddr {b} {only} drop"
+                for a, b in (ends, ends[::-1])[: 1 + both_ways]
+            ]
+        )
+
+
+def try_machine():
+    """Uses everything that the check needs of the machine, with no node. Raises if it cannot."""
+    with tempfile.TemporaryDirectory() as folder:
+        scratch = private_scratch(folder)
+        try:
+            create_switch()
+            Machine(scratch, 1, "machine1")
+            rules = "type filter hook forward priority 0; ip saddr {10.9.0.1, 10.9.0.2} drop;"
+            sh(f"nft 'table bridge trial {{ chain wire {{ {rules} }}; }}'")
+            for disk in [Disk(scratch / f"disk{n}") for n in range(3)]:
+                disk.lose_power()
+                disk.regain_power()
+        finally:
+            sh(f"umount --lazy {scratch}")
+
+
+def create_switch():
+    sh("""ip link set lo up; ip link add name switch type bridge
+          ip addr add 10.9.0.254/24 dev switch; ip link set switch up""")
+
+
+def private_scratch(folder):
+    """A folder in memory for disks and namespaces. It vanishes with the mount namespace."""
+    scratch = Path(folder) / "scratch"
+    sh(f"mkdir {scratch}; mount -t tmpfs tmpfs {scratch}")
+    return scratch

@@ -1,0 +1,409 @@
+"""A worker process: `worker.py ROLE NUMBER SEED FOLDER ADDRESSES`. It journals each call before it
+begins, and each attempt before it can commit, so the record survives its death. Times are the
+machine's monotonic clock.
+
+When the file `stop` appears it ends its calls, and keeps only some chains. When `exit` appears it
+walks them and ends.
+"""
+
+import asyncio
+import gc
+import itertools
+import json
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import handles
+import load
+from load import persist
+
+import tessel
+import tessel.aio
+
+role, number, seed, folder, addresses = (
+    sys.argv[1],
+    int(sys.argv[2]),
+    sys.argv[3],
+    Path(sys.argv[4]),
+    sys.argv[5].split(","),
+)
+journal = os.open(folder / f"worker{number}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+stopping, serials, TASKS_EACH = threading.Event(), itertools.count(), 32
+CROWD = 12_000
+is_timed = os.environ["TIMED"] == "1"
+
+
+def record(event, **fields):
+    os.write(
+        journal,
+        json.dumps(dict(event=event, at=time.monotonic(), worker=number, **fields)).encode()
+        + b"\n",
+    )
+
+
+def reach(stage, **fields):
+    """Records that this worker has reached a stage, and makes the file that `check.py` awaits."""
+    record(stage, **fields)
+    (folder / f"worker{number}.{stage}").touch()
+
+
+class Task:
+    """Makes one call at a time. A call that writes also raises the task's receipt, a counter on one
+    of its hosts.
+    """
+
+    def __init__(self, t, world, index):
+        self.t, self.world, self.slot, self.chains = t, world, number * TASKS_EACH + index, []
+        self.rng = random.Random(f"{seed} {self.slot}")
+
+    def call(self, body, *args, hurried=0.15, via=None, kind=None, **labels):
+        """Returns what the body did if the call succeeded, and otherwise None."""
+        t, call, call_seed, hooks = (
+            via or self.t,
+            f"{number}.{next(serials)}",
+            self.rng.getrandbits(32),
+            [],
+        )
+        timeout = 10 ** self.rng.uniform(-3.5, -0.3) if self.rng.random() < hurried else None
+
+        def run(tx):
+            a, began, ended = (
+                load.Attempt(tx, self.world, f"{call}/{tx.attempt}", call_seed),
+                time.monotonic(),
+                "unwound",
+            )
+            try:
+                value = body(a, *args)
+                if a.written_hosts:
+                    index = self.world.hosts.index(a.rng.choice(a.written_hosts))
+                    self.world.receipts[index][self.slot].add(tx, 1)
+                    a.note("receipt", f"{self.slot}@{index}")
+                tx.after_commit(hooks.append, a.token)
+                ended = "returned"
+                return a.token, value
+            finally:
+                record(
+                    "attempt",
+                    call=call,
+                    token=a.token,
+                    began=began,
+                    reason=tx.reason,
+                    ended=ended,
+                    ops=a.ops,
+                )
+
+        record(
+            "begin",
+            call=call,
+            kind=kind or body.__name__,
+            timeout=timeout,
+            node=t.address,
+            **labels,
+        )
+        try:
+            token, value = t.atomically(run, timeout=timeout)
+            record("end", call=call, outcome="ok", token=token, hooks=hooks)
+            return value
+        except tessel.InDoubt as doubt:
+            record("end", call=call, outcome="InDoubt", doubt=doubt.id, hooks=hooks)
+            try:
+                record("resolved", call=call, answer=persist(t.resolve, doubt.id), by_owner=True)
+            except Exception as error:
+                record("resolved", call=call, answer=repr(error), by_owner=True)
+        except Exception as error:
+            record("end", call=call, outcome=type(error).__name__, message=str(error), hooks=hooks)
+
+    def timers(self):
+        if (armed := self.call(load.arm)) and self.rng.random() < 0.5:
+            self.call(load.cancel, *armed)
+        self.call(load.receive)
+
+    def jobs(self):
+        if self.rng.random() < 0.4:
+            self.call(load.submit)
+        if (got := self.call(load.claim)) and self.rng.random() < 0.7:
+            self.call(load.finish, got)
+
+    def references(self):
+        chain = self.chains.pop(self.rng.randrange(4)) if len(self.chains) > 3 else None
+        choice = self.rng.random()
+        if chain:
+            self.call(load.walk, chain)
+            chain = (
+                self.call(load.swap, chain)
+                if choice < 0.6
+                else self.call(load.behead, chain)
+                if choice < 0.8
+                else None
+            )
+        elif choice < 0.03 and is_timed:
+            with persist(tessel.connect, (folder / "addresses").read_text().split(",")) as passing:
+                chain = self.call(load.build, via=passing, hurried=0, closing=True)
+        else:
+            chain = self.call(load.build)
+        self.chains += [chain] if chain else []
+
+    def work(self):
+        """A bit of everything."""
+
+        def calls(body):
+            return lambda: self.call(body)
+
+        def some_task():
+            return self.rng.randrange(8) * TASKS_EACH + self.rng.randrange(6)
+
+        def look():
+            return self.call(load.look, [some_task() for _ in range(self.rng.randrange(3))])
+
+        mix = {
+            calls(load.transfer): 20,
+            calls(load.audit): 4,
+            calls(load.hot): 12,
+            calls(load.mixed): 15,
+            look: 15,
+            calls(load.produce): 10,
+            calls(load.consume): 12,
+            calls(load.measure): 1,
+            calls(load.long): 0.2,
+            self.timers: 3 * is_timed,
+            self.jobs: 4 * is_timed,
+            self.references: 10,
+        }
+        while not stopping.wait(self.rng.expovariate(1 / float(os.environ["THINK"]))):
+            self.rng.choices(list(mix), list(mix.values()))[0]()
+
+    def send_bulk(self):
+        while not stopping.wait(self.rng.random()):
+            self.call(load.oversized if self.rng.random() < 0.1 else load.blobs, hurried=0.1)
+
+    def stand_by(self):
+        while not stopping.wait(0.2):
+            self.call(load.join_crowd, hurried=0)
+
+    def hoard(self):
+        """Holds chains for the whole run, one of them only by an export. This worker is paused
+        meanwhile.
+        """
+        self.chains = [self.call(load.build, hurried=0) for _ in range(12)]
+        text, rest = self.t.export(self.chains[-1][0], 3600), self.chains.pop()[1:]
+        time.sleep(11)  # A worker reports the handles that it has dropped every 10 s.
+        reach("hoarded", link=self.chains[0][0].id)
+        stopping.wait()
+        self.chains.append([persist(self.t.import_, text), *rest])
+        record("exported", links=rest[1])
+
+    def bell(self, kind, name):
+        """Returns how to wait for a new variable of `kind`, how to wake that waiter, and a write
+        that must not.
+        """
+        t, table, on = self.t, self.world.bells, dict(host=self.rng.choice(self.world.hosts))
+
+        def nothing(tx):
+            return None
+
+        if kind in ("var", "element", "either"):
+            cell, other = (
+                t.array(2, 0, **on)[1] if kind == "element" else t.var(0, **on),
+                t.bag(host=self.rng.choice(self.world.hosts)),
+            )
+
+            def wait(tx):
+                return tx.check(cell.read(tx))
+
+            return (
+                (lambda tx: tx.or_else(other.take, wait)) if kind == "either" else wait,
+                lambda tx: cell.write(tx, 1),
+                lambda tx: cell.write(tx, 0),
+            )
+        if kind == "key":
+            return (
+                lambda tx: [table.wait_for(tx, name), table.remove(tx, name)],
+                lambda tx: table.insert(tx, name, 1),
+                lambda tx: table.remove(tx, self.slot) or table.insert(tx, self.slot, 1),
+            )
+        if kind == "name":
+
+            def wait(tx):
+                return tx.catch(
+                    lambda tx: tx.unregister(name), lambda tx, _: tx.retry(), tessel.NotFound
+                )
+
+            return (
+                wait,
+                lambda tx: tx.register(name, table),
+                lambda tx: tx.replace(f"bell{self.slot}", table),
+            )
+        if kind == "room":
+            full = t.queue(1, **on)
+            t.atomically(full.push, 0)
+            return lambda tx: full.push(tx, 1), full.pop, nothing
+        make, wait, ring = {
+            "counter": (t.counter, "take", "add"),
+            "sem": (lambda **on: t.sem(0, **on), "wait", "signal"),
+            "bag": (t.bag, "take", "put"),
+            "queue": (t.queue, "pop", "push"),
+            "mvar": (t.mvar, "take", "put"),
+            "chan": (t.chan, "read", "write"),
+        }[kind]
+        handle = make(**on)
+        return getattr(handle, wait), lambda tx: getattr(handle, ring)(tx, 1), nothing
+
+    def park_on(self, kind, ringer):
+        """Parks on one variable after another. `ringer` has its own connection, to another node."""
+
+        def run(task, kind, action, **labels):
+            return task.call(lambda a: [action(a.tx)] and True, hurried=0, kind=kind, **labels)
+
+        def ring_later(name, ring, harmless):
+            def refused(tx):
+                return tx.or_else(
+                    lambda tx: [ring(tx), self.world.never.deduct(tx)], lambda _: None
+                )
+
+            stopping.wait(ringer.rng.uniform(0, 2))
+            run(ringer, "noise", ringer.rng.choice([harmless, refused]))
+            stopping.wait(
+                ringer.rng.choice([0.02, 1, 1, 4, 40 if ringer.rng.random() < 0.1 else 0])
+                * ringer.rng.random()
+            )
+            while not run(ringer, "ring", ring, bell=name):
+                time.sleep(0.1)
+
+        while not stopping.is_set():
+            name = f"bell{kind}.{number}.{next(serials)}"
+            wait, ring, harmless = persist(self.bell, kind, name)
+            thread = threading.Thread(target=ring_later, args=(name, ring, harmless))
+            thread.start()
+            while not run(self, "park", wait, bell=name):
+                time.sleep(0.1)
+            thread.join()
+
+
+async def flood(world):
+    """Keeps 4,000 wide calls open, far more than the cluster can take at once, and records only
+    their count.
+    """
+    t, rng, commits = await tessel.aio.connect(addresses), random.Random(f"{seed} {number}"), 0
+
+    async def raise_many(tx, arrays, first):
+        for array in arrays:
+            for n in range(first, first + 10):
+                array[n].add(tx, 1)
+
+    async def keep_calling():
+        nonlocal commits
+        while not stopping.is_set():
+            try:
+                await t.atomically(raise_many, rng.sample(world.flood, 3), rng.randrange(1990))
+                commits += 1
+            except tessel.Unreachable:
+                await asyncio.sleep(0.1)
+
+    callers = asyncio.gather(*(keep_calling() for _ in range(4000)))
+    while not callers.done():
+        await asyncio.wait([callers], timeout=0.25)
+        record("flood", commits=commits, added=30 * commits)
+    await callers
+
+
+async def crowd(world):
+    """In each wave, one write wakes 12,000 calls of one connection. All then raise one variable."""
+    t, commits = await tessel.aio.connect(addresses), 0
+
+    async def insist(body, *args):
+        while True:
+            try:
+                return await t.atomically(body, *args)
+            except tessel.Unreachable:
+                await asyncio.sleep(0.1)
+
+    async def raise_count(tx, gate, parked, caller):
+        is_open = await tx.read(gate)
+        parked.add(caller)
+        tx.check(is_open)
+        by_crowd, by_bystander = await tx.read(world.crowded)
+        tx.write(world.crowded, [by_crowd + 1, by_bystander])
+
+    while not stopping.is_set():
+        gate, parked = await insist(lambda tx: tx.var(False, host=world.crowded.host)), set()
+        calls = [asyncio.create_task(insist(raise_count, gate, parked, n)) for n in range(CROWD)]
+        while len(parked) < CROWD:
+            await asyncio.sleep(0.1)
+        await insist(gate.write, True)
+        began, pending = time.monotonic(), calls
+        while pending:
+            _, pending = await asyncio.wait(pending, timeout=1)
+            record("crowd", began=began, pending=len(pending))
+        await asyncio.gather(*calls)
+        commits += CROWD
+        found, _ = await insist(world.crowded.read)
+        complaint = f"{commits} calls each added one to a variable, which has {found}"
+        record("expected", promise="D2", complaint=None if found == commits else complaint)
+        await asyncio.to_thread(stopping.wait, 5)
+
+
+def run_programs(name, other_cluster):
+    """Runs one of the programs of `handles.py` again and again. Its children share its output."""
+    while not stopping.is_set():
+        known = (folder / "addresses").read_text()
+        command = [sys.executable, handles.__file__, name, known, other_cluster]
+        said = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.strip()
+        complaint = None if said == "kept" else f"the program {name} read {said or 'nothing'}"
+        record("expected", promise=handles.PROGRAMS[name], complaint=complaint)
+
+
+def main():
+    threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
+    t = persist(tessel.connect, addresses)
+    world = persist(load.World, t)
+    new = (Task(t, world, index) for index in range(TASKS_EACH))
+    if role == "parker":
+        other = persist(tessel.connect, addresses[::-1])
+        kinds = "var element either key name room counter sem bag queue mvar chan".split()
+        jobs = [
+            (task.park_on, kind, Task(other, world, 16 + n))
+            for n, (kind, task) in enumerate(zip(kinds, new, strict=False))
+        ]
+    elif role == "flood":
+        jobs = [(lambda: asyncio.run(flood(world)),)]
+    elif role == "crowd":
+        jobs = [(lambda: asyncio.run(crowd(world)),)]
+    elif role == "handles":
+        other = tessel.open(folder / "scratch" / f"other{number}", listen="127.0.0.1:0")
+        jobs = [(run_programs, name, other.address) for name in handles.PROGRAMS]
+    else:
+        count, job = {
+            "mixed": (6, "work"),
+            "bulk": (2, "send_bulk"),
+            "hoarder": (1, "hoard"),
+            "bystander": (1, "stand_by"),
+        }[role]
+        jobs = [(getattr(next(new), job),) for _ in range(count)]
+    threads = [threading.Thread(target=job, args=args) for job, *args in jobs]
+    reach("ready")
+    for thread in threads:
+        thread.start()
+    keepers = [job.__self__ for job, *_ in jobs if hasattr(job, "__self__")]
+
+    def at_signal(name):
+        while not (folder / name).exists():
+            time.sleep(0.1)
+        stopping.set()
+        for thread in threads:
+            thread.join()
+        for task in keepers:
+            for chain in task.chains:
+                task.call(load.walk, chain, hurried=0, held=True)
+        gc.collect()
+        reach(name)
+
+    at_signal("stop")
+    at_signal("exit")
+
+
+main()
