@@ -82,6 +82,7 @@ class Run:
             clocks=options.clocks,
             untimed=options.untimed,
         )
+        self.has_recovered = True
         self.attempt = load.persist if options.untimed else load.once
         self.call_limit = UNTIMED_LIMIT if options.untimed else CALL_LIMIT
 
@@ -156,6 +157,7 @@ class Run:
                 f"worker {worker.number} ({worker.role}) had not reached `{event}` after "
                 f"{self.call_limit} s",
             )
+        return all((self.folder / f"worker{worker.number}.{event}").exists() for worker in workers)
 
     def measure_stalls(self, core):
         os.sched_setaffinity(0, {core})
@@ -263,6 +265,7 @@ class Run:
                 status=None if status.get("healthy") else status,
             )
             if not status.get("healthy"):
+                self.has_recovered = False
                 return
         time.sleep(max(0, deadline - time.monotonic()))
 
@@ -438,11 +441,14 @@ class Run:
         self.await_workers("hoarded", [hoarder])
         hoarder.process.send_signal(signal.SIGSTOP)
         self.cause_trouble(self.trouble_workers, self.take_backups)
-        self.await_dormancy(hoarder)
+        if self.has_recovered:
+            self.await_dormancy(hoarder)
         hoarder.process.send_signal(signal.SIGCONT)
-        self.await_workers("stop", self.workers.values())
+        have_stopped = self.await_workers("stop", self.workers.values())
         record = judge.Record(judge.read_events(self.folder))
         self.audit(record)
+        if not (self.has_recovered and have_stopped):
+            return  # The run has failed, and no one can say what should be garbage.
         baseline += 1  # The export is a variable too.
         self.await_reclaiming("idle", baseline + record.links_held())
         (self.folder / "exit").touch()

@@ -368,6 +368,8 @@ def dependencies(record, readers):
                 before = (
                     calls[count - 1].token if 0 < count <= len(calls) else token if count else None
                 )
+                if count == len(calls) + 1 and not record.final:
+                    before = None  # It may have counted a last call whose fate is unknown.
                 after = [call.token for call in calls[count : count + 1]]
             if before:
                 edges[before].append(token)
@@ -821,11 +823,12 @@ def operations(record):
 
 
 # These need the fate of every call, which only the final state settles.
-NEED_FATES = [receipts, backups, versions, order, one_state, containers, timers_and_jobs]
+NEED_FATES = [receipts, backups, versions, one_state, containers, timers_and_jobs]
 # These depend on how fast the machine is, so a run with `--untimed` leaves them out.
 NEED_TIME = [unreachable, deadlines, attempts, delays, recovery]
 CHECKS = [
     *NEED_FATES,
+    order,
     final_state,
     results,
     errors,

@@ -45,7 +45,7 @@ class Twins:
         by_number = {node["node"]: by_address.get(node["address"]) for node in status["nodes"]}
         copies = self.rng.choice(status["hosts"][1:])["copies"]
         nodes = [by_number[copy["node"]] for copy in copies]
-        return self.rng.sample(nodes, len(nodes))
+        return self.rng.sample(nodes, min(3, len(nodes)))
 
     def copy_folder(self):
         time.sleep(0.2)  # The paused node's last writes end.
