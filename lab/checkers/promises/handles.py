@@ -86,13 +86,13 @@ def derive_after_close():
 def pause_after_closing_another():
     t = connect()
     with connect() as other:
-        order = new_variable(other)
+        orders = [persist(other.var, VALUE, host=host) for host in other.hosts()[:5]]
         time.sleep(0.5)
     time.sleep(2)
     waker = subprocess.Popen(["sh", "-c", f"sleep {LINGER}; kill -CONT {os.getpid()}"])
     os.kill(os.getpid(), signal.SIGSTOP)
     waker.wait()
-    report(order.read, t)
+    report(lambda tx: min(tx.read_many(orders)), t)
 
 
 def export_late():
