@@ -729,9 +729,10 @@ def delays(record):
                 began < fault["mended"] for fault in record.faults_during(began, ended)
             )
             slowest = max(slowest, ended - began)
-            if ended - began - record.stalled(began, ended) > (
-                TROUBLED_LIMIT if is_troubled else CALM_LIMIT
-            ):
+            limit = TROUBLED_LIMIT if is_troubled else CALM_LIMIT
+            if call.kind == "join_crowd":  # It rightly waits its turn behind the crowd.
+                limit = CROWD_LIMIT
+            if ended - began - record.stalled(began, ended) > limit:
                 follows_a_cut = began > call.began and any(
                     fault["mended"] == began for fault in record.events["fault"]
                 )
