@@ -16,11 +16,11 @@ use serde_json::json;
 use tessel_node::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
-use tessel_wire::ClusterMap;
+use tessel_wire::{ClusterMap, HostId};
 
 use self::leaders::{Cut, is_forbidden};
 use self::source::Source;
-use self::transplant::Transplant;
+use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
 use crate::output::{counted, note, say};
 
@@ -123,7 +123,11 @@ impl Restore {
         let file = self.file.to_string_lossy();
         if self.check {
             let mut source = Source::open(&self.file)?;
-            while source.next_part()?.is_some() {}
+            let mut ids = Ids::default();
+            while let Some(mutations) = source.next_part()? {
+                // The file must fit a cluster of any size, and the smallest merges every host.
+                ids.check(&mutations, |_| HostId(1))?;
+            }
             let (cluster, taken_at) = source.origin();
             return Ok(if self.json {
                 say(json!({ "cluster": cluster.to_string(), "taken_at": taken_at }))
@@ -154,7 +158,9 @@ pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<
         file.display()
     );
     let mut transplant = Transplant::new(restoring.map().clone());
+    let mut ids = Ids::default();
     while let Some(mutations) = source.next_part().context(UNCHANGED)? {
+        ids.check(&mutations, |host| transplant.host(host)).context(UNCHANGED)?;
         for (host, mutations) in transplant.mutations(mutations) {
             restoring.stock(host, mutations)?;
         }

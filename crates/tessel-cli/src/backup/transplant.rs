@@ -3,16 +3,51 @@
 //! The new cluster has its own identity, so that no node or worker of the old cluster can mistake
 //! it for theirs. Every stored handle is rewritten to match. The new cluster may be of any size. A
 //! variable stays on its host if there is a host with that number, and the other variables are
-//! spread over the hosts that exist. Ids cannot collide, because a variable's maker and serial
-//! number are unique whatever its host.
+//! spread over the hosts that exist. The ids that workers make cannot collide, because a variable's
+//! maker and serial number are unique whatever its host. Ids that were written by hand can, so
+//! [`Ids`] checks them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use anyhow::{Result, ensure};
 use tessel_wire::log::Mutation;
 use tessel_wire::{
     Cell, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
 };
+
+/// The old host of each variable that has been seen, by the variable's new id.
+#[derive(Default)]
+pub struct Ids(HashMap<VarId, HostId>);
+
+impl Ids {
+    /// Fails if two variables that are created or referred to would get one id, when each moves to
+    /// the host that `host` gives for its own.
+    pub fn check(&mut self, mutations: &[Mutation], host: impl Fn(HostId) -> HostId) -> Result<()> {
+        for old in mutations.iter().flat_map(variables_in).filter(|var| !var.is_inborn()) {
+            let first = *self.0.entry(VarId { host: host(old.host), ..old }).or_insert(old.host);
+            ensure!(
+                first == old.host,
+                "the ids {} and {old} differ only in their hosts, so they become one variable in \
+                 a cluster that merges those hosts; edit a dump to give one another serial number",
+                VarId { host: first, ..old }
+            );
+        }
+        Ok(())
+    }
+}
+
+fn variables_in(mutation: &Mutation) -> Vec<VarId> {
+    match mutation {
+        Mutation::Create(var, shape, _) => [&[*var], shape.refs()].concat(),
+        Mutation::Cell(_, cell) => cell.content.refs().into(),
+        Mutation::Cells(_, cells) => {
+            cells.iter().flat_map(|it| it.content.refs()).copied().collect()
+        }
+        Mutation::Item(_, Some(item)) => item.refs().into(),
+        _ => Vec::new(),
+    }
+}
 
 pub struct Transplant {
     map: Arc<ClusterMap>,
@@ -80,7 +115,7 @@ impl Transplant {
     }
 
     /// A new cluster's hosts all hold names, and are numbered from 1.
-    fn host(&self, old: HostId) -> HostId {
+    pub fn host(&self, old: HostId) -> HostId {
         self.map.name_hosts[old.0.saturating_sub(1) as usize % self.map.name_hosts.len()]
     }
 

@@ -51,6 +51,26 @@ async fn a_backup_taken_under_load_restores_with_every_unit_of_stock() {
     }
 }
 
+#[test]
+fn a_restore_never_merges_two_variables() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("dump");
+    let start = r#"{"tessel_dump":1,"cluster":"07","taken_at":0}
+        {"create":"1.a.1","kind":"cell","value":"north"}"#;
+    for line in [
+        r#"{"create":"2.a.1","kind":"cell","value":"south"}"#,
+        r#"{"create":"1.a.2","kind":"cell","value":{"$ref":"var:2.a.1"}}"#,
+        r#"{"name":"south","is":"var:2.a.1"}"#,
+    ] {
+        fs::write(&file, format!("{start}\n{line}\n{{\"end\":true}}")).unwrap();
+        tessel(&["restore", text(&file), "--check"]).fails_with("1.a.1 and 2.a.1 differ only");
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = candidates(folder.path(), 1);
+        let restore = ["restore", text(&file), cluster.node(0).address(), "--timeout", "90"];
+        tessel(&restore).fails_with("1.a.1 and 2.a.1 differ only");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn timers_leases_and_spread_maps_go_on_in_a_smaller_cluster() {
     const HOUR: Duration = Duration::from_secs(3600);
