@@ -1,70 +1,99 @@
-//! Values as JSON.
+//! Values as JSON, with nothing lost. The commands and the dump share this form.
 //!
-//! JSON has no references and no bytes, so they are written `{"$ref": "ID"}` and
-//! `{"$bytes": "HEX"}`, both ways. A map's keys are shown as text whatever they are.
+//! Whatever JSON has no form for is an object whose first key begins with `$`, such as
+//! `{"$ref": "ID"}` for a handle. `docs/upgrading.md` lists them.
 
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail};
 use serde_json::{Map, Number, Value, json};
-use tessel::{AnyHandle, Attempt, Dynamic, Tessel};
-
-const REFERENCE: &str = "$ref";
-const BYTES: &str = "$bytes";
+use tessel::{AnyHandle, Attempt, Dynamic, Id, Tessel, binding};
 
 pub fn to_json(value: &Dynamic) -> Value {
     match value {
         Dynamic::Nil => Value::Null,
         Dynamic::Boolean(truth) => json!(truth),
         Dynamic::Integer(number) => number.as_i64().map_or(json!(number.as_u64()), Value::from),
-        Dynamic::F32(number) => float((*number).into()),
-        Dynamic::F64(number) => float(*number),
+        Dynamic::F32(number) => json!({ "$f32": number.to_string() }),
+        Dynamic::F64(number) => Number::from_f64(*number)
+            .map_or_else(|| json!({ "$f64": number.to_string() }), Value::Number),
         Dynamic::String(text) => json!(String::from_utf8_lossy(text.as_bytes())),
-        Dynamic::Binary(bytes) => json!({ BYTES: hex::encode(bytes) }),
+        Dynamic::Binary(bytes) => json!({ "$bytes": hex::encode(bytes) }),
         Dynamic::Array(items) => items.iter().map(to_json).collect(),
-        Dynamic::Map(entries) => {
-            entries.iter().map(|(key, value)| (key_text(key), to_json(value))).collect()
-        }
-        Dynamic::Ext(kind, bytes) => match AnyHandle::from_dynamic(value) {
-            Some(handle) => json!({ REFERENCE: handle.id().to_string() }),
-            None => json!({ "$extension": kind, BYTES: hex::encode(bytes) }),
+        Dynamic::Map(entries) => match field_names(entries) {
+            Some(names) => names.into_iter().zip(entries.iter().map(|it| to_json(&it.1))).collect(),
+            None => {
+                let pair = |(key, it): &(_, _)| Value::from(vec![to_json(key), to_json(it)]);
+                Value::from_iter([("$map", entries.iter().map(pair).collect::<Value>())])
+            }
+        },
+        Dynamic::Ext(kind, bytes) => match binding::unheld(value) {
+            Some(handle) => json!({ "$ref": handle.id().to_string() }),
+            None => json!({ "$extension": kind, "$bytes": hex::encode(bytes) }),
         },
     }
 }
 
-/// Infinities and NaN become text.
-fn float(number: f64) -> Value {
-    Number::from_f64(number).map_or_else(|| json!(number.to_string()), Value::Number)
+/// A map's keys, if they can be those of an object: all are text, differ, and have no `$` in front.
+fn field_names(entries: &[(Dynamic, Dynamic)]) -> Option<Vec<&str>> {
+    let mut seen = HashSet::new();
+    let names = entries.iter().map(|(key, _)| key.as_str());
+    names.map(|name| name.filter(|name| !name.starts_with('$') && seen.insert(*name))).collect()
 }
 
-fn key_text(key: &Dynamic) -> String {
-    match to_json(key) {
-        Value::String(text) => text,
-        other => other.to_string(),
-    }
+pub fn from_json(tessel: &Tessel, json: &Value) -> Attempt<Dynamic> {
+    Ok(to_dynamic(json, &mut |id| Ok(tessel.handle(id)?))?)
 }
 
-pub fn from_json(tessel: &Tessel, value: &Value) -> Attempt<Dynamic> {
-    Ok(match value {
+/// Makes the handle that has an id.
+type Handles<'a> = dyn FnMut(Id) -> Result<AnyHandle> + 'a;
+
+pub fn to_dynamic(json: &Value, handles: &mut Handles) -> Result<Dynamic> {
+    let mut convert = |json| to_dynamic(json, handles);
+    Ok(match json {
         Value::Null => Dynamic::Nil,
         Value::Bool(truth) => (*truth).into(),
         Value::Number(number) => (number.as_u64().map(Dynamic::from))
             .or(number.as_i64().map(Dynamic::from))
             .unwrap_or(number.as_f64().unwrap_or(f64::NAN).into()),
         Value::String(text) => text.as_str().into(),
-        Value::Array(items) => Dynamic::Array(
-            items.iter().map(|item| from_json(tessel, item)).collect::<Attempt<_>>()?,
-        ),
-        Value::Object(fields) => from_object(tessel, fields)?,
+        Value::Array(items) => Dynamic::Array(items.iter().map(convert).collect::<Result<_>>()?),
+        Value::Object(fields) if fields.keys().any(|key| key.starts_with('$')) => {
+            special(fields, handles)?
+        }
+        Value::Object(fields) => {
+            let entries = fields.iter().map(|(key, it)| Ok((key.as_str().into(), convert(it)?)));
+            Dynamic::Map(entries.collect::<Result<_>>()?)
+        }
     })
 }
 
-fn from_object(tessel: &Tessel, fields: &Map<String, Value>) -> Attempt<Dynamic> {
-    let only = |key| fields.get(key).filter(|_| fields.len() == 1).and_then(Value::as_str);
-    if let Some(id) = only(REFERENCE) {
-        return Ok(tessel.handle(id.parse()?)?.to_dynamic());
-    }
-    if let Some(digits) = only(BYTES) {
-        return Ok(Dynamic::Binary(hex::decode(digits)?));
-    }
-    let entries =
-        (fields.iter()).map(|(key, value)| Ok((key.as_str().into(), from_json(tessel, value)?)));
-    Ok(Dynamic::Map(entries.collect::<Attempt<_>>()?))
+fn special(fields: &Map<String, Value>, handles: &mut Handles) -> Result<Dynamic> {
+    let mut fields: Vec<_> = fields.iter().map(|(key, it)| (key.as_str(), it)).collect();
+    fields.sort_by_key(|&(key, _)| key);
+    Ok(match fields[..] {
+        [("$ref", id)] => handles(text(id)?.parse()?)?.to_dynamic(),
+        [("$bytes", digits)] => Dynamic::Binary(bytes(digits)?),
+        [("$bytes", digits), ("$extension", kind)] => {
+            Dynamic::Ext(serde_json::from_value(kind.clone())?, bytes(digits)?)
+        }
+        [("$f32", number)] => Dynamic::F32(text(number)?.parse()?),
+        [("$f64", number)] => Dynamic::F64(text(number)?.parse()?),
+        [("$map", Value::Array(pairs))] => {
+            let entry = |pair: &Value| match pair.as_array().map(Vec::as_slice) {
+                Some([key, it]) => Ok((to_dynamic(key, handles)?, to_dynamic(it, handles)?)),
+                _ => bail!("{pair} is not a key and a value"),
+            };
+            Dynamic::Map(pairs.iter().map(entry).collect::<Result<_>>()?)
+        }
+        _ => bail!("`{}` has no meaning here; write such a key inside a `$map`", fields[0].0),
+    })
+}
+
+pub fn text(json: &Value) -> Result<&str> {
+    json.as_str().with_context(|| format!("{json} is not text"))
+}
+
+pub fn bytes(json: &Value) -> Result<Vec<u8>> {
+    hex::decode(text(json)?).with_context(|| format!("{json} is not hexadecimal"))
 }

@@ -8,6 +8,7 @@ use tessel::{
     Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCounter, TVar, Tessel,
     Tx,
 };
+use tessel_wire::{HostId, VarId};
 
 use crate::client::Client;
 use crate::inspector::{Inspector, id_from_outline};
@@ -121,7 +122,8 @@ impl Get {
 pub struct Set {
     #[command(flatten)]
     target: Target,
-    /// JSON, such as 7 or '"text"'. {"$ref": "ID"} is a reference, and {"$bytes": "HEX"} is bytes
+    /// JSON as `get` prints it, such as 7 or '"text"'. {"$ref": "ID"} is a reference, and
+    /// {"$bytes": "HEX"} is bytes
     #[arg(allow_negative_numbers = true, value_parser = parse_json)]
     value: Value,
     #[command(flatten)]
@@ -156,6 +158,11 @@ impl Set {
 }
 
 async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
+    let id = handle.id();
+    if id.variable().host == HostId::DIRECTORY || id.variable() == VarId::names(id.variable().host)
+    {
+        return Err(Abort::new(format!("{id} is the cluster's own record, and cannot be set")));
+    }
     match (handle.kind(), value.as_i64()) {
         (Kind::Var, _) => handle.cast::<TVar<Dynamic>>()?.write(tx, value),
         (Kind::Counter, Some(count @ 0..)) => {

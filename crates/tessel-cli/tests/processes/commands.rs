@@ -1,7 +1,7 @@
 //! The commands that read and change a running cluster.
 
 use serde_json::{Value, json};
-use tessel::{HostId, TCounter, TVar};
+use tessel::{Dynamic, HostId, TCounter, TVar};
 
 use crate::rig::{Rig, eventually, tessel};
 
@@ -26,6 +26,38 @@ fn what_is_set_can_be_got_by_name_or_id_at_any_node() {
     rig.tessel(&["get", "absent"]).fails_with("nothing is registered");
     rig.tessel(&["get", "var:1.abc.1"]).fails_with("there is no variable");
     rig.tessel(&["set", "other", "unquoted"]).fails_with("not JSON");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn setting_what_get_printed_changes_nothing() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    let map = |entries: &[(Dynamic, Dynamic)]| Dynamic::Map(entries.into());
+    let value = Dynamic::Array(vec![
+        map(&[(7.into(), 3.into()), ("7".into(), f64::INFINITY.into())]),
+        map(&[("$bytes".into(), "00".into())]),
+        map(&[("twice".into(), 1.into()), ("twice".into(), 2.0.into())]),
+        Dynamic::F32(0.1),
+        Dynamic::Ext(5, vec![1]),
+    ]);
+    let var = worker.var(value.clone()).await.unwrap();
+    let id = var.id().to_string();
+    rig.tessel(&["set", &id, &rig.tessel(&["get", &id]).ok()]).ok();
+    assert_eq!(worker.atomically(async |tx| var.read(tx).await).await.unwrap(), value);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_but_a_map_can_be_written_to_the_directory() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(0).await;
+    for id in ["var:0.0.0", "var:0.0.0:1", "var:0.0.1:7"] {
+        let var: TVar<u8> = worker.handle(id.parse().unwrap()).unwrap().cast().unwrap();
+        let error = worker.atomically(async |tx| var.write(tx, 7)).await.unwrap_err();
+        assert!(error.to_string().contains("holds only the cluster's map"), "{error}");
+    }
+    for id in ["var:0.0.0", "var:1.0.1:7"] {
+        rig.tessel(&["set", id, "7"]).fails_with("the cluster's own");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -17,8 +17,9 @@ use tessel_wire::{
     limits,
 };
 
-use super::values::{Values, natural, text, variable};
+use super::values::{Values, natural, variable};
 use super::{Line, TITLE, VERSION};
+use crate::json::text;
 use crate::output::counted;
 
 /// A part ends with the first line that takes it past this much text.

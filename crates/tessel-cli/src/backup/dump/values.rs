@@ -1,15 +1,15 @@
 //! Stored values as JSON, with nothing lost.
 //!
-//! This extends the JSON that `tessel get` prints. Whatever JSON has no form for is an object whose
-//! first key begins with `$`. A value that would still not come back exactly is given in
-//! hexadecimal.
+//! This is [the JSON](crate::json) that `tessel get` prints. A value that would not come back from
+//! it byte for byte is given in hexadecimal.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Number, Value as Json, json};
-use tessel::{Dynamic, Id, binding};
+use serde_json::{Value as Json, json};
+use tessel::{Id, binding};
 use tessel_wire::{ClusterId, Content, Value, VarId, limits};
 
 use super::Line;
+use crate::json::{bytes, text, to_dynamic, to_json};
 
 /// Converts the values of one cluster.
 #[derive(Clone, Copy)]
@@ -51,7 +51,11 @@ impl Values {
 
     pub fn encode(self, json: &Json, suffix: &[u8]) -> Result<Value> {
         let (mut bytes, mut refs) = (Vec::new(), Vec::new());
-        rmpv::encode::write_value(&mut bytes, &self.to_dynamic(json, &mut refs)?)?;
+        let dynamic = to_dynamic(json, &mut |id| {
+            refs.push(id.variable());
+            Ok(binding::handle(self.0, id))
+        })?;
+        rmpv::encode::write_value(&mut bytes, &dynamic)?;
         bytes.extend(suffix);
         refs.sort_unstable();
         refs.dedup();
@@ -67,74 +71,6 @@ impl Values {
         let mut reread = serde_json::from_str(&serde_json::to_string(&line).ok()?).ok()?;
         (self.take_value(&mut reread).ok()? == *value).then_some(line)
     }
-
-    fn to_dynamic(self, json: &Json, refs: &mut Vec<VarId>) -> Result<Dynamic> {
-        let mut convert = |json| self.to_dynamic(json, refs);
-        Ok(match json {
-            Json::Null => Dynamic::Nil,
-            Json::Bool(truth) => (*truth).into(),
-            Json::Number(number) => (number.as_u64().map(Dynamic::from))
-                .or(number.as_i64().map(Dynamic::from))
-                .unwrap_or(number.as_f64().unwrap_or(f64::NAN).into()),
-            Json::String(text) => text.as_str().into(),
-            Json::Array(items) => Dynamic::Array(items.iter().map(convert).collect::<Result<_>>()?),
-            Json::Object(fields) if fields.keys().any(|key| key.starts_with('$')) => {
-                self.special(fields, refs)?
-            }
-            Json::Object(fields) => {
-                let entries =
-                    fields.iter().map(|(key, it)| Ok((key.as_str().into(), convert(it)?)));
-                Dynamic::Map(entries.collect::<Result<_>>()?)
-            }
-        })
-    }
-
-    fn special(self, fields: &Line, refs: &mut Vec<VarId>) -> Result<Dynamic> {
-        let mut fields: Vec<_> = fields.iter().map(|(key, it)| (key.as_str(), it)).collect();
-        fields.sort_by_key(|&(key, _)| key);
-        Ok(match fields[..] {
-            [("$ref", id)] => {
-                let id: Id = text(id)?.parse()?;
-                refs.push(id.variable());
-                binding::handle(self.0, id).to_dynamic()
-            }
-            [("$bytes", digits)] => Dynamic::Binary(bytes(digits)?),
-            [("$bytes", digits), ("$extension", kind)] => {
-                Dynamic::Ext(serde_json::from_value(kind.clone())?, bytes(digits)?)
-            }
-            [("$f32", number)] => Dynamic::F32(text(number)?.parse()?),
-            [("$f64", number)] => Dynamic::F64(text(number)?.parse()?),
-            [("$map", Json::Array(pairs))] => {
-                let entry = |pair: &Json| match pair.as_array().map(Vec::as_slice) {
-                    Some([key, it]) => {
-                        Ok((self.to_dynamic(key, refs)?, self.to_dynamic(it, refs)?))
-                    }
-                    _ => bail!("{pair} is not a key and a value"),
-                };
-                Dynamic::Map(pairs.iter().map(entry).collect::<Result<_>>()?)
-            }
-            _ => bail!("`{}` has no meaning here; write such a key inside a `$map`", fields[0].0),
-        })
-    }
-}
-
-fn to_json(value: &Dynamic) -> Json {
-    let is_plain = |key: &Dynamic| key.as_str().is_some_and(|key| !key.starts_with('$'));
-    match value {
-        Dynamic::F32(number) => json!({ "$f32": number.to_string() }),
-        Dynamic::F64(number) if Number::from_f64(*number).is_none() => {
-            json!({ "$f64": number.to_string() })
-        }
-        Dynamic::Array(items) => items.iter().map(to_json).collect(),
-        Dynamic::Map(entries) if entries.iter().all(|(key, _)| is_plain(key)) => {
-            entries.iter().filter_map(|(key, it)| Some((key.as_str()?, to_json(it)))).collect()
-        }
-        Dynamic::Map(entries) => {
-            let pairs = entries.iter().map(|(key, it)| json!([to_json(key), to_json(it)]));
-            json!({ "$map": pairs.collect::<Json>() })
-        }
-        simple => crate::json::to_json(simple),
-    }
 }
 
 fn raw(value: &Value) -> Line {
@@ -145,10 +81,6 @@ fn raw(value: &Value) -> Line {
     line
 }
 
-pub fn text(json: &Json) -> Result<&str> {
-    json.as_str().with_context(|| format!("{json} is not text"))
-}
-
 pub fn natural(json: &Json) -> Result<i64> {
     json.as_i64().filter(|&number| number >= 0).with_context(|| format!("{json} is not from 0 up"))
 }
@@ -157,10 +89,6 @@ pub fn natural(json: &Json) -> Result<i64> {
 pub fn variable(json: &Json) -> Result<VarId> {
     let id = format!("var:{}", text(json)?).parse::<Id>().ok();
     id.map(Id::variable).with_context(|| format!("{json} is not a variable, such as 1.9f3a61c0.7"))
-}
-
-fn bytes(json: &Json) -> Result<Vec<u8>> {
-    hex::decode(text(json)?).with_context(|| format!("{json} is not hexadecimal"))
 }
 
 #[cfg(test)]

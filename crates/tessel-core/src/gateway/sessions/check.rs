@@ -172,6 +172,8 @@ impl Sessions {
         }
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
+        check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
+
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
         if matches!(message.request, Request::Park(_)) && demand.max_host.0 > newest {
@@ -215,6 +217,20 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
         at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
+}
+
+/// Every node reads the cluster's map from the directory, so a commit may write nothing else there.
+fn check_directory(request: &Request, cluster: ClusterId) -> Verdict {
+    let Request::Commit { parts, .. } = request else { return Ok(()) };
+    let is_map = |write: &Write| {
+        matches!(write, Write::Set(key, value) if *key == ClusterMap::KEY
+            && frame::decode::<ClusterMap>(value.bytes()).is_ok_and(|map| map.cluster == cluster))
+    };
+    let mut parts = parts.iter().filter(|(host, _)| *host == HostId::DIRECTORY);
+    require(
+        parts.all(|(_, part)| part.creates.is_empty() && part.writes.iter().all(is_map)),
+        "host 0 holds only the cluster's map, which commands such as `tessel drain` change",
+    )
 }
 
 fn check_holder(holder: &reclaim::Holder) -> Verdict {
