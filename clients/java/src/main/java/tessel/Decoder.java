@@ -1,5 +1,6 @@
 package tessel;
 
+import static tessel.TesselException.Kind.MISUSE;
 import static tessel.TesselException.Kind.WRONG_TYPE;
 
 import java.lang.reflect.ParameterizedType;
@@ -36,6 +37,9 @@ final class Decoder {
           Float.class,
           double.class,
           Double.class);
+
+  /** Stands for a type that the program has not given. Only null can be read as it. */
+  interface Unknown {}
 
   private final Unpacker unpacker;
 
@@ -75,6 +79,15 @@ final class Decoder {
   }
 
   private Object convert(Object found, Type type) {
+    if (type instanceof WildcardType wildcard) {
+      return convert(found, wildcard.getUpperBounds()[0]);
+    }
+    if (found != null && (type == Unknown.class || type instanceof TypeVariable)) {
+      throw new TesselException(
+          MISUSE,
+          "the type to read is not known at run time; give all of it, as in"
+              + " tx.var(value).as(new TypeOf<TVar<Set<Integer>>>() {})");
+    }
     Class<?> raw = raw(type);
     if (raw == Optional.class) {
       return Optional.ofNullable(found == null ? null : convert(found, argument(type, 0)));
@@ -168,6 +181,10 @@ final class Decoder {
         found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
       }
     }
+    boolean hasFields = !shape.names().isEmpty() && !shape.names().contains(Field.UNKNOWN);
+    if (count > 0 && found.size() == 1 && hasFields) {
+      throw mismatch("a map with none of " + shape.names(), type);
+    }
     Object[] values = new Object[shape.names().size()];
     for (int i = 0; i < values.length; i++) {
       String name = shape.names().get(i);
@@ -188,6 +205,7 @@ final class Decoder {
     return switch (type) {
       case TypeVariable<?> variable ->
           argument(owner, Arrays.asList(raw(owner).getTypeParameters()).indexOf(variable));
+      case WildcardType wildcard -> within(owner, wildcard.getUpperBounds()[0]);
       case ParameterizedType generic -> {
         var arguments = Arrays.stream(generic.getActualTypeArguments()).map(t -> within(owner, t));
         yield TypeOf.generic(raw(generic), arguments.toArray(Type[]::new));

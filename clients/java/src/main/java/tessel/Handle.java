@@ -1,5 +1,6 @@
 package tessel;
 
+import static tessel.TesselException.Kind.BAD_VALUE;
 import static tessel.TesselException.Kind.MISUSE;
 
 import java.lang.ref.Cleaner;
@@ -124,6 +125,21 @@ public abstract sealed class Handle implements AutoCloseable
   /** The type of what it holds. A map has two. */
   Type content(int index) {
     return Decoder.argument(type, index);
+  }
+
+  /** Returns {@code value}, unless this handle would read it back as another class. */
+  Object checked(Object value) {
+    Class<?> held = Decoder.raw(content(0));
+    if (value == null
+        || held.isInstance(value)
+        || held.isPrimitive()
+        || held == Decoder.Unknown.class) {
+      return value;
+    }
+    throw new TesselException(
+        BAD_VALUE,
+        "this %s would be read back as a %s; give the handle its type with `as`"
+            .formatted(value.getClass().getSimpleName(), held.getSimpleName()));
   }
 
   /** An array's length, a capacity, a work queue's number of tries, or else 0. */

@@ -10,7 +10,7 @@ public final class TMVar<T> extends Handle {
 
   /** Fills it, or retries if it is full. */
   public void put(Tx tx, T value) {
-    tx.ask(Object.class, "mvar.put", this, value);
+    tx.ask(Object.class, "mvar.put", this, checked(value));
   }
 
   /** Empties it and returns what it held, or retries if it is empty. */
@@ -25,7 +25,7 @@ public final class TMVar<T> extends Handle {
 
   /** Fills it, in place of whatever it holds. */
   public void write(Tx tx, T value) {
-    tx.ask(Object.class, "mvar.write", this, value);
+    tx.ask(Object.class, "mvar.write", this, checked(value));
   }
 
   /** Whether it holds nothing. */

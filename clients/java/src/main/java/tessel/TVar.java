@@ -16,7 +16,7 @@ public final class TVar<T> extends Handle {
 
   /** Sets it, if the transaction commits. */
   public void write(Tx tx, T value) {
-    tx.ask(Object.class, "var.write", this, value);
+    tx.ask(Object.class, "var.write", this, checked(value));
   }
 
   /** Writes what {@code change} makes of its value. */

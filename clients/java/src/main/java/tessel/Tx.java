@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One attempt at a transaction, lent to its body, for that thread alone.
@@ -16,7 +15,7 @@ import java.util.Set;
  * the commit. Any method that takes a {@code Tx} composes with any other.
  *
  * <p>A variable is made on the connection's home, and exists once the transaction commits. For
- * contents of a generic type, follow with {@link Handle#as}.
+ * contents of a generic type or an interface, follow with {@link Handle#as}.
  */
 public final class Tx {
   /**
@@ -120,7 +119,11 @@ public final class Tx {
     return new Tx(attempt, host);
   }
 
-  /** Makes a variable, which reads its values as the class of {@code value}. */
+  /**
+   * Makes a variable, which holds values of the class of {@code value}. If that class does not show
+   * what {@code T} is, as for a collection or a record that implements an interface, give the type
+   * with {@link Handle#as}. Reading is otherwise a {@code MISUSE}.
+   */
   public <T> TVar<T> var(T value) {
     return create(TypeOf.generic(TVar.class, classOf(value)), "var", value);
   }
@@ -260,15 +263,21 @@ public final class Tx {
     return ask(type, "new", arguments.toArray());
   }
 
-  /** What {@code value} would be read back as. The items of a collection have no known type. */
+  /** The type that {@code value} must have been declared with, as far as its class shows that. */
   private static Type classOf(Object value) {
     return switch (value) {
       case Handle handle -> handle.type();
       case Enum<?> constant -> constant.getDeclaringClass();
-      case Set<?> _ -> Set.class;
-      case Record _, Number _, String _, Boolean _, Optional<?> _ -> value.getClass();
+      case Record _ when isWholeType(value.getClass()) -> value.getClass();
+      case Number _, String _, Boolean _, byte[] _ -> value.getClass();
       case Object _ when Codec.of(value.getClass()) != null -> value.getClass();
-      case null, default -> Object.class;
+      case null, default -> Decoder.Unknown.class;
     };
+  }
+
+  /** Whether a record has no type arguments, and is not one case of the program's own interface. */
+  private static boolean isWholeType(Class<?> record) {
+    return record.getTypeParameters().length == 0
+        && Arrays.stream(record.getInterfaces()).allMatch(it -> it.getName().startsWith("java."));
   }
 }

@@ -144,6 +144,48 @@ class TesselTest {
     assertFails(BAD_VALUE, () -> tessel.atomically(tx -> tx.var("\ud800")));
   }
 
+  sealed interface State {}
+
+  record Open(long id) implements State {}
+
+  record Shipped(long id, String carrier) implements State {}
+
+  @Test
+  void aTypeThatTheFirstValueDoesNotShowMustBeGiven() {
+    for (Object first :
+        List.of(new Open(7), Set.of(1), List.of(1), Optional.of(1), new Box<>(1, List.of()))) {
+      assertFails(MISUSE, () -> tessel.atomically(tx -> tx.var(first).read(tx)));
+      assertFails(MISUSE, () -> tessel.atomically(tx -> tx.mvar(first).take(tx)));
+    }
+    assertEquals(Set.of(1), readAs(Set.of(1), new TypeOf<TVar<Set<Integer>>>() {}));
+    assertFails(MISUSE, () -> readAsSet(Set.of(1)));
+  }
+
+  private <T> Set<T> readAsSet(Set<T> value) {
+    return readAs(value, new TypeOf<TVar<Set<T>>>() {});
+  }
+
+  @Test
+  void aValueIsNotWrittenWhereItWouldBeReadAsAnotherClass() {
+    TVar<Object> point = tessel.atomically(tx -> tx.var(new Point(1, Optional.empty())));
+    assertFails(BAD_VALUE, () -> tessel.run(tx -> point.write(tx, new Shipped(7, "DHL"))));
+    TMVar<Number> number = tessel.atomically(tx -> tx.mvar(0.5));
+    assertFails(BAD_VALUE, () -> tessel.run(tx -> number.write(tx, 2L)));
+  }
+
+  @Test
+  void aWildcardIsReadAsItsBound() {
+    record Some<T>(List<? extends T> items, List<? extends Set<Integer>> sets) {}
+    var some = new Some<>(List.of(1), List.of(Set.of(2)));
+    assertEquals(some, readAs(some, new TypeOf<TVar<Some<Integer>>>() {}));
+  }
+
+  @Test
+  void aRecordWithNoneOfTheStoredFieldsIsAnError() {
+    record Note(Optional<String> text) {}
+    assertFails(WRONG_TYPE, () -> readAs(Map.of("Text", "a"), new TypeOf<TVar<Note>>() {}));
+  }
+
   @Test
   void aCheckedExceptionReachesTheCallerOrAHandler() {
     IOException planted = new IOException();
