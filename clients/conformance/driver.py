@@ -6,6 +6,7 @@ import inspect
 import json
 import sys
 from datetime import datetime, timezone
+from decimal import Decimal
 
 import tessel
 import tessel.aio
@@ -130,6 +131,10 @@ FUNCTIONS = {
     "map": lambda _, *parts: dict(zip(map(frozen, parts[::2]), parts[1::2], strict=True)),
     "int": lambda _, text: int(text),
     "bytes": lambda _, text: bytes.fromhex(text),
+    "set": lambda _, *items: set(items),
+    "float": lambda _, text: float(text),
+    "instant": lambda _, text: datetime.fromisoformat(text),
+    "decimal": lambda _, text: Decimal(text),
     "cyclic": cyclic,
     "unstorable": lambda _: print,
     "get": lambda _, name: Driver.variables[name],

@@ -281,22 +281,22 @@ func NewSpreadMap[K, V any](tx *Tx, hosts []Host) (Map[K, V], error) {
 
 // Get returns the value for key, and whether there is one.
 func (m Map[K, V]) Get(tx *Tx, key K) (V, bool, error) {
-	return optional(get[[]V](tx, "map.get", m.Handle, key))
+	return optional(get[[]V](tx, "map.get", m.Handle, mapKey{key}))
 }
 
 // WaitFor returns the value for key, or retries if there is none.
 func (m Map[K, V]) WaitFor(tx *Tx, key K) (V, error) {
-	return get[V](tx, "map.wait_for", m.Handle, key)
+	return get[V](tx, "map.wait_for", m.Handle, mapKey{key})
 }
 
 // Insert sets the value for key, and returns the value that it replaces, if there was one.
 func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
-	return optional(get[[]V](tx, "map.insert", m.Handle, key, value))
+	return optional(get[[]V](tx, "map.insert", m.Handle, mapKey{key}, value))
 }
 
 // Remove removes key, and returns the value that it had, if there was one.
 func (m Map[K, V]) Remove(tx *Tx, key K) (V, bool, error) {
-	return optional(get[[]V](tx, "map.remove", m.Handle, key))
+	return optional(get[[]V](tx, "map.remove", m.Handle, mapKey{key}))
 }
 
 // Len returns how many entries it has. This conflicts with the adding and removing of any key.

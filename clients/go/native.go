@@ -73,6 +73,7 @@ func openLibrary() (uintptr, error) {
 type exchange struct {
 	request bytes.Buffer
 	encoder *msgpack.Encoder
+	isInKey bool
 	room    [replyRoom]byte
 	reply   bytes.Reader
 	decoder *msgpack.Decoder

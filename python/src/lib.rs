@@ -29,7 +29,7 @@ mod _native {
         reference::Reference,
         task::Task,
         tx::{Branch, Delay, Tx},
-        values::{as_stored, decode_job},
+        values::{Key, as_stored, decode_job},
     };
 }
 

@@ -5,6 +5,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use tessel::binding::Mark;
 use tessel::{Dynamic, binding};
 use tessel_ffi::reply;
 
@@ -17,7 +18,7 @@ const DEPTH: usize = 300;
 const BYTES: usize = 8 << 20;
 
 pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
-    Encoder { bytes: 0 }.encode(object, 0)
+    Encoder { bytes: 0, is_key: false }.encode(object, 0)
 }
 
 /// What reading `object` back with no type would give.
@@ -32,7 +33,20 @@ pub fn decode_job<'py>(py: Python<'py>, encoded: &[u8]) -> PyResult<Bound<'py, P
     to_python(py, reply::decode_job(encoded).map_err(exception)?)
 }
 
+/// A map's key. It is encoded with marks on its sets, times and decimals.
+#[pyclass(frozen)]
+pub struct Key(Py<PyAny>);
+
+#[pymethods]
+impl Key {
+    #[new]
+    fn new(key: Py<PyAny>) -> Self {
+        Self(key)
+    }
+}
+
 struct Encoder {
+    is_key: bool,
     /// A lower bound on the size of the encoded value.
     bytes: usize,
 }
@@ -66,9 +80,12 @@ impl Encoder {
             self.entries(dict, depth + 1)?
         } else if let Ok(reference) = object.cast::<Reference>() {
             reference.get().handle.to_dynamic()
+        } else if let Ok(key) = object.cast::<Key>() {
+            Self { is_key: true, ..*self }.encode(key.get().0.bind(object.py()), depth)?
         } else {
             let simplify = SIMPLIFY.import(object.py(), "tessel._values", "simplify")?;
-            self.encode(&simplify.call1((object,))?, depth + 1)?
+            let simple = self.encode(&simplify.call1((object,))?, depth + 1)?;
+            if self.is_key { marked(object, simple)? } else { simple }
         })
     }
 
@@ -89,6 +106,19 @@ impl Encoder {
             false => Ok(()),
         }
     }
+}
+
+/// Adds the mark that `object` has as a part of a key, if any, to its `simple` form.
+fn marked(object: &Bound<PyAny>, simple: Dynamic) -> PyResult<Dynamic> {
+    static MARK_OF: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let mark = MARK_OF.import(object.py(), "tessel._values", "mark_of")?.call1((object,))?;
+    let (mark, rest) = match (mark.extract::<Option<String>>()?.as_deref(), simple) {
+        (Some("set"), Dynamic::Array(items)) => (Mark::Set, items),
+        (Some("time"), text) => (Mark::Time, vec![text]),
+        (Some("decimal"), text) => (Mark::Decimal, vec![text]),
+        (_, simple) => return Ok(simple),
+    };
+    Ok([mark.to_dynamic()].into_iter().chain(rest).collect())
 }
 
 fn integer(object: &Bound<PyAny>) -> PyResult<Dynamic> {

@@ -63,6 +63,11 @@ def codec_for(kind: type) -> Codec | None:
         return codec
 
 
+def mark_of_codec(kind: type) -> str | None:
+    """Whether this class is stored as the text of a time or a decimal."""
+    return {_ISO: "time", _DECIMAL: "decimal", None: None}.get(codec_for(kind))
+
+
 def _from_iso(kind: Any, text: str) -> Any:
     """Other languages write `Z`, and any number of decimals. Python 3.10 reads neither."""
     import re
@@ -90,11 +95,12 @@ def _from_uuid(kind: Any, stored: bytes | str) -> Any:
 
 
 _ISO = Codec(lambda value: value.isoformat(), _from_iso)
+_DECIMAL = Codec(str, _from_decimal)
 _STANDARD = {
     ("datetime", "date"): _ISO,
     ("datetime", "time"): _ISO,
     ("datetime", "timedelta"): Codec(_to_duration, _from_duration),
-    ("decimal", "Decimal"): Codec(str, _from_decimal),
+    ("decimal", "Decimal"): _DECIMAL,
     ("uuid", "UUID"): Codec(lambda value: value.bytes, _from_uuid),
 }
 _registered: dict[type, Codec] = {}

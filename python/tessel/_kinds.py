@@ -10,6 +10,7 @@ from . import _native
 from ._errors import Misuse
 from ._handle import Handle
 from ._jobs import Lease, Target, TTimer, TWorkQueue
+from ._native import Key
 from ._running import in_body
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
@@ -251,7 +252,7 @@ class TMap(Handle, Generic[K, T]):
     """Millions of entries. Transactions conflict, and wake each other, only over the same key.
 
     A key is any value. Two are the same if they are stored alike, whatever the order of their
-    dicts' entries or their fields. So 1 is not 1.0 or True.
+    dicts, sets or fields. Equal numbers, instants and decimals are the same, but 1 is not True.
     """
 
     __slots__ = ()
@@ -267,29 +268,29 @@ class TMap(Handle, Generic[K, T]):
     @operation_with_default
     def get(self, tx: Attempt, key: K, default: Any = None) -> T:
         """The value for `key`, or else `default`."""
-        return tx._ask(self, "get", key, then=self._or(default))
+        return tx._ask(self, "get", Key(key), then=self._or(default))
 
     @operation
     def contains(self, tx: Attempt, key: K) -> bool:
         """Whether it has `key`."""
-        return tx._ask(self, "get", key, then=bool)
+        return tx._ask(self, "get", Key(key), then=bool)
 
     @operation
     def wait_for(self, tx: Attempt, key: K) -> T:
         """The value for `key`, or retries if there is none."""
-        return tx._ask(self, "wait_for", key, then=lambda value: revive(value, self._type(1)))
+        return tx._ask(self, "wait_for", Key(key), then=lambda value: revive(value, self._type(1)))
 
     @operation
     def insert(self, tx: Attempt, key: K, value: T) -> T | None:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
         check_unions(key, self._type(0))
         check_unions(value, self._type(1))
-        return tx._ask(self, "insert", key, value, then=self._or(None))
+        return tx._ask(self, "insert", Key(key), value, then=self._or(None))
 
     @operation_with_default
     def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
-        return tx._ask(self, "remove", key, then=self._or(default))
+        return tx._ask(self, "remove", Key(key), then=self._or(default))
 
     @operation
     def len(self, tx: Attempt) -> int:

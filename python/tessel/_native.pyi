@@ -68,6 +68,9 @@ class Delay:
     def __init__(self, seconds: float) -> None: ...
     def is_over(self, tx: Tx) -> bool: ...
 
+class Key:
+    def __init__(self, key: Any) -> None: ...
+
 class Reference:
     id: str
     host: int

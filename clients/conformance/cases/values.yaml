@@ -90,6 +90,42 @@
         - [map.get, $m, { z: 2, bay: 3, aisle: 1 }]
       gives: [[1], [2], [3], [4], [5], [6], [7], [8], [9], [10]]
 
+- case: a number is one key, whatever its type
+  steps:
+    - tx: [name.register, ~/m, [let, m, [new.map]]]
+    - tx: [do, [map.insert, $m, [list, [float, "-0"], 5], 1], [map.insert, $m, [float, "2"], 2], [map.insert, $m, 1152921504606846976, 3], [map.insert, $m, [float, "NaN"], 4]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - by: second
+      tx: [list, [map.get, $m, [list, 0, 5]], [map.get, $m, 2], [map.get, $m, [float, "1152921504606846976"]], [map.get, $m, [float, "NaN"]], [map.get, $m, 2.5]]
+      gives: [[1], [2], [3], [4], []]
+
+- case: a set is one key, in any order
+  except: { go: it has no sets, typescript: it refuses a Set }
+  steps:
+    - tx: [do, [name.register, ~/m, [let, m, [new.map]]], [map.insert, $m, [set, 2, 10, -1], 1], [map.insert, $m, { stops: [set, aa, b] }, 2]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - by: second
+      tx: [list, [map.get, $m, [set, -1, 10, 2]], [map.get, $m, { stops: [set, b, aa] }], [map.get, $m, [list, 2, 10, -1]]]
+      gives: [[1], [2], [1]]
+
+- case: an instant is one key, in any zone, and is listed in UTC
+  except: { typescript: it refuses a Date }
+  steps:
+    - tx: [do, [name.register, ~/m, [let, m, [new.map]]], [map.insert, $m, [instant, "2032-03-01T00:30:00.500+01:00"], 1]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - by: second
+      tx: [list, [map.get, $m, [instant, "2032-02-29T23:30:00.500+00:00"]], [map.get, $m, "2032-02-29T23:30:00.500Z"], [map.entries, $m]]
+      gives: [[1], [1], [["2032-02-29T23:30:00.500Z", 1]]]
+
+- case: a decimal is one key, with any trailing zeros
+  except: { typescript: it has no decimals }
+  steps:
+    - tx: [do, [name.register, ~/m, [let, m, [new.map]]], [map.insert, $m, [decimal, "19.90"], 1], [map.insert, $m, [decimal, "1E+3"], 2]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - by: second
+      tx: [list, [map.get, $m, [decimal, "19.900"]], [map.get, $m, [decimal, "1000.0"]], [map.get, $m, "19.9"], [map.get, $m, "19.90"]]
+      gives: [[1], [2], [1], []]
+
 - case: an export is imported in another language
   steps:
     - tx: [let, x, [new.var, shared]]

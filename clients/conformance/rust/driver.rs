@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
+use tessel::binding::Mark;
 use tessel::{
     Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, Tessel, Tx,
     binding,
@@ -149,6 +150,11 @@ impl<'a> Place<'a> {
             }
             "int" => serde_json::from_str(&args.text()?)?,
             "bytes" => hex::decode(args.text()?)?.into(),
+            "float" => args.text()?.parse::<f64>()?.into(),
+            // This driver's values have no types, so it marks them as a client of the ABI does.
+            "set" => marked(Mark::Set, values),
+            "instant" => marked(Mark::Time, values),
+            "decimal" => marked(Mark::Decimal, values),
             "get" => driver(|it| it.variables[values[0].as_str().unwrap()].0.clone()),
             "let" => {
                 let (name, held) = (args.text()?, holds_in(&values[1]));
@@ -255,6 +261,10 @@ fn describe(abort: Abort) -> (String, String) {
         Err(error) => error.downcast().unwrap_or_else(Fault::from),
     };
     (fault.kind.name(), fault.message)
+}
+
+fn marked(mark: Mark, rest: Vec<Dynamic>) -> Dynamic {
+    [mark.to_dynamic()].into_iter().chain(rest).collect()
 }
 
 fn render(value: &Dynamic) -> Json {

@@ -71,6 +71,7 @@ const functions: Table = {
     return isRecord ? Object.fromEntries(entries) : new Map(entries);
   },
   int: (_, text) => BigInt(text),
+  float: (_, text) => Number(text),
   bytes: (_, text) => Buffer.from(text, "hex"),
   cyclic: (_, value: unknown[] = []) => (value.push(value), value),
   unstorable: () => console.log,

@@ -10,7 +10,8 @@ pub use tessel_node::LivenessLock;
 use tessel_wire::{Key, Value};
 
 use crate::handle::EXTENSION;
-use crate::kinds::index_of;
+pub use crate::key::Mark;
+use crate::key::index_of;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};

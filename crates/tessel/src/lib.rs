@@ -121,6 +121,7 @@ mod delay;
 mod error;
 mod export;
 mod handle;
+mod key;
 mod kinds;
 mod link;
 mod names;

@@ -7,7 +7,7 @@
 use futures_util::future::join_all;
 use tessel_wire::{HostId, VarId};
 
-use crate::kinds::index_of;
+use crate::key::index_of;
 use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TMap, Tessel, Tx};
 
 const NAME_BYTES: usize = 1024;

@@ -145,6 +145,9 @@ func (p place) functions() map[string]any {
 			return strconv.ParseUint(text, 10, 64)
 		},
 		"bytes":      hex.DecodeString,
+		"float":      func(text string) (float64, error) { return strconv.ParseFloat(text, 64) },
+		"instant":    func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) },
+		"decimal":    func(text string) Decimal { return Decimal{text} },
 		"cyclic":     func() any { value := []any{nil}; value[0] = value; return value },
 		"unstorable": func() any { return main },
 		"get":        func(name string) any { value, _ := variables.Load(name); return value },
@@ -388,6 +391,11 @@ func describe(err error) (kind, message string) {
 	}
 	return "Unknown", err.Error()
 }
+
+// A Decimal stands in for that of any library.
+type Decimal struct{ text string }
+
+func (d Decimal) MarshalText() ([]byte, error) { return []byte(d.text), nil }
 
 func main() {
 	input := json.NewDecoder(bufio.NewReader(os.Stdin))

@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_wire::{ClusterId, HostId, Key, Shape, Value};
-use twox_hash::XxHash64;
+use tessel_wire::{Key, Shape, Value};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Dynamic, Id, Kind, Result, Tessel, Tx, readdress};
+use crate::key::{Place, Places};
+use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx};
 
 /// The index of the counter of keys that have been added or removed. It is the table's head.
 const TURNOVER: u64 = 0;
@@ -27,9 +27,8 @@ const REMOVALS: u64 = 1;
 ///
 /// Transactions conflict only if they use the same key, and a transaction that parks on a missing
 /// key is not woken by changes to other keys. Two keys are the same if they are encoded alike,
-/// whatever the order of their fields or of the entries in their maps. A set is encoded as a
-/// sequence, so a key may hold a `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen
-/// bytes for about a minute.
+/// whatever the types of their numbers, and the order of their fields, maps and sets. A removed key
+/// keeps a few dozen bytes for about a minute.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]
@@ -128,66 +127,36 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
         })
     }
 
+    pub(super) async fn has(&self, tx: &Tx, key: &impl Serialize) -> Attempt<bool> {
+        Ok(self.slot(tx, key).await?.value.is_some())
+    }
+
     async fn slot(&self, tx: &Tx, key: &impl Serialize) -> Attempt<Slot<V>> {
-        let (id, given) = (tx.admit(self)?, tx.encode(key)?);
-        let canonical = canonical_key(tx, &given, id)?;
-        let cell_of = |key: &Value| id.var.at(index_of(key.clone()));
+        let id = tx.admit(self)?;
+        let Places { canonical, earlier, .. } = Places::of(tx, key, id)?;
+        let cell_of = |place: &Place| id.var.at(place.index);
         let cell = cell_of(&canonical);
-        if canonical == given {
-            return self.slot_in(tx, cell, &tx.core.read(cell).await?, &canonical);
+        if earlier.is_empty() {
+            return self.slot_in(tx, cell, &tx.core.read(cell).await?, canonical);
         }
-        // Earlier versions stored a key as it was given. Such an entry stays where it is.
-        let old_cell = cell_of(&given);
-        let stored = tx.core.read_many(&[cell, old_cell]).await?;
-        match self.slot_in(tx, old_cell, &stored[1], &given)? {
-            old if old.value.is_some() => Ok(old),
-            _ => self.slot_in(tx, cell, &stored[0], &canonical),
-        }
-    }
-
-    fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, key: &Value) -> Attempt<Slot<V>> {
-        let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, stored)?;
-        let at = others.iter().position(|(other, _)| tx.encode(other).is_ok_and(|it| it == *key));
-        let value = at.map(|at| others.remove(at).1);
-        Ok(Slot { cell, key: tx.decode(key, self.id())?, value, others })
-    }
-}
-
-/// The one encoding of every key that equals `given`, which is a key of the map `id`.
-pub(super) fn canonical_key(tx: &Tx, given: &Value, id: Id) -> Result<Value> {
-    let mut key: Dynamic = tx.decode(given, id)?;
-    make_canonical(tx, &mut key)?;
-    tx.encode(&key)
-}
-
-/// Gives equal keys one encoding: it sorts the entries of each map, and drops the sign of a zero.
-fn make_canonical(tx: &Tx, key: &mut Dynamic) -> Result<()> {
-    match key {
-        Dynamic::F32(number) if *number == 0.0 => *number = 0.0,
-        Dynamic::F64(number) if *number == 0.0 => *number = 0.0,
-        Dynamic::Array(items) => items.iter_mut().try_for_each(|item| make_canonical(tx, item))?,
-        Dynamic::Map(entries) => {
-            let mut sorted = Vec::with_capacity(entries.len());
-            for (mut name, mut value) in entries.drain(..) {
-                make_canonical(tx, &mut name)?;
-                make_canonical(tx, &mut value)?;
-                sorted.push((without_addresses(tx.encode(&name)?), (name, value)));
+        let cells: Vec<_> = earlier.iter().map(cell_of).chain([cell]).collect();
+        let stored = tx.core.read_many(&cells).await?;
+        for (place, stored) in earlier.into_iter().zip(&stored) {
+            let slot = self.slot_in(tx, cell_of(&place), stored, place)?;
+            if slot.value.is_some() {
+                return Ok(slot);
             }
-            sorted.sort_by(|(a, _), (b, _)| a.bytes().cmp(b.bytes()));
-            entries.extend(sorted.into_iter().map(|(_, entry)| entry));
         }
-        _ => {}
+        self.slot_in(tx, cell, &stored[cells.len() - 1], canonical)
     }
-    Ok(())
-}
 
-pub(crate) fn index_of(key: Value) -> u64 {
-    XxHash64::oneshot(0, without_addresses(key).bytes()).max(Shape::TABLE_COUNTERS)
-}
-
-/// Restoring a backup changes the cluster and host of a handle, so a key's hash and order ignore them.
-fn without_addresses(key: Value) -> Value {
-    readdress(key, ClusterId(0), |_| HostId(0))
+    fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, place: Place) -> Attempt<Slot<V>> {
+        let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, stored)?;
+        let at = others.iter().position(|(other, _)| place.matches(tx, other));
+        // An entry keeps the key that it was made with, so 2.0 does not replace 2.
+        let (key, value) = at.map(|at| others.remove(at)).unzip();
+        Ok(Slot { cell, key: key.unwrap_or(place.key), value, others })
+    }
 }
 
 impl<K, V: DeserializeOwned> TMap<K, V> {

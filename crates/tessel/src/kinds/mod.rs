@@ -19,7 +19,6 @@ pub use bag::TBag;
 pub use bounded_bag::TBoundedBag;
 pub use chan::TChan;
 pub use counter::TCounter;
-pub(crate) use map::index_of;
 pub use map::{AsKey, Cursor, TMap};
 pub use mvar::TMVar;
 pub use queue::TQueue;

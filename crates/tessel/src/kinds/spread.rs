@@ -17,8 +17,9 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, HostId, Shape, VarId};
 
 use super::counter::starting_at;
-use super::map::{AsKey, Cursor, Page, canonical_key, index_of};
+use super::map::{AsKey, Cursor, Page};
 use crate::handle::typed_handle;
+use crate::key::Places;
 use crate::{
     AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap, TVar,
     Tessel, Tx, value,
@@ -94,9 +95,12 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     }
 
     async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
-        let index = index_of(canonical_key(tx, &tx.encode(key)?, self.id())?);
+        let places = Places::of(tx, key, self.id())?;
         let parts = tx.parts_of(&self.any).await?;
-        Ok(self.any.part(parts[place_of(index, parts.len())]).cast()?)
+        let part = |index| self.any.part(parts[place_of(index, parts.len())]).cast::<TMap<K, V>>();
+        let (canonical, earlier) = (part(places.canonical.index)?, part(places.earlier_spread)?);
+        let is_earlier = earlier != canonical && earlier.has(tx, key).await?;
+        Ok(if is_earlier { earlier } else { canonical })
     }
 }
 

@@ -6,6 +6,7 @@ mod contention;
 mod conveniences;
 mod errors;
 mod faults;
+mod keys;
 mod kinds;
 mod mistakes;
 mod models;

@@ -3,6 +3,7 @@ package tessel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessel.TesselException.Kind.BAD_VALUE;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
@@ -24,7 +25,11 @@ final class Encoder {
   /** A handle as values store it. It does not keep the variable alive. */
   record Packed(byte[] bytes) {}
 
+  /** A map's key. It is encoded with marks on its sets, times and decimals. See docs/abi.md. */
+  record Key(Object value) {}
+
   private final Packer packer = new Packer();
+  private boolean isInKey;
 
   private Encoder() {}
 
@@ -48,6 +53,11 @@ final class Encoder {
       case String text -> string(text);
       case Handle handle -> value(handle.packed(), depth);
       case Packed(byte[] bytes) -> packer.handle(bytes);
+      case Key(Object key) -> {
+        isInKey = true;
+        value(key, depth);
+        isInKey = false;
+      }
       case Boolean truth -> packer.bool(truth);
       case Integer _, Short _, Byte _ -> packer.signed(((Number) value).longValue());
       case Double _, Float _ -> packer.real(((Number) value).doubleValue());
@@ -58,12 +68,18 @@ final class Encoder {
       case byte[] bytes -> packer.binary(bytes);
       case Enum<?> constant -> string(constant.name());
       case Optional<?> optional -> value(optional.orElse(null), depth + 1);
+      case Set<?> set when isInKey -> marked('s', sorted(set, item -> item, depth + 1), depth + 1);
       case Set<?> set -> items(sorted(set, item -> item, depth + 1), depth + 1);
       case Collection<?> items -> items(items, depth + 1);
       case Map<?, ?> map -> entries(map, depth + 1);
       case Record fields -> fields(fields, depth + 1);
-      case Object _ when Codec.of(value.getClass()) instanceof Codec<?, ?> codec ->
+      case Object _ when Codec.of(value.getClass()) instanceof Codec<?, ?> codec -> {
+        if (isInKey && codec.stored() == String.class) {
+          marked(value instanceof BigDecimal ? 'd' : 't', List.of(codec.toStored(value)), depth);
+        } else {
           value(codec.toStored(value), depth);
+        }
+      }
       default ->
           throw new TesselException(
               BAD_VALUE,
@@ -86,6 +102,12 @@ final class Encoder {
     for (Object item : items) {
       value(item, depth);
     }
+  }
+
+  private void marked(char mark, List<?> items, int depth) {
+    packer.array(1 + items.size());
+    packer.mark(mark);
+    items.forEach(item -> value(item, depth));
   }
 
   private void entries(Map<?, ?> map, int depth) {

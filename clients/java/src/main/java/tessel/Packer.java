@@ -13,6 +13,7 @@ import java.util.Arrays;
  */
 final class Packer {
   static final byte HANDLE_EXTENSION = 84;
+  private static final byte MARK_EXTENSION = 85;
 
   /**
    * This limit is above the native library's exact one. It only stops a value that repeats its
@@ -52,6 +53,10 @@ final class Packer {
 
   void handle(byte[] bytes) {
     start(0xc7, 2 + bytes.length).put((byte) bytes.length).put(HANDLE_EXTENSION).put(bytes);
+  }
+
+  void mark(char letter) {
+    start(0xd4, 2).put(MARK_EXTENSION).put((byte) letter);
   }
 
   void array(int items) {

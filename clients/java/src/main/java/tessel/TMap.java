@@ -14,22 +14,22 @@ public final class TMap<K, V> extends Handle {
 
   /** The value for {@code key}. It is empty if there is none, or if that is null. */
   public Optional<V> get(Tx tx, K key) {
-    return optional(tx, "map.get", this, key);
+    return optional(tx, "map.get", this, new Encoder.Key(key));
   }
 
   /** The value for {@code key}, or retries if there is none. */
   public V waitFor(Tx tx, K key) {
-    return tx.ask(content(1), "map.wait_for", this, key);
+    return tx.ask(content(1), "map.wait_for", this, new Encoder.Key(key));
   }
 
   /** Sets the value for {@code key}, and returns the value that it replaces. */
   public Optional<V> insert(Tx tx, K key, V value) {
-    return optional(tx, "map.insert", this, key, value);
+    return optional(tx, "map.insert", this, new Encoder.Key(key), value);
   }
 
   /** Removes {@code key}, and returns the value that it had. */
   public Optional<V> remove(Tx tx, K key) {
-    return optional(tx, "map.remove", this, key);
+    return optional(tx, "map.remove", this, new Encoder.Key(key));
   }
 
   /** How many entries it has. This conflicts with the adding and removing of any key. */
@@ -44,7 +44,7 @@ public final class TMap<K, V> extends Handle {
 
   /** Whether it has {@code key}. */
   public boolean containsKey(Tx tx, K key) {
-    return !tx.<List<?>>ask(List.class, "map.get", this, key).isEmpty();
+    return !tx.<List<?>>ask(List.class, "map.get", this, new Encoder.Key(key)).isEmpty();
   }
 
   /** Some entries, and where the next page starts. That is null after the last page. */

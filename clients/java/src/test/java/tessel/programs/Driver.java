@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -121,6 +124,10 @@ public final class Driver {
         yield number.bitLength() < Long.SIZE ? (Object) number.longValue() : number;
       }
       case "bytes" -> HexFormat.of().parseHex((String) first);
+      case "set" -> Set.of(args);
+      case "float" -> Double.valueOf((String) first);
+      case "instant" -> OffsetDateTime.parse((String) first);
+      case "decimal" -> new BigDecimal((String) first);
       case "cyclic" -> {
         List<Object> list = new ArrayList<>();
         list.add(list);

@@ -1,0 +1,173 @@
+//! The keys of maps. Equal keys have one *canonical* form, whichever language they come from.
+//!
+//! MessagePack cannot say that an array is a set, or that some text is a time or a decimal. So a
+//! client *marks* those parts of a key, and this module alone decides their order and spelling.
+//! Marks are never stored. `docs/values.md` specifies the form, and `docs/abi.md` the marks.
+
+mod marking;
+mod text;
+
+use serde::Serialize;
+use tessel_wire::{ClusterId, HostId, Shape, Value};
+use twox_hash::XxHash64;
+
+use crate::{Dynamic, Id, Result, Tx, readdress};
+
+/// A marked part is an array that starts with this extension, whose one byte is a [`Mark`].
+const MARK_EXTENSION: i8 = 85;
+
+/// What the rest of a marked array is.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Mark {
+    /// The items of a set.
+    Set = b's',
+    /// The text of an instant, a local time or a time of day.
+    Time = b't',
+    /// The text of a decimal.
+    Decimal = b'd',
+}
+
+impl Mark {
+    /// The first item of an array that has this mark.
+    pub fn to_dynamic(self) -> Dynamic {
+        Dynamic::Ext(MARK_EXTENSION, vec![self as u8])
+    }
+
+    fn of(item: &Dynamic) -> Option<Self> {
+        let (_, data) = item.as_ext().filter(|&(tag, _)| tag == MARK_EXTENSION)?;
+        [Self::Set, Self::Time, Self::Decimal].into_iter().find(|&mark| data == [mark as u8])
+    }
+}
+
+/// The forms in which versions of the library have stored a key, oldest first.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Form {
+    /// As the client encoded it.
+    Given,
+    /// With the entries of its maps sorted, and no sign on a zero.
+    SortedMaps,
+    /// Also with its sets sorted, and one spelling of each time and decimal.
+    Canonical,
+}
+
+/// One form of a key, and the index at which an entry with that form is stored.
+pub(crate) struct Place {
+    pub index: u64,
+    pub key: Dynamic,
+}
+
+/// Everywhere that a key's entry may be.
+pub(crate) struct Places {
+    /// Where a new entry goes.
+    pub canonical: Place,
+    /// Where earlier versions put the entry, oldest first. An entry that is there stays there.
+    pub earlier: Vec<Place>,
+    /// The index by which earlier versions chose the part of a spread map.
+    pub earlier_spread: u64,
+}
+
+impl Places {
+    /// The places of `key` in the map `id`.
+    pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
+        let marked: Dynamic = tx.decode(&tx.encode(&marking::Marked(key))?, id)?;
+        let place = |form| -> Result<Place> {
+            let key = in_form(tx, &marked, form)?;
+            Ok(Place { index: index_of(compared_as(tx, &key, form)?), key })
+        };
+        let canonical = place(Form::Canonical)?;
+        let mut earlier = vec![place(Form::Given)?, place(Form::SortedMaps)?];
+        let earlier_spread = earlier[1].index;
+        earlier.dedup_by_key(|place| place.index);
+        earlier.retain(|place| place.index != canonical.index);
+        Ok(Self { canonical, earlier, earlier_spread })
+    }
+}
+
+impl Place {
+    /// Whether an entry that is stored with the key `stored` is this key's.
+    pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
+        let encoded = |key| compared_as(tx, key, Form::Canonical).ok();
+        encoded(stored) == encoded(&self.key)
+    }
+}
+
+/// A marked key as `form` stores it.
+fn in_form(tx: &Tx, key: &Dynamic, form: Form) -> Result<Dynamic> {
+    let all = |items: &[Dynamic]| -> Result<Vec<_>> {
+        items.iter().map(|item| in_form(tx, item, form)).collect()
+    };
+    let is_canonical = form == Form::Canonical;
+    Ok(match key {
+        Dynamic::F32(number) if *number == 0.0 && form > Form::Given => Dynamic::F32(0.0),
+        Dynamic::F64(number) if *number == 0.0 && form > Form::Given => Dynamic::F64(0.0),
+        Dynamic::Array(items) => match (items.first().and_then(Mark::of), &items[..]) {
+            (Some(Mark::Set), [_, items @ ..]) if is_canonical => {
+                sorted(all(items)?, |item| compared_as(tx, item, form))?.into()
+            }
+            (Some(Mark::Set), [_, items @ ..]) => all(items)?.into(),
+            (Some(mark), [_, given]) => {
+                let respell = if matches!(mark, Mark::Time) { text::time } else { text::decimal };
+                let text = given.as_str().filter(|_| is_canonical).and_then(respell);
+                text.map_or_else(|| given.clone(), Dynamic::from)
+            }
+            _ => all(items)?.into(),
+        },
+        Dynamic::Map(entries) => {
+            let entry = |(name, it): &_| Ok((in_form(tx, name, form)?, in_form(tx, it, form)?));
+            let entries = entries.iter().map(entry).collect::<Result<Vec<_>>>()?;
+            Dynamic::Map(match form {
+                Form::Given => entries,
+                _ => sorted(entries, |(name, _)| compared_as(tx, name, form))?,
+            })
+        }
+        other => other.clone(),
+    })
+}
+
+fn sorted<T>(items: Vec<T>, encode: impl Fn(&T) -> Result<Value>) -> Result<Vec<T>> {
+    let keyed = items.into_iter().map(|item| Ok((without_addresses(encode(&item)?), item)));
+    let mut keyed = keyed.collect::<Result<Vec<_>>>()?;
+    keyed.sort_by(|(a, _), (b, _)| a.bytes().cmp(b.bytes()));
+    Ok(keyed.into_iter().map(|(_, item)| item).collect())
+}
+
+/// The bytes by which `form` hashes, sorts and compares a stored key.
+fn compared_as(tx: &Tx, key: &Dynamic, form: Form) -> Result<Value> {
+    match form {
+        Form::Canonical => tx.encode(&with_plain_numbers(key)),
+        _ => tx.encode(key),
+    }
+}
+
+/// Gives equal numbers one type, since TypeScript cannot tell 2.0 from 2, and only Rust writes
+/// floats of 32 bits.
+fn with_plain_numbers(key: &Dynamic) -> Dynamic {
+    match key {
+        Dynamic::F32(number) => plain_number((*number).into()),
+        Dynamic::F64(number) => plain_number(*number),
+        Dynamic::Array(items) => items.iter().map(with_plain_numbers).collect(),
+        Dynamic::Map(entries) => {
+            let entry = |(name, it): &_| (with_plain_numbers(name), with_plain_numbers(it));
+            Dynamic::Map(entries.iter().map(entry).collect())
+        }
+        other => other.clone(),
+    }
+}
+
+fn plain_number(number: f64) -> Dynamic {
+    let whole = (number.fract() == 0.0).then_some(number as i128);
+    let unsigned = whole.and_then(|it| u64::try_from(it).ok()).map(Dynamic::from);
+    let signed = whole.and_then(|it| i64::try_from(it).ok()).map(Dynamic::from);
+    let float = if number.is_nan() { f64::from_bits(0x7ff8 << 48) } else { number };
+    unsigned.or(signed).unwrap_or(float.into())
+}
+
+pub(crate) fn index_of(key: Value) -> u64 {
+    XxHash64::oneshot(0, without_addresses(key).bytes()).max(Shape::TABLE_COUNTERS)
+}
+
+/// Restoring a backup changes the cluster and host of a handle, so a key's hash and order ignore them.
+fn without_addresses(key: Value) -> Value {
+    readdress(key, ClusterId(0), |_| HostId(0))
+}

@@ -1,0 +1,98 @@
+//! Equal keys of a map find one entry, and the entries that earlier versions stored are still found.
+
+use std::collections::{BTreeSet, HashSet};
+
+use serde::Serialize;
+use tessel::{AnyHandle, Dynamic, TMap, TSpreadMap, TVar, Tessel, Tx};
+
+use crate::support::*;
+
+/// Whether an entry that is inserted with `first` is the one that `second` replaces.
+async fn are_one<A: Serialize, B: Serialize>(tessel: &Tessel, first: A, second: B) -> bool {
+    let body = async |tx: &Tx| {
+        let map = tx.tmap::<A, u8>()?;
+        map.insert(tx, &first, 1).await?;
+        let map: TMap<B, u8> = map.erase().cast()?;
+        Ok(map.insert(tx, &second, 2).await?.is_some())
+    };
+    tessel.atomically(body).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_set_is_one_key_in_any_order_and_a_list_is_not() {
+    #[derive(Serialize)]
+    enum Route<S> {
+        Through { stops: Option<Box<(u8, S)>> },
+    }
+    let (tessel, _folder) = alone().await;
+    let words = || (0..30).map(|number| format!("{number}"));
+    let (hashed, sorted) = (|| HashSet::<_>::from_iter(words()), BTreeSet::from_iter(words()));
+    assert!(are_one(&tessel, hashed(), hashed()).await);
+    assert!(are_one(&tessel, hashed(), &sorted).await);
+    let route = || Route::Through { stops: Some(Box::new((1, vec![hashed()]))) };
+    assert!(are_one(&tessel, route(), route()).await);
+    assert!(!are_one(&tessel, vec![1, 2], vec![2, 1]).await);
+    assert!(
+        !are_one(&tessel, vec![hashed(), HashSet::new()], vec![HashSet::new(), hashed()]).await
+    );
+}
+
+#[tokio::test]
+async fn a_number_is_one_key_whatever_its_type() {
+    let (tessel, _folder) = alone().await;
+    assert!(are_one(&tessel, 0.5_f32, 0.5_f64).await);
+    assert!(are_one(&tessel, -0.0, 0).await);
+    assert!(are_one(&tessel, 2_f64.powi(63), 1_u64 << 63).await);
+    assert!(are_one(&tessel, f64::NAN, -f64::NAN).await);
+    assert!(!are_one(&tessel, 2_f64.powi(64), u64::MAX).await);
+    assert!(!are_one(&tessel, 2_f64.powi(53), (1_u64 << 53) + 1).await);
+    assert!(!are_one(&tessel, 1.5, 1).await && !are_one(&tessel, true, 1).await);
+}
+
+/// Stands in for the crate of this name, whose times are serialized in this way.
+mod chrono {
+    #[derive(serde::Serialize)]
+    #[serde(transparent)]
+    pub struct DateTime(pub &'static str);
+}
+
+#[tokio::test]
+async fn an_instant_is_one_key_in_any_zone_and_text_is_not() {
+    let (tessel, _folder) = alone().await;
+    let (here, utc) = ("2031-01-01T00:30:00+01:00", "2030-12-31T23:30:00Z");
+    assert!(are_one(&tessel, chrono::DateTime(here), chrono::DateTime(utc)).await);
+    assert!(!are_one(&tessel, here, utc).await);
+}
+
+/// Writes an entry where a version that neither sorted sets nor compared numbers would have.
+async fn plant(tessel: &Tessel, map: &AnyHandle, key: &impl Serialize) -> u64 {
+    let bytes = rmp_serde::to_vec_named(key).unwrap();
+    let index = twox_hash::XxHash64::oneshot(0, &bytes);
+    let cell = format!("{}:{index}", map.id()).replace("map", "var").parse().unwrap();
+    let cell: TVar<[(Dynamic, u8); 1]> = tessel.handle(cell).unwrap().cast().unwrap();
+    set(tessel, &cell, [(rmp_serde::from_slice(&bytes).unwrap(), 7)]).await;
+    index
+}
+
+#[tokio::test]
+async fn an_entry_that_an_earlier_version_stored_is_found_in_any_part_of_a_spread_map() {
+    type Key = (BTreeSet<String>, f32);
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let tessel = cluster.worker(0).await;
+    let spread: TSpreadMap<Key, u8> = tessel.spread_map().await.unwrap();
+    let parts = format!("var:{}", spread.id().variable()).parse().unwrap();
+    let parts: Vec<AnyHandle> = get(&tessel, &tessel.handle(parts).unwrap().cast().unwrap()).await;
+    let plain: TMap<Key, u8> = tessel.tmap().await.unwrap();
+    for number in 0..12_u8 {
+        let key: Key = (["aa".into(), "b".into()].into(), number.into());
+        let index = plant(&tessel, &plain.clone().erase(), &key).await;
+        let place = (u128::from(index) * parts.len() as u128) >> 64;
+        plant(&tessel, &parts[place as usize], &key).await;
+        let replace = async |tx: &Tx| {
+            Ok([plain.insert(tx, &key, 8).await?, spread.insert(tx, &key, 8).await?])
+        };
+        assert_eq!(tessel.atomically(replace).await.unwrap(), [Some(7); 2]);
+        assert_eq!(tessel.atomically(replace).await.unwrap(), [Some(8); 2]);
+    }
+}
