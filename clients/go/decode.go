@@ -41,8 +41,7 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 	case err != nil:
 		return err
 	case code == msgpcode.Nil:
-		nilable := kind == reflect.Pointer || kind == reflect.Interface || kind == reflect.Slice || kind == reflect.Map
-		if !nilable && !isHandle(v.Type()) {
+		if !isNilable(v.Type()) {
 			return fmt.Errorf("found nil in place of a %v", v.Type())
 		}
 		v.SetZero()
@@ -223,8 +222,13 @@ func asKey(v reflect.Value) reflect.Value {
 	return array
 }
 
-// decodeStruct leaves zero the fields that are not stored. It skips the stored fields that the
-// struct lacks, unless the struct has a place for them.
+// isNilable reports whether a type has a value that stands for nothing.
+func isNilable(t reflect.Type) bool {
+	kind := t.Kind()
+	return kind == reflect.Pointer || kind == reflect.Interface || kind == reflect.Slice || kind == reflect.Map || isHandle(t)
+}
+
+// decodeStruct skips the stored fields that the struct lacks, unless it has a place for them.
 func (e *exchange) decodeStruct(v reflect.Value) error {
 	if err := checkFields(v.Type()); err != nil {
 		return err
@@ -232,12 +236,14 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	count, err := e.decoder.DecodeMapLen()
 	fields := fieldsOf(v.Type())
 	unknown := unknownFields(v)
-	for ; count > 0 && err == nil; count-- {
+	found := make([]bool, len(fields))
+	for left := count; left > 0 && err == nil; left-- {
 		var name string
 		if name, err = e.decoder.DecodeString(); err != nil {
 			break
 		}
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
+			found[i] = true
 			err = e.decodeValue(v.FieldByIndex(fields[i].index))
 		} else if unknown.IsValid() {
 			if unknown.IsNil() {
@@ -248,7 +254,19 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			err = e.decoder.Skip()
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if isOpaque(v.Type()) || count > 0 && len(fields) > 0 && !unknown.IsValid() && !slices.Contains(found, true) {
+		return fmt.Errorf("found a map with no field of a %v; give each its stored name in a `tessel` tag", v.Type())
+	}
+	// A zero in place of a field that is not stored would pass for one that was.
+	for i, f := range fields {
+		if !found[i] && !isNilable(v.FieldByIndex(f.index).Type()) {
+			return fmt.Errorf("found no field %s of a %v; give it its stored name in a `tessel` tag, or make it a pointer if it may be absent", f.name, v.Type())
+		}
+	}
+	return nil
 }
 
 func isArray(code byte) bool {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -18,6 +19,7 @@ import (
 
 const (
 	handleExtension = 84
+	markExtension   = 85
 	// A map[string]any with this tag keeps the stored fields that its struct does not have.
 	unknownTag = "*"
 	// These two limits are above the native library's exact ones. They only stop a value that contains
@@ -31,6 +33,9 @@ type field struct {
 	name  string
 	index []int
 }
+
+// A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
+type mapKey struct{ key any }
 
 // A span is a [time.Duration] as every language stores it. Nanos is never negative.
 type span struct {
@@ -79,7 +84,7 @@ func checkFields(t reflect.Type) error {
 		flaw, _ := known.(error)
 		return flaw
 	}
-	var flaw error
+	flaw := checkEmbedded(t)
 	seen := map[string]bool{}
 	for _, f := range fieldsOf(t) {
 		if seen[f.name] {
@@ -91,18 +96,67 @@ func checkFields(t reflect.Type) error {
 	return flaw
 }
 
+// checkEmbedded fails if a struct embeds one whose content is not in the fields that would be stored.
+func checkEmbedded(t reflect.Type) error {
+	for _, f := range embeddedIn(t) {
+		isStruct := f.Type.Kind() == reflect.Struct && !isHandle(f.Type)
+		switch {
+		case f.Tag.Get("tessel") != "" && f.IsExported():
+		case isStruct && f.Tag.Get("tessel") == "" && !isMarshaler(f.Type) && !isOpaque(f.Type):
+			if err := checkEmbedded(f.Type); err != nil {
+				return err
+			}
+		case isStruct || !f.IsExported():
+			return fmt.Errorf("a %v would lose the %v that it embeds; give that field an exported name", t, f.Type)
+		}
+	}
+	return nil
+}
+
+// embeddedIn lists the embedded fields of a struct, except those that are not meant to be stored.
+func embeddedIn(t reflect.Type) (embedded []reflect.StructField) {
+	for i := range t.NumField() {
+		f := t.Field(i)
+		if f.Anonymous && f.Tag.Get("tessel") != "-" && f.Type.PkgPath() != "sync" && f.Type.Size() > 0 {
+			embedded = append(embedded, f)
+		}
+	}
+	return embedded
+}
+
+func isMarshaler(t reflect.Type) bool {
+	marshaler := reflect.TypeFor[encoding.TextMarshaler]()
+	return t.Implements(marshaler) || reflect.PointerTo(t).Implements(marshaler)
+}
+
+// isOpaque reports whether a struct has fields, and exports none of them.
+func isOpaque(t reflect.Type) bool {
+	return t.NumField() > 0 && len(fieldsOf(t)) == 0
+}
+
 // checkText fails if a struct's text is only that of a field which it embeds, as when the method is
 // promoted from a time.Time, and so would leave out the struct's other fields.
 func checkText(v reflect.Value, text []byte) error {
-	for i := range v.NumField() {
-		if f := v.Type().Field(i); f.Anonymous && f.IsExported() {
-			inner, ok := v.Field(i).Addr().Interface().(encoding.TextMarshaler)
-			isOther := func(other field) bool { return other.index[0] != i }
-			if ok && slices.ContainsFunc(fieldsOf(v.Type()), isOther) {
-				if own, _ := inner.MarshalText(); bytes.Equal(own, text) {
-					return fmt.Errorf("a %v would be stored as its %s alone; give that field a name", v.Type(), f.Name)
-				}
-			}
+	embedded := embeddedIn(v.Type())
+	for _, f := range embedded {
+		// This gives access to the field even if its type is not exported.
+		inner := reflect.NewAt(f.Type, v.Field(f.Index[0]).Addr().UnsafePointer())
+		if kind := f.Type.Kind(); kind == reflect.Pointer || kind == reflect.Interface {
+			inner = inner.Elem()
+		}
+		marshaler, ok := inner.Interface().(encoding.TextMarshaler)
+		if !ok || inner.IsNil() {
+			continue
+		}
+		if own, _ := marshaler.MarshalText(); !bytes.Equal(own, text) {
+			continue
+		}
+		isOther := func(other field) bool { return other.index[0] != f.Index[0] }
+		if len(embedded) > 1 || slices.ContainsFunc(fieldsOf(v.Type()), isOther) {
+			return fmt.Errorf("a %v would be stored as its %s alone; give that field a name", v.Type(), f.Name)
+		}
+		if inner.Kind() == reflect.Pointer && inner.Elem().Kind() == reflect.Struct {
+			return checkText(inner.Elem(), text)
 		}
 	}
 	return nil
@@ -131,6 +185,10 @@ func (e *exchange) encode(value any) error {
 		return e.encodeHandle(value)
 	case packed:
 		return e.encodePacked(&value)
+	case mapKey:
+		e.isInKey = true
+		defer func() { e.isInKey = false }()
+		return e.encodeValue(reflect.ValueOf(value.key), 0)
 	}
 	return e.encodeValue(reflect.ValueOf(value), 0)
 }
@@ -224,13 +282,16 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrBadValue, err)
 		}
+		if e.isInKey {
+			e.encodeMark(v)
+		}
 		return e.encodeText(string(text))
 	}
 	if err := checkFields(v.Type()); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, err)
 	}
 	fields := fieldsOf(v.Type())
-	if len(fields) == 0 && v.NumField() > 0 {
+	if isOpaque(v.Type()) {
 		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
 	}
 	if unknown := unknownFields(v); unknown.IsValid() {
@@ -251,6 +312,19 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		}
 	}
 	return nil
+}
+
+// encodeMark starts a marked array, if the struct whose text will follow is a time or a decimal.
+func (e *exchange) encodeMark(v reflect.Value) {
+	mark := byte('t')
+	if strings.HasSuffix(v.Type().Name(), "Decimal") {
+		mark = 'd'
+	} else if _, isTime := v.Interface().(interface{ UTC() time.Time }); !isTime {
+		return
+	}
+	e.encoder.EncodeArrayLen(2)
+	e.encoder.EncodeExtHeader(markExtension, 1)
+	e.request.WriteByte(mark)
 }
 
 // encodeHandle stores the zero handle as nil.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/netip"
 	"reflect"
 	"runtime"
 	"testing"
@@ -144,6 +145,65 @@ func TestAValueThatCannotBeStoredIsAnError(t *testing.T) {
 	loop = &loop
 	for _, value := range []any{loop, "\xff", make(chan int), struct{ hidden int }{}} {
 		expectError(t, errorOf(readAs[any](t, c, value)), ErrBadValue)
+	}
+}
+
+func TestARecordOfAnotherTypeIsNotReadAsZeros(t *testing.T) {
+	type Job struct {
+		Bin   string
+		Count int
+		Note  *string
+	}
+	c := connect(t)
+	for _, err := range []error{
+		errorOf(readAs[Job](t, c, map[string]any{"bin": "A1", "count": 5})),
+		errorOf(readAs[Job](t, c, map[string]any{"Bin": "A1"})),
+		errorOf(readAs[struct{ Bins []string }](t, c, map[string]any{"bins": []string{"A1"}})),
+		errorOf(readAs[time.Time](t, c, map[string]any{})),
+	} {
+		expectError(t, err, ErrWrongType)
+	}
+	if job := must(readAs[Job](t, c, map[string]any{"Bin": "A1", "Count": 5, "New": 1})); job != (Job{"A1", 5, nil}) {
+		t.Errorf("got %+v", job)
+	}
+}
+
+func TestAnEmbeddedFieldIsNeverDropped(t *testing.T) {
+	type Stamp time.Time
+	type Peer struct{ netip.Addr }
+	type placed struct{ time.Time }
+	type base struct{ ID int }
+	type Both struct {
+		time.Time
+		netip.Addr
+	}
+	type Deeper struct {
+		time.Time
+		Peer
+	}
+	type Pointed struct {
+		*time.Time
+		Count int
+	}
+	type Hidden struct {
+		placed
+		Count int
+	}
+	type Opaque struct {
+		Stamp
+		Count int
+	}
+	type Based struct {
+		*base
+		Count int
+	}
+	type Wrapped struct{ Hidden }
+	c, now := connect(t), time.Unix(2e9, 0)
+	for _, value := range []any{Both{}, Deeper{}, Pointed{Time: &now}, Hidden{}, Opaque{}, Based{}, Wrapped{}} {
+		expectError(t, errorOf(readAs[any](t, c, value)), ErrBadValue)
+	}
+	if read := must(readAs[placed](t, c, placed{now})); !read.Equal(now) {
+		t.Errorf("got %v, want %v", read, now)
 	}
 }
 
