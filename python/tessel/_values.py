@@ -13,7 +13,7 @@ import types
 from collections import abc
 
 from . import _native
-from ._codecs import Codec, codec_for
+from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
 from ._typing import Any
@@ -26,8 +26,11 @@ _CONCRETE: dict[Any, type] = {
     **dict.fromkeys((abc.Set, abc.MutableSet), set),
 }
 #: What else a stored value may be, when it was written as one of these types.
-_STORED_AS = {float: int, bytearray: bytes}
+_STORED_AS = {float: int, bytearray: bytes, memoryview: bytes}
+#: A value is not checked against these types, since reading it as one of them changes nothing.
+_UNCHECKED = (bool, int, float, str, bytes, dict, object, type(None))
 _NO_FIT = float("inf")
+_AMBIGUOUS = "as a stored value does not name its class"
 
 
 def simplify(value: Any) -> Any:
@@ -46,7 +49,8 @@ def simplify(value: Any) -> Any:
             raise BadValue(f"{value!r} has no name to be stored by; use an `IntFlag`")
         return value.name
     if isinstance(value, (set, frozenset)):
-        # In order, so that the same set is always the same bytes.
+        # In order, so that the same set is always the same bytes. A map finds the entries of
+        # earlier versions by this order, so it must not change.
         return sorted(value, key=lambda item: repr(_in_order(item)))
     if isinstance(value, (bytearray, memoryview)):
         return bytes(value)
@@ -55,6 +59,12 @@ def simplify(value: Any) -> Any:
         "list, tuple, set, dict, an enum, a dataclass, a pydantic model, a handle, a datetime, "
         "Decimal or UUID, or see `tessel.register_codec`"
     )
+
+
+def mark_of(value: Any) -> str | None:
+    """What a map must be told of this part of a key, to find it by any key that is equal."""
+    is_set = isinstance(value, (set, frozenset)) and not codec_for(type(value))
+    return "set" if is_set else mark_of_codec(type(value))
 
 
 def type_of(value: Any) -> Any:
@@ -71,7 +81,11 @@ def revive(value: Any, hint: Any) -> Any:
     kind, parts = _split(hint)
     if kind is types.UnionType:
         return _revive_union(value, [part for part in parts if part is not type(None)])
-    if not isinstance(kind, type):
+    if kind is _loaded("typing", "Literal"):
+        return next((it for it in parts if _is_stored_as(it, value)), value)
+    if isinstance(kind, str) or hasattr(kind, "__forward_arg__"):
+        raise WrongType(f"the type {kind!r} is only a name; give the class itself")
+    if not isinstance(kind, type) or kind is _loaded("typing", "Any"):
         return value
     if issubclass(kind, Handle):
         return _expect(value, kind).of(*parts)
@@ -80,24 +94,27 @@ def revive(value: Any, hint: Any) -> Any:
     if _is_model(kind):
         return _revive_model(value, kind)
     if _is_dataclass(kind):
-        return _revive_dataclass(value, kind)
+        return _revive_dataclass(value, kind, parts)
     if _is_enum(kind):
         return _revive_enum(value, kind)
-    if kind is dict and parts:
-        items = _expect(value, dict).items()
-        return {revive(key, parts[0]): revive(item, parts[1]) for key, item in items}
+    if issubclass(kind, dict) and (parts or kind is not dict):
+        return _revive_dict(_expect(value, dict), kind, parts)
     if issubclass(kind, _COLLECTIONS):
         return _revive_collection(_expect(value, (list, tuple)), kind, parts)
-    return value
+    return value if kind in _UNCHECKED else _revive_other(value, kind)
 
 
 def check_unions(value: Any, hint: Any) -> Any:
-    """Returns `value`, unless a union in `hint` would keep it from being read back."""
-    if hint is not None and _has_union(hint):
-        try:
-            revive(_native.as_stored(value), hint)
-        except WrongType as error:
-            raise BadValue(f"the value could not be read back: {error}") from None
+    """Returns `value`, unless reading it as `hint` would give another class, or need a guess."""
+    if hint is None or not _has_choice(hint):
+        return value
+    try:
+        stored = _native.as_stored(value)  # This also refuses a value that holds itself.
+        if _has_choice(hint, unions_only=True):
+            revive(stored, hint)
+        _check_classes(value, hint)
+    except WrongType as error:
+        raise BadValue(f"the value could not be read back: {error}") from None
     return value
 
 
@@ -106,20 +123,59 @@ def frozen(value: Any) -> Any:
     return tuple(map(frozen, value)) if isinstance(value, list) else value
 
 
+def _check_classes(value: Any, hint: Any) -> None:
+    """Fails if a record or enum in `value` stands where `hint` would read one of another class."""
+    kind, parts = _split(hint)
+    if value is None or hint is None:
+        return
+    actual = class_of(value)
+    if kind is types.UnionType:
+        members = [it for it in parts if it is not type(None)]
+        if len(members) > 1:
+            members = _best_fits(_native.as_stored(value), members)
+        return _check_classes(value, members[0])
+    if not isinstance(kind, type) or codec_for(kind) or issubclass(kind, Handle):
+        return
+    if _is_named(kind) and _is_named(actual) and _origin(kind) is not _origin(actual):
+        raise WrongType(
+            f"a {actual.__qualname__} would become a {kind.__qualname__}; give `of=` a union that "
+            "has both, or write through `handle.of()`"
+        )
+    for part, part_hint in _parts_of(value, kind, parts):
+        _check_classes(part, part_hint)
+
+
+def _parts_of(value: Any, kind: Any, parts: tuple[Any, ...]) -> abc.Iterable[tuple[Any, Any]]:
+    """Each field, key or item of a value that is yet to be stored, with the type to read it as."""
+    if _is_dataclass(kind) or _is_model(kind):
+        get: Any = dict.get if isinstance(value, dict) else getattr
+        return [(get(value, name, None), hint) for name, hint in _hints(kind, parts).items()]
+    if issubclass(kind, dict) and isinstance(value, dict):
+        hints = _entry_hints(kind, parts)
+        return [it for entry in value.items() for it in zip(entry, hints(entry[0]), strict=True)]
+    if issubclass(kind, _COLLECTIONS) and isinstance(value, _COLLECTIONS):
+        return zip(value, _item_hints(len(value), kind, parts), strict=False)
+    return ()
+
+
+def _best_fits(value: Any, members: list[Any]) -> list[Any]:
+    misfits = [_misfit(value, member) for member in members]
+    if min(misfits) == _NO_FIT:
+        raise WrongType(f"{value!r} is none of {members}")
+    return [it for it, misfit in zip(members, misfits, strict=True) if misfit == min(misfits)]
+
+
 def _revive_union(value: Any, members: list[Any]) -> Any:
     """Reads `value` as the union's best-fitting member. No fit, or a tie, is an error."""
     if len(members) == 1:
         return revive(value, members[0])
-    misfits = [_misfit(value, member) for member in members]
-    best = [it for it, misfit in zip(members, misfits, strict=True) if misfit == min(misfits)]
-    if min(misfits) == _NO_FIT:
-        raise WrongType(f"{value!r} is none of {members}")
+    best = _best_fits(value, members)
     first, *others = (revive(value, member) for member in best)
     if any(
         type(other) is not type(first) or other != first for other in others if other is not first
     ):
         raise WrongType(
-            f"{value!r} could be any of {best}, as a stored value does not name its class; "
+            f"{value!r} could be any of {best}, {_AMBIGUOUS}; "
             'use dataclasses, each with a field such as `kind: Literal["refund"] = "refund"`'
         )
     return first
@@ -131,29 +187,31 @@ def _misfit(value: Any, hint: Any) -> float:
     if kind is types.UnionType:
         return min(_misfit(value, part) for part in parts)
     if kind is _loaded("typing", "Literal"):
-        fits = any(type(it) is type(value) and it == value for it in map(_native.as_stored, parts))
+        fits = any(_is_stored_as(it, value) for it in parts)
     elif not isinstance(kind, type) or kind in (object, _loaded("typing", "Any")):
         fits = True
     elif _is_record(kind) and not codec_for(kind):
-        return _record_misfit(value, kind)
+        return _record_misfit(value, kind, parts)
     elif _is_enum(kind) or _is_model(kind) or codec_for(kind):
         with contextlib.suppress(WrongType):
             return _NO_FIT if revive(value, kind) is None else 0
         fits = False
     elif issubclass(kind, dict) and isinstance(value, dict):
-        pairs = value.items() if len(parts) == 2 else ()
-        return sum(_misfit(key, parts[0]) + _misfit(item, parts[1]) for key, item in pairs)
+        if _is_typed_dict(kind):
+            if not vars(kind)["__required_keys__"] <= value.keys() <= _hints(kind).keys():
+                return _NO_FIT
+        return sum(_misfit(*it) for it in _parts_of(value, kind, parts))
     elif issubclass(kind, _COLLECTIONS) and isinstance(value, (list, tuple)):
         hints = _item_hints(len(value), kind, parts)
         return sum(map(_misfit, value, hints)) if len(hints) == len(value) else _NO_FIT
     else:
-        fits = kind in type(value).__mro__ or type(value) is _STORED_AS.get(kind)
+        fits = kind in type(value).__mro__ or _is_made_from(kind, value)
     return 0 if fits else _NO_FIT
 
 
-def _record_misfit(value: Any, kind: Any) -> float:
+def _record_misfit(value: Any, kind: Any, parts: tuple[Any, ...]) -> float:
     """The names of the fields count for more than their types, which Python does not enforce."""
-    stored, hints, fields = _as_dict(value), _hints(kind), _fields(kind)
+    stored, hints, fields = _as_dict(value), _hints(kind, parts), _fields(kind)
     if stored is None:
         return _NO_FIT
     misfits = {name: _misfit(stored[name], hints.get(name)) for name in fields if name in stored}
@@ -167,20 +225,25 @@ def _record_misfit(value: Any, kind: Any) -> float:
 
 
 @functools.lru_cache(maxsize=1024)
-def _has_union(hint: Any) -> bool:
-    """Whether reading as `hint` may involve a choice between types."""
-    pending, seen = [hint], set()
+def _has_choice(hint: Any, unions_only: bool = False) -> bool:
+    """Whether reading as `hint` may choose a class: a union's member, a record or an enum."""
+    pending, seen = [hint], []
     while pending:
-        kind, parts = _split(pending.pop())
+        if (hint := pending.pop()) in seen:
+            continue
+        seen.append(hint)
+        kind, parts = _split(hint)
         if kind is types.UnionType and len(parts) - (type(None) in parts) > 1:
             return True
-        if isinstance(kind, type) and issubclass(kind, Handle):
-            continue
-        pending.extend(parts)
-        if (_is_dataclass(kind) or hasattr(kind, "_fields")) and kind not in seen:
-            seen.add(kind)
-            with contextlib.suppress(WrongType):  # Reading it will say so.
-                pending.extend(_hints(kind).values())
+        if not isinstance(kind, type):
+            pending.extend(parts)
+        elif _is_named(kind) and not unions_only:
+            return True
+        elif not issubclass(kind, Handle):
+            pending.extend([*parts, *vars(kind).get("__orig_bases__", ())])
+            if (_is_named(kind) and not _is_enum(kind)) or _is_typed_dict(kind):
+                with contextlib.suppress(WrongType):  # Reading it will say so.
+                    pending.extend(_hints(kind).values())  # type: ignore[arg-type]
     return False
 
 
@@ -191,9 +254,37 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
     if hasattr(hint, "__supertype__"):  # NewType
         return _split(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
+    if type(kind).__name__ == "TypeAliasType":
+        return _split(_bind(kind.__value__, dict(zip(kind.__type_params__, parts, strict=False))))
+    if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):
+        return _split(parts[0])
     if isinstance(hint, types.UnionType) or kind is _loaded("typing", "Union"):
         return types.UnionType, parts
     return (_CONCRETE.get(kind, kind) if isinstance(kind, type) else kind), parts
+
+
+def _bind(hint: Any, arguments: dict[Any, Any]) -> Any:
+    """`hint`, with each type variable that `arguments` has replaced."""
+    if type(hint).__name__ == "TypeVar":
+        return arguments.get(hint, hint)
+    variables = getattr(hint, "__parameters__", ()) if hasattr(hint, "__args__") else ()
+    return hint[tuple(arguments.get(it, it) for it in variables)] if variables else hint
+
+
+def _bases(kind: Any, parts: tuple[Any, ...]) -> list[tuple[Any, tuple[Any, ...]]]:
+    """The bases of the type `kind[parts]`, each with its own arguments."""
+    arguments = dict(zip(getattr(kind, "__parameters__", ()), parts, strict=False))
+    bases = [_split(base) for base in vars(kind).get("__orig_bases__", kind.__bases__)]
+    bound = [(base, tuple(_bind(it, arguments) for it in given)) for base, given in bases]
+    return [it for it in bound if isinstance(it[0], type)]
+
+
+def _contents(kind: Any, parts: tuple[Any, ...]) -> tuple[Any, ...]:
+    """What a collection holds. A program's own subclass of one says so in its bases."""
+    if kind.__module__ in ("builtins", "collections"):
+        return parts
+    bases = (it for it in _bases(kind, parts) if issubclass(it[0], (dict, *_COLLECTIONS)))
+    return next(filter(None, (_contents(*it) for it in bases)), parts)
 
 
 def _as_dict(value: Any) -> dict[Any, Any] | None:
@@ -214,9 +305,9 @@ def _in_order(item: Any) -> Any:
     return tuple(map(_in_order, item)) if isinstance(item, tuple) else item
 
 
-def _revive_dataclass(value: Any, kind: Any) -> Any:
+def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     stored = _as_dict(value) or _expect({} if value == () else value, dict)
-    hints, fields = _hints(kind), _fields(kind)
+    hints, fields = _hints(kind, parts), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
     try:
         made = kind(**{name: it for name, it in found.items() if fields[name].init})
@@ -236,7 +327,9 @@ def _revive_model(value: Any, kind: Any) -> Any:
     def prepared(stored: Any, name: str) -> Any:
         try:
             return revive(stored, _hints(kind).get(name))
-        except WrongType:
+        except WrongType as error:
+            if _AMBIGUOUS in str(error):
+                raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
     if kind.__pydantic_root_model__:
@@ -247,6 +340,58 @@ def _revive_model(value: Any, kind: Any) -> Any:
         return kind.model_validate(value, by_alias=False, by_name=True)
     except ValueError as error:
         raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+
+
+def _entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[Any, Any]]:
+    """Gives the types of a dict's key and of its value. A `Counter` names only the first."""
+    if _is_typed_dict(kind):
+        return lambda key: (None, _hints(kind, parts).get(key))
+    keys, values = (*_contents(kind, parts), None, None)[:2]
+    return lambda _: (keys, values)
+
+
+def _revive_dict(stored: dict[Any, Any], kind: Any, parts: tuple[Any, ...]) -> Any:
+    hints, made = _entry_hints(kind, parts), _make(kind)
+    for key, item in stored.items():
+        key_hint, item_hint = hints(key)
+        made[revive(key, key_hint)] = revive(item, item_hint)
+    if len(made) < len(stored):
+        raise WrongType(f"{stored!r} has keys that are equal once they are read")
+    return made
+
+
+def _revive_other(value: Any, kind: Any) -> Any:
+    """Reads a class that has no stored form of its own, such as a subclass of `str`."""
+    if _is_made_from(kind, value):
+        return _make(kind, value)
+    # Pydantic makes its own types, such as `EmailStr`, from whatever is stored.
+    if kind in type(value).__mro__ or hasattr(kind, "__get_pydantic_core_schema__"):
+        return value
+    with contextlib.suppress(TypeError):  # A protocol cannot be tested for.
+        if isinstance(value, kind):
+            return value
+    raise WrongType(
+        f"{value!r} cannot be read as a {kind.__qualname__}; name a dataclass or a union of them, "
+        "or see `tessel.register_codec`"
+    )
+
+
+def _make(kind: Any, *arguments: Any) -> Any:
+    try:
+        return kind(*arguments)
+    except (TypeError, ValueError) as error:
+        raise WrongType(f"a {kind.__qualname__} cannot be made from the value: {error}") from error
+
+
+def _is_made_from(kind: Any, value: Any) -> bool:
+    """Whether a `kind` may have been stored as this number, text or bytes."""
+    plain = (type(value), *(it for it, stored in _STORED_AS.items() if stored is type(value)))
+    return type(value) in (int, float, str, bytes) and kind is not bool and issubclass(kind, plain)
+
+
+def _is_stored_as(literal: Any, value: Any) -> bool:
+    stored = _native.as_stored(literal)
+    return type(stored) is type(value) and stored == value
 
 
 def _decode(value: Any, kind: Any, codec: Codec) -> Any:
@@ -269,8 +414,9 @@ def _revive_enum(value: Any, kind: Any) -> Any:
 def _item_hints(count: int, kind: Any, parts: tuple[Any, ...]) -> tuple[Any, ...]:
     """The type of each item of a collection that has `count`. A tuple's may be more or fewer."""
     if hasattr(kind, "_fields"):
-        return tuple(_hints(kind).get(name) for name in kind._fields)
-    if kind is not tuple or not parts or parts[-1] is ...:
+        return tuple(_hints(kind, parts).get(name) for name in kind._fields)
+    parts = _contents(kind, parts)
+    if not issubclass(kind, tuple) or not parts or parts[-1] is ...:
         return (parts[0] if parts else None,) * count
     return parts
 
@@ -305,6 +451,20 @@ def _is_record(kind: Any) -> bool:
     return _is_dataclass(kind) or (_is_model(kind) and not kind.__pydantic_root_model__)
 
 
+def _is_named(kind: type) -> bool:
+    """Whether it is a record, a named tuple or an enum, whose class only the reader supplies."""
+    return _is_dataclass(kind) or _is_model(kind) or _is_enum(kind) or hasattr(kind, "_fields")
+
+
+def _is_typed_dict(kind: type) -> bool:
+    return "__required_keys__" in vars(kind)
+
+
+def _origin(kind: Any) -> Any:
+    """A generic pydantic model has a subclass for each set of arguments."""
+    return getattr(kind, "__pydantic_generic_metadata__", {}).get("origin") or kind
+
+
 def _is_required(field: Any) -> bool:
     if hasattr(field, "is_required"):
         return field.is_required()
@@ -330,13 +490,30 @@ def _fields(kind: Any) -> dict[str, Any]:
 
 
 @functools.lru_cache(maxsize=1024)
-def _hints(kind: Any) -> dict[str, Any]:
+def _hints(kind: Any, parts: tuple[Any, ...] = ()) -> dict[str, Any]:
+    """The types of the fields of `kind[parts]`."""
+    declared = _annotations(kind)
+    if _is_model(kind):
+        return declared  # Pydantic has replaced the type variables already.
+    arguments = dict(zip(getattr(kind, "__parameters__", ()), parts, strict=False))
+    hints = {name: _bind(hint, arguments) for name, hint in declared.items()}
+    for base, given in reversed(_bases(kind, parts)):
+        # An inherited field's type variables are those of its base.
+        for name, hint in _annotations(base).items():
+            if name in declared and declared[name] == hint:
+                hints[name] = _hints(base, given)[name]
+    return hints
+
+
+@functools.lru_cache(maxsize=1024)
+def _annotations(kind: Any) -> dict[str, Any]:
     if _is_model(kind):
         kind.model_rebuild(raise_errors=False)  # It may refer to classes that were defined later.
         return {name: field.annotation for name, field in kind.model_fields.items()}
     import typing
 
+    names = {it.__name__: it for it in (*kind.__mro__, *getattr(kind, "__type_params__", ()))[::-1]}
     try:
-        return typing.get_type_hints(kind, localns={kind.__name__: kind})
+        return typing.get_type_hints(kind, localns=names)
     except NameError as error:
         raise WrongType(f"the annotations of {kind.__qualname__} cannot be read: {error}") from None

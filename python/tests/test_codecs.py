@@ -170,3 +170,18 @@ def test_lookup_takes_the_type_of_the_handle_or_of_its_values(t):
         assert t.atomically(t.lookup("dates", kind).take) == NOON
     with pytest.raises(tessel.WrongType):
         t.lookup("dates", tessel.TQueue[datetime])
+
+
+def test_a_union_inside_a_model_gives_back_its_member_or_is_refused(t):
+    ship, cancel = (pydantic.create_model(name, order=int) for name in ("Ship", "Cancel"))
+    job = pydantic.create_model("Job", action=ship | cancel)
+    batch = pydantic.create_model("Batch", jobs=list[job])
+    quote = pydantic.create_model("Quote", price=Decimal | str)
+    action = job(action=cancel(order=7))
+    for value in (action, batch(jobs=[action]), quote(price=Decimal("19.90"))):
+        with pytest.raises(tessel.BadValue, match="could be any of"):
+            t.atomically(t.bag(of=type(value)).put, value)
+        with pytest.raises(tessel.WrongType, match="could be any of"):
+            t.atomically(t.var([value]).of(list[type(value)]).read)
+    clear = pydantic.create_model("Clear", action=ship | Refund)(action=Refund())
+    assert t.atomically(t.var(clear).read) == clear

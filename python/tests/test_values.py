@@ -2,12 +2,20 @@
 
 import copy
 import enum
+import json
 import pickle
+import subprocess
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Annotated, Literal, NamedTuple, Optional
+from decimal import Decimal
+from itertools import combinations
+from pathlib import Path
+from typing import Annotated, Final, Generic, Literal, NamedTuple, Optional, TypedDict, TypeVar
 
 import pytest
+from conftest import BUILD, cluster_of
+from typing_extensions import TypeAliasType
 
 import tessel
 
@@ -198,3 +206,120 @@ def test_what_would_come_back_as_something_else_is_an_error(t):
         t.var(enum.Flag("Mode", "READ WRITE")(0))
     with pytest.raises(tessel.WrongType, match="equal in Python"):
         t.atomically(t.var({Colour.RED: 1, "RED": 2}).read)
+
+
+def found_after_hosts_are_merged(folder, as_key):
+    """Stores an entry for each pair of handles, restores, and looks for each pair as a set."""
+    with cluster_of(3, folder / "old") as cluster, tessel.connect(cluster.address) as t:
+        docks = [t.var(host, host=host) for host in reversed(t.hosts())]
+        lanes = t.map()
+        for pair in combinations(docks, 2):
+            t.atomically(lanes.insert, as_key(pair), True)
+        t.register("lanes", t.var([docks, lanes]))
+        cluster.ask("backup", folder / "backup", "--timeout", "90")
+    command = [BUILD / "tessel", "up", "--nodes", "1", "--dir", folder / "new", "--json"]
+    with subprocess.Popen([*command, "--restore", folder / "backup"], stdout=subprocess.PIPE) as up:
+        try:
+            with tessel.connect(json.loads(up.stdout.readline())["nodes"][0]["address"]) as t:
+                docks, lanes = t.atomically(t.lookup("lanes").read)
+                return [t.atomically(lanes.get, set(pair)) for pair in combinations(docks, 2)]
+        finally:
+            up.terminate()
+
+
+def test_keys_that_are_sets_of_handles_are_found_after_a_restore_merges_hosts(tmp_path):
+    assert found_after_hosts_are_merged(tmp_path, frozenset) == [True] * 3
+
+
+class EntryMissed(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EntryMissed)
+def test_known_issue_such_keys_are_found_too_if_an_earlier_build_stored_them(tmp_path):
+    # This list has the bytes that an earlier build gave to the set.
+    if not all(found_after_hosts_are_merged(tmp_path, lambda pair: sorted(pair, key=repr))):
+        raise EntryMissed
+
+
+T = TypeVar("T")
+
+
+@dataclass
+class Tagged(Generic[T]):
+    price: T
+    earlier: list[T] = field(default_factory=list)
+
+
+@dataclass
+class Priced(Tagged[Decimal], Generic[T]):
+    label: T | None = None
+
+
+class Line(TypedDict, total=False):
+    price: Decimal
+
+
+class Prices(list[Decimal]):
+    pass
+
+
+class Sku(str):
+    pass
+
+
+PRICE = Decimal("19.90")
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (Tagged[Decimal], Tagged(PRICE, [PRICE])),
+        (Tagged[Tagged[Colour]], Tagged(Tagged(Colour.RED))),
+        (Priced[Colour], Priced(PRICE, [PRICE], Colour.RED)),
+        (Line, {"price": PRICE}),
+        (Line | Pick, {"price": PRICE}),
+        (Counter[Colour], Counter({Colour.RED: 2})),
+        (OrderedDict[Colour, Decimal], OrderedDict({Colour.RED: PRICE})),
+        (defaultdict[Colour, Decimal], defaultdict(None, {Colour.RED: PRICE})),
+        (Prices, Prices([PRICE])),
+        (Literal[Colour.RED], Colour.RED),
+        (Final[Decimal], PRICE),
+        (TypeAliasType("Many", list[T], type_params=(T,))[Decimal], [PRICE]),
+        (Sku, Sku("nut")),
+        (bytearray, bytearray(b"a")),
+    ],
+    ids=str,
+)
+def test_a_value_is_read_as_the_type_that_is_named(t, kind, value):
+    read = t.atomically(t.var(value, of=kind).read)
+    assert (repr(read), type(read)) == (repr(value), type(value))
+
+
+@pytest.mark.parametrize("kind", [Path, "Pick", list["Pick"], Line], ids=str)
+def test_a_type_that_cannot_be_made_is_refused(t, kind):
+    with pytest.raises(tessel.WrongType):
+        t.atomically(t.var(["text"]).of(kind).read)
+
+
+@dataclass
+class Recall(Cancel):
+    why: str = ""
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (Pick, Cancel(7)),
+        (Cancel, Recall(7)),
+        (Pick | Label, Cancel(7)),
+        (dict[str, list[Pick | None]], {"a": [Cancel(7)]}),
+        (Tagged[Pick], Tagged(Cancel(7))),
+        (Tagged[Pick | Cancel], Tagged(Cancel(7))),
+        (Colour, enum.Enum("Alert", "RED").RED),
+    ],
+    ids=str,
+)
+def test_what_would_be_read_as_another_class_is_not_written(t, kind, value):
+    with pytest.raises(tessel.BadValue):
+        t.atomically(t.bag(of=kind).put, value)
