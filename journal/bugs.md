@@ -18,6 +18,15 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Values and commands
 
+- [A restore merged two variables](bug-restore-merges-ids.md): their ids, written by hand, differed only in their hosts.
+- [Java read a value as another type](bug-java-infers-a-type.md): a variable took its type from its first value.
+- [A union in a pydantic model gave another member](bug-union-inside-a-model.md): a `Cancel` was read as a `Ship`.
+- [Python ignored some types](bug-python-ignores-a-type.md): a `Decimal` in a generic dataclass came back as text.
+- [Go read another type as zeros](bug-go-reads-zeros.md): it also dropped some embedded fields.
+- [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
+- [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts. Entries that earlier builds stored still do. **Open.**
+- [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
+
 ### Security and hostile callers
 
 ### Starting, joining and removing nodes
