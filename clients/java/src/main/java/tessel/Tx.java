@@ -106,6 +106,10 @@ public final class Tx {
   /** Reads variables in one round, whichever hosts they are on. All must hold the same type. */
   public <T> List<T> readVars(List<TVar<T>> vars) {
     Type content = vars.isEmpty() ? Object.class : vars.getFirst().content(0);
+    if (vars.stream().anyMatch(it -> Decoder.raw(it.content(0)) != Decoder.raw(content))) {
+      throw new TesselException(
+          TesselException.Kind.MISUSE, "these variables hold different types; read each by itself");
+    }
     return ask(TypeOf.generic(List.class, content), "read_many", vars.toArray());
   }
 

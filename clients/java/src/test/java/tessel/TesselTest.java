@@ -171,6 +171,9 @@ class TesselTest {
     assertFails(BAD_VALUE, () -> tessel.run(tx -> point.write(tx, new Shipped(7, "DHL"))));
     TMVar<Number> number = tessel.atomically(tx -> tx.mvar(0.5));
     assertFails(BAD_VALUE, () -> tessel.run(tx -> number.write(tx, 2L)));
+    assertFails(
+        MISUSE,
+        () -> tessel.atomically(tx -> tx.<Number>readVars(List.of(tx.var(0.5), tx.var(2L)))));
   }
 
   @Test
