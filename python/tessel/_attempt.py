@@ -140,7 +140,7 @@ class Attempt(Variables):
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         self._admit()
         if kind in ("var", "mvar") and args:
-            check_unions(args[0], types[0])
+            check_unions(args[0], types[0], is_first=True)
         handle = self._native.create(kind, host, args).now()
         return handle.of(*types) if any(types) else handle
 

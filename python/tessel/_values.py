@@ -104,15 +104,20 @@ def revive(value: Any, hint: Any) -> Any:
     return value if kind in _UNCHECKED else _revive_other(value, kind)
 
 
-def check_unions(value: Any, hint: Any) -> Any:
-    """Returns `value`, unless reading it as `hint` would give another class, or need a guess."""
+def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
+    """Returns `value`, unless reading it as `hint` would give another class, or need a guess.
+
+    A variable's first value may be of another class than `of=` names, since that call asks for it.
+    """
     if hint is None or not _has_choice(hint):
         return value
     try:
         stored = _native.as_stored(value)  # This also refuses a value that holds itself.
         if _has_choice(hint, unions_only=True):
             revive(stored, hint)
-        _check_classes(value, hint)
+        kind = _split(hint)[0]
+        if not (is_first and _is_record(kind) and _origin(kind) is not _origin(class_of(value))):
+            _check_classes(value, hint)
     except WrongType as error:
         raise BadValue(f"the value could not be read back: {error}") from None
     return value
@@ -130,10 +135,18 @@ def _check_classes(value: Any, hint: Any) -> None:
         return
     actual = class_of(value)
     if kind is types.UnionType:
-        members = [it for it in parts if it is not type(None)]
-        if len(members) > 1:
-            members = _best_fits(_native.as_stored(value), members)
-        return _check_classes(value, members[0])
+        return _check_member(value, [it for it in parts if it is not type(None)])
+    if _is_variable(kind):
+        if type_of(value):
+            raise WrongType(
+                f"a {actual.__qualname__} stands for {kind}, which is not known; give `of=` the "
+                "generic type with its arguments"
+            )
+        if isinstance(value, (list, dict)):
+            _check_classes(
+                value, types.GenericAlias(list if isinstance(value, list) else dict, (kind, kind))
+            )
+        return
     if not isinstance(kind, type) or codec_for(kind) or issubclass(kind, Handle):
         return
     if _is_named(kind) and _is_named(actual) and _origin(kind) is not _origin(actual):
@@ -143,6 +156,17 @@ def _check_classes(value: Any, hint: Any) -> None:
         )
     for part, part_hint in _parts_of(value, kind, parts):
         _check_classes(part, part_hint)
+
+
+def _check_member(value: Any, members: list[Any]) -> None:
+    if len(members) > 1:
+        try:
+            members = _best_fits(_native.as_stored(value), members)
+        except (BadValue, WrongType):
+            return  # The union has been read back, so a model's own serializer deals with this.
+        if codec_for(type(value)) and _split(members[0])[0] in (str, bytes):
+            raise WrongType(f"{value!r} would become a {members[0]}; name its class in the union")
+    _check_classes(value, members[0])
 
 
 def _parts_of(value: Any, kind: Any, parts: tuple[Any, ...]) -> abc.Iterable[tuple[Any, Any]]:
@@ -240,7 +264,7 @@ def _has_choice(hint: Any, unions_only: bool = False) -> bool:
         elif _is_named(kind) and not unions_only:
             return True
         elif not issubclass(kind, Handle):
-            pending.extend([*parts, *vars(kind).get("__orig_bases__", ())])
+            pending.extend(_contents(kind, parts))
             if (_is_named(kind) and not _is_enum(kind)) or _is_typed_dict(kind):
                 with contextlib.suppress(WrongType):  # Reading it will say so.
                     pending.extend(_hints(kind).values())  # type: ignore[arg-type]
@@ -251,6 +275,8 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
     """A type's class and its arguments. Every union has the class `UnionType`."""
     if hasattr(hint, "__metadata__"):  # Annotated
         return _split(hint.__origin__)
+    if _is_variable(hint) and isinstance(bound := hint.__bound__, type):
+        return _split(bound) if _is_named(bound) or codec_for(bound) else (hint, ())
     if hasattr(hint, "__supertype__"):  # NewType
         return _split(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
@@ -265,15 +291,21 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
 
 def _bind(hint: Any, arguments: dict[Any, Any]) -> Any:
     """`hint`, with each type variable that `arguments` has replaced."""
-    if type(hint).__name__ == "TypeVar":
+    if _is_variable(hint):
         return arguments.get(hint, hint)
     variables = getattr(hint, "__parameters__", ()) if hasattr(hint, "__args__") else ()
     return hint[tuple(arguments.get(it, it) for it in variables)] if variables else hint
 
 
+def _arguments(kind: Any, parts: tuple[Any, ...]) -> dict[Any, Any]:
+    """What each type variable of a generic class stands for in `kind[parts]`."""
+    variables = getattr(kind, "__parameters__", ())
+    return dict(zip(variables, parts, strict=False)) if isinstance(variables, tuple) else {}
+
+
 def _bases(kind: Any, parts: tuple[Any, ...]) -> list[tuple[Any, tuple[Any, ...]]]:
     """The bases of the type `kind[parts]`, each with its own arguments."""
-    arguments = dict(zip(getattr(kind, "__parameters__", ()), parts, strict=False))
+    arguments = _arguments(kind, parts)
     bases = [_split(base) for base in vars(kind).get("__orig_bases__", kind.__bases__)]
     bound = [(base, tuple(_bind(it, arguments) for it in given)) for base, given in bases]
     return [it for it in bound if isinstance(it[0], type)]
@@ -456,6 +488,10 @@ def _is_named(kind: type) -> bool:
     return _is_dataclass(kind) or _is_model(kind) or _is_enum(kind) or hasattr(kind, "_fields")
 
 
+def _is_variable(hint: Any) -> bool:
+    return type(hint).__name__ == "TypeVar"
+
+
 def _is_typed_dict(kind: type) -> bool:
     return "__required_keys__" in vars(kind)
 
@@ -495,7 +531,7 @@ def _hints(kind: Any, parts: tuple[Any, ...] = ()) -> dict[str, Any]:
     declared = _annotations(kind)
     if _is_model(kind):
         return declared  # Pydantic has replaced the type variables already.
-    arguments = dict(zip(getattr(kind, "__parameters__", ()), parts, strict=False))
+    arguments = _arguments(kind, parts)
     hints = {name: _bind(hint, arguments) for name, hint in declared.items()}
     for base, given in reversed(_bases(kind, parts)):
         # An inherited field's type variables are those of its base.

@@ -4,7 +4,7 @@ import enum
 from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
-from typing import Literal
+from typing import Generic, Literal, TypeVar
 from uuid import UUID
 
 import pydantic
@@ -172,6 +172,13 @@ def test_lookup_takes_the_type_of_the_handle_or_of_its_values(t):
         t.lookup("dates", tessel.TQueue[datetime])
 
 
+T = TypeVar("T")
+
+
+class Boxed(pydantic.BaseModel, Generic[T]):
+    item: T
+
+
 def test_a_union_inside_a_model_gives_back_its_member_or_is_refused(t):
     ship, cancel = (pydantic.create_model(name, order=int) for name in ("Ship", "Cancel"))
     job = pydantic.create_model("Job", action=ship | cancel)
@@ -183,5 +190,9 @@ def test_a_union_inside_a_model_gives_back_its_member_or_is_refused(t):
             t.atomically(t.bag(of=type(value)).put, value)
         with pytest.raises(tessel.WrongType, match="could be any of"):
             t.atomically(t.var([value]).of(list[type(value)]).read)
+    for value in (Boxed(item=ID), Boxed[ship | cancel](item=cancel(order=7))):
+        with pytest.raises(tessel.BadValue):
+            t.var(value)
+    assert t.atomically(t.var(Boxed[UUID](item=ID)).read).item == ID
     clear = pydantic.create_model("Clear", action=ship | Refund)(action=Refund())
     assert t.atomically(t.var(clear).read) == clear

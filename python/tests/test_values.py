@@ -315,6 +315,9 @@ class Recall(Cancel):
         (Pick | Label, Cancel(7)),
         (dict[str, list[Pick | None]], {"a": [Cancel(7)]}),
         (Tagged[Pick], Tagged(Cancel(7))),
+        (Tagged, Tagged(PRICE)),
+        (Tagged, Tagged({"a": [PRICE]})),
+        (str | int, PRICE),
         (Tagged[Pick | Cancel], Tagged(Cancel(7))),
         (Colour, enum.Enum("Alert", "RED").RED),
     ],
@@ -323,3 +326,10 @@ class Recall(Cancel):
 def test_what_would_be_read_as_another_class_is_not_written(t, kind, value):
     with pytest.raises(tessel.BadValue):
         t.atomically(t.bag(of=kind).put, value)
+
+
+def test_a_variable_keeps_the_class_that_it_was_made_with(t):
+    for var in (t.var(Pick(7)), t.var(Cancel(7), of=Pick)):
+        assert t.atomically(var.read) == Pick(7)
+        with pytest.raises(tessel.BadValue, match="would become a Pick"):
+            t.atomically(var.write, Cancel(7))
