@@ -12,6 +12,7 @@
 use std::fs;
 use std::hash::Hasher;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -58,17 +59,20 @@ fn lock_namespace() -> u64 {
     LivenessLock::file_identity().unwrap_or(0)
 }
 
-/// A digest of the firmware's id and the network cards' addresses. A reboot keeps it, and a machine
-/// that is given a copy of another's disk has its own.
-fn hardware() -> u64 {
-    let cards = fs::read_dir("/sys/class/net").into_iter().flatten().flatten().map(|it| it.path());
-    let addresses = cards.filter(|card| card.join("device").exists()).map(|it| it.join("address"));
-    let files = addresses.chain(["/sys/class/dmi/id/product_uuid".into()]);
+/// A digest of the firmware's id and the network cards' addresses, as `sys` shows them. A reboot
+/// keeps it, and a machine that is given another's disk has its own. An unprivileged container sees
+/// neither, and then nothing tells a reboot from a move to another machine.
+fn hardware(sys: &Path) -> Option<u64> {
+    let cards = fs::read_dir(sys.join("class/net")).into_iter().flatten().flatten();
+    let cards = cards.map(|it| it.path()).filter(|card| card.join("device").exists());
+    let files = cards.map(|it| it.join("address")).chain([sys.join("class/dmi/id/product_uuid")]);
     let mut ids: Vec<_> = files.filter_map(|file| fs::read(file).ok()).collect();
     ids.sort();
     let mut digest = FxHasher::default();
     digest.write(&ids.concat());
-    digest.finish()
+    // An id that is empty, or all zeros, is the same on every machine.
+    let is_an_id = |id: &Vec<u8>| id.iter().any(|it| it.is_ascii_hexdigit() && *it != b'0');
+    ids.iter().any(is_an_id).then(|| digest.finish())
 }
 
 /// What a node knows of the machine that it runs on.
@@ -82,8 +86,12 @@ pub struct Machine {
 impl Machine {
     /// Looks at the machine, and records its current boot in the folder.
     pub fn of(folder: &Folder) -> Result<Self, StoreError> {
-        let me = this_process();
-        Ok(Self { boots: folder.record_boot(hardware(), me.boot)?, me })
+        Self::on(hardware("/sys".as_ref()), this_process(), folder)
+    }
+
+    fn on(hardware: Option<u64>, me: Process, folder: &Folder) -> Result<Self, StoreError> {
+        let boots = hardware.map(|hardware| folder.record_boot(hardware, me.boot)).transpose()?;
+        Ok(Self { boots: boots.unwrap_or_default(), me })
     }
 
     pub fn name(&self) -> &str {
@@ -204,11 +212,31 @@ mod tests {
         let (path, me) = (tempfile::tempdir().unwrap(), this_process());
         let [earlier, twin, original] = [1, 2, 3].map(|it| Process { boot: it, ..me.clone() });
         let folder = Folder::open(path.path()).unwrap();
-        folder.record_boot(!hardware(), original.boot).unwrap();
-        folder.record_boot(hardware(), earlier.boot).unwrap();
-        let machine = Machine::of(&folder).unwrap();
+        folder.record_boot(!7, original.boot).unwrap();
+        folder.record_boot(7, earlier.boot).unwrap();
+        let machine = Machine::on(Some(7), me, &folder).unwrap();
         assert!(is_gone(earlier, &machine));
         assert!(!is_gone(twin, &machine) && !is_gone(original, &machine));
+    }
+
+    #[test]
+    fn a_folder_that_moves_between_containers_proves_no_worker_gone() {
+        let [path, sys] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        // A container's only card is virtual, and it may not read the firmware's id.
+        let card = sys.path().join("class/net/eth0");
+        fs::create_dir_all(&card).unwrap();
+        fs::write(card.join("address"), "02:42:ac:11:00:02\n").unwrap();
+        let folder = Folder::open(path.path()).unwrap();
+        let [here, there] = [1, 2].map(|boot| Process { boot, ..this_process() });
+        let moves_and_finds_it_gone = || {
+            Machine::on(hardware(sys.path()), here.clone(), &folder).unwrap();
+            let moved = Machine::on(hardware(sys.path()), there.clone(), &folder).unwrap();
+            is_gone(here.clone(), &moved)
+        };
+        assert!(!moves_and_finds_it_gone());
+        // With the same real card, the second boot is a reboot.
+        fs::create_dir(card.join("device")).unwrap();
+        assert!(moves_and_finds_it_gone());
     }
 
     #[test]
