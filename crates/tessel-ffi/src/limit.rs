@@ -76,7 +76,10 @@ impl Limit {
     }
 
     pub(crate) async fn reached(&self) {
-        let timer = OptionFuture::from(self.0.deadline.map(|at| sleep_until(at.into())));
+        // A timer needs a runtime, and a call that is given up after its connection has closed has
+        // none. So the timer is made only if it is polled.
+        let timer =
+            OptionFuture::from(self.0.deadline.map(async |at| sleep_until(at.into()).await));
         // No thread runs the timers while a blocking body computes, so check the clock as well.
         let is_late =
             |_: &mut Context| if self.is_late() { Poll::Ready(()) } else { Poll::Pending };
@@ -95,4 +98,12 @@ pub fn span(seconds: f64) -> Result<Duration, Error> {
         return Err(Error::Invalid("a time must be a number of seconds".into()));
     }
     Ok(Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX))
+}
+
+#[test]
+fn a_timed_call_on_a_closed_connection_ends_without_a_runtime() {
+    let closed = CancellationToken::new();
+    let limit = Limit::new(&closed, Some(Duration::from_secs(3600)));
+    closed.cancel();
+    assert!(futures_util::FutureExt::now_or_never(limit.reached()).is_some());
 }
