@@ -78,6 +78,15 @@ func (h Handle) Host() Host { return h.describe().host }
 
 func (h Handle) String() string { return h.ID() }
 
+// MarshalJSON fails, because a value that was copied through JSON would have lost its reference.
+// Use [Handle.ID] for logs, or [Client.Export].
+func (h Handle) MarshalJSON() ([]byte, error) {
+	if h.ref == nil {
+		return []byte("null"), nil
+	}
+	return nil, fmt.Errorf("%w: the handle %v cannot be written as JSON", ErrBadValue, h)
+}
+
 // Close lets go of the variable now. This handle and its copies must not be used afterwards.
 func (h Handle) Close() error {
 	if h.ref != nil && !h.ref.closed.Swap(true) {

@@ -12,6 +12,8 @@ type Description = [kind: string, id: string, host: number, size: number];
 
 const collected = new FinalizationRegistry((hold: number) => askProcess("release", hold));
 
+function handlesCannotBeCloned() {}
+
 /**
  * A reference to a variable, which can be stored inside values. The variable is kept until this
  * object is garbage collected or closed.
@@ -21,6 +23,11 @@ export abstract class Handle {
   abstract readonly kind: string;
   readonly #bytes: Uint8Array;
   #hold?: number;
+  /**
+   * @internal `structuredClone` would make plain data of a handle, with no reference in it. It
+   * refuses an object that has a function among its own properties.
+   */
+  readonly refusesCloning = handlesCannotBeCloned;
 
   /** @internal */
   constructor(bytes: Uint8Array) {
@@ -56,6 +63,11 @@ export abstract class Handle {
 
   toString(): string {
     return this.id;
+  }
+
+  /** Throws, because JSON would lose the reference. Use `id` for logs, or `Tessel.export`. */
+  toJSON(): never {
+    throw new TesselError("BadValue", `the handle ${this.id} cannot be written as JSON`);
   }
 
   /** @internal */

@@ -65,6 +65,13 @@ test("a program without types gets errors for its mistakes", async () => {
   await appliesNothing((tx) => tx.counter(2n ** 53n).get(tx), "Overflow");
 });
 
+test("a copy that would lose a handle's reference is refused", async () => {
+  const shelf = { label: "A1", stock: source };
+  assert.throws(() => structuredClone(shelf), { name: "DataCloneError" });
+  assert.throws(() => JSON.stringify(shelf), { code: "BadValue" });
+  await appliesNothing((tx) => tx.var({ ...source }), "BadValue");
+});
+
 test("a job that cannot be decoded is claimed, and blocks no other", async () => {
   const jobs = await tessel.atomically((tx) => tx.workQueue<unknown>(1));
   const equalKeys = new Map<unknown, number>([
