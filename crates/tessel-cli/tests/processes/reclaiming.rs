@@ -101,6 +101,23 @@ fn a_handle_outlasts_its_connection_and_then_lets_go() {
 }
 
 #[test]
+fn a_handle_outlasts_its_connections_runtime_though_calls_then_fail() {
+    let (rig, other) = start(1);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (tessel, var) = runtime().block_on(async {
+        let tessel = tessel::Tessel::connect(rig.addresses()).await.unwrap();
+        let var = tessel.var(7).await.unwrap();
+        (tessel, var)
+    });
+    assert!(matches!(runtime().block_on(tessel.var(0)), Err(tessel::Error::Closed)));
+    (0..2).for_each(|_| outlast_garbage(&rig, &other));
+    assert_eq!(other.atomically(|tx| var.read(tx).wait()).unwrap(), 7);
+    let id = var.id();
+    drop((tessel, var));
+    becomes(&rig, id, Gone);
+}
+
+#[test]
 fn a_handle_that_was_decoded_with_no_connection_is_held_by_the_next() {
     let (rig, tessel) = start(1);
     let var = tessel.var(1).unwrap();

@@ -145,6 +145,11 @@ impl Worker {
     pub fn close(&self) {
         self.update(|session, _| session.close());
     }
+
+    /// Makes calls fail from now on, as closing does, but goes on holding variables.
+    pub fn end_calls(&self) {
+        self.update(|session, _| session.end_calls());
+    }
 }
 
 /// The driver's side.

@@ -1,8 +1,8 @@
 //! Keeping a session for as long as the program has a connection or a handle that needs it.
 //!
-//! A handle keeps its variable even after its connection has been closed or dropped. The session then
-//! *lingers*: it makes no more calls, but stays connected and goes on holding. It says goodbye once
-//! the last of those handles is dropped, or the process exits.
+//! A handle keeps its variable even after its connection has been closed or dropped, or its runtime
+//! has been shut down. The session then *lingers*: it makes no more calls, but stays connected and
+//! goes on holding. It says goodbye once the last of those handles is dropped, or the process exits.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -41,14 +41,14 @@ impl Anchor {
 
     /// Notes that the connection has gone. The session lingers if it is needed, and otherwise ends.
     pub(crate) fn let_go(self: &Arc<Self>) {
+        if self.is_needed() { self.end_at_exit() } else { self.end() }
+    }
+
+    fn end_at_exit(self: &Arc<Self>) {
         static HOOK: Once = Once::new();
         extern "C" fn at_exit() {
             prepare_to_exit();
         }
-        if !self.is_needed() {
-            return self.end();
-        }
-        self.link.lingers.store(true, Ordering::SeqCst);
         HOOK.call_once(|| tessel_node::at_exit(at_exit));
         if let Some(mut all) = LINGERING.try_lock_for(LOCK_PATIENCE) {
             all.retain(|anchor| anchor.strong_count() > 0);
@@ -62,6 +62,17 @@ impl Anchor {
         }
         self.link.close();
         self.link.task.lock().take().inspect(|task| task.abort());
+    }
+}
+
+impl Link {
+    /// Notes that the runtime which served the link has gone, and returns whether the session has to
+    /// linger. A call may still have a share of the connection, so that need not have gone yet.
+    pub(super) fn outlasts_runtime(&self) -> bool {
+        if self.outbox.lock().closing || IS_EXITING.load(Ordering::SeqCst) {
+            return false;
+        }
+        self.anchor.get().and_then(Weak::upgrade).inspect(Anchor::end_at_exit).is_some()
     }
 }
 

@@ -71,8 +71,6 @@ pub(crate) struct Link {
     pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
     task: Mutex<Option<AbortHandle>>,
     anchor: OnceLock<Weak<Anchor>>,
-    /// Whether the session is kept only for its handles.
-    lingers: AtomicBool,
 }
 
 #[derive(Default)]
@@ -108,7 +106,6 @@ impl Link {
             idle_runtime: OnceLock::new(),
             task: Mutex::default(),
             anchor: OnceLock::new(),
-            lingers: AtomicBool::new(false),
         })
     }
 

@@ -4,7 +4,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -34,12 +33,11 @@ pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<
     let first = routes.dial().await?;
     let (spawner, routes) = (link.clone(), Arc::new(routes));
     // If the runtime is shut down, calls must fail rather than wait for ever.
-    let served = scopeguard::guard((link, routes), |(link, routes)| {
-        match link.lingers.load(Ordering::SeqCst) {
+    let served =
+        scopeguard::guard((link, routes), |(link, routes)| match link.outlasts_runtime() {
             true => linger(link, routes),
             false => link.close(),
-        }
-    });
+        });
     let task = tokio::spawn(async move { serve(&served.0, &served.1, first).await });
     *spawner.task.lock() = Some(task.abort_handle());
     Ok(task)
@@ -58,9 +56,7 @@ async fn serve(link: &Link, routes: &Routes, first: Dialled) {
 fn linger(link: Arc<Link>, routes: Arc<Routes>) {
     const GRACE: Duration = Duration::from_secs(1);
     let is_closed = |link: &Link| link.outbox.lock().closing;
-    if is_closed(&link) {
-        return;
-    }
+    link.then_flush(|| link.worker.end_calls());
     let take_over = move || {
         let began = Instant::now();
         while began.elapsed() < GRACE && !is_closed(&link) {

@@ -59,6 +59,8 @@ pub struct Session {
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
+    /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
+    refuses_calls: bool,
 
     link: Link,
     /// When the last welcomed connection ended.
@@ -100,6 +102,7 @@ impl Session {
             patterns: Patterns::default(),
             welcome: None,
             closed: false,
+            refuses_calls: false,
             link: Link::Down,
             lost: now,
             credits: Credits::new(),
@@ -130,7 +133,7 @@ impl Session {
         *place = match *place {
             Some(place) => self.credits.is_waiting(place, waker).then_some(place),
             None if self.credits.is_free(self.outstanding()) => None,
-            None if self.closed || self.is_unreachable(now) => None,
+            None if self.refuses_calls || self.is_unreachable(now) => None,
             None => Some(self.credits.join(kind, waker)),
         };
         if place.is_some() { Poll::Pending } else { Poll::Ready(()) }
@@ -145,7 +148,7 @@ impl Session {
         request: Request,
         enrolled_at: Vec<HostId>,
     ) -> Result<RequestId, Error> {
-        if self.closed {
+        if self.refuses_calls {
             return Err(Error::Closed);
         }
         self.credits.end_reservation();
@@ -172,7 +175,7 @@ impl Session {
         let open = self.open.get_mut(&id).expect("a request is open until it is collected");
         match open.stage {
             Stage::Ended(_) => Poll::Ready(self.retire(id, now)),
-            _ if self.closed => Poll::Ready(Err(Error::Closed)),
+            _ if self.refuses_calls => Poll::Ready(Err(Error::Closed)),
             _ => {
                 open.waker = Some(waker.clone());
                 Poll::Pending
@@ -204,6 +207,11 @@ impl Session {
         self.closed = true;
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
+        self.end_calls();
+    }
+
+    pub fn end_calls(&mut self) {
+        self.refuses_calls = true;
         self.woken.extend(self.credits.start_all());
         self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
     }
