@@ -261,6 +261,8 @@ rules! {
     SponsorsInUseStay,
     /// A call adopts a variable that it uses, if only unconfirmed attempts have given the session its hold.
     UnconfirmedHoldsAreAdopted,
+    /// A handle that comes from outside any attempt is adopted at once, even if an unconfirmed attempt holds its variable.
+    OutsideHandlesAreAdopted,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
     /// A session that closes before its forked child has enrolled sends no goodbye.

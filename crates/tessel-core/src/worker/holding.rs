@@ -30,6 +30,27 @@ impl Worker {
         self.update(|session, _| session.holds.adopt(var)).anchored(self.0.driver.anchor())
     }
 
+    /// As [`Self::hold`], for a handle that may have come from outside any attempt, such as from a
+    /// pickle. An attempt that holds the variable is no help to it, since that attempt may be parked
+    /// and never be confirmed.
+    pub fn adopt(&self, var: VarId) -> Hold {
+        let hold = self.hold(var);
+        if Rule::OutsideHandlesAreAdopted.kept() {
+            self.update(|session, _| session.holds.adopt_if_unconfirmed(var));
+        }
+        hold
+    }
+
+    /// Whether a handle or an attempt holds `var` through this session.
+    pub fn is_holding(&self, var: VarId) -> bool {
+        self.session().holds.is_in_use(var)
+    }
+
+    /// Whether one of this session's attempts created `var`.
+    pub fn has_made(&self, var: VarId) -> bool {
+        self.session().names.has_made(var)
+    }
+
     /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
     pub fn is_sure_of(&self, var: VarId) -> bool {
         self.session().holds.is_settled(var)

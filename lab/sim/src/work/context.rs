@@ -8,7 +8,8 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tessel_core::Time;
-use tessel_core::worker::Worker;
+use tessel_core::worker::{Hold, Worker};
+use tessel_wire::VarId;
 
 use super::kept_handles::{HandleUse, KeptHandles};
 use crate::history::History;
@@ -52,9 +53,14 @@ impl Context {
 
     /// Takes a copy of each of `parent`'s handles, as a forked child does.
     pub fn inherit(&self, parent: &Self, now: Time) {
+        self.copy_handles(parent, Worker::hold, now);
+    }
+
+    /// Takes a copy of each of `parent`'s handles, and holds it by `hold`.
+    pub fn copy_handles(&self, parent: &Self, hold: fn(&Worker, VarId) -> Hold, now: Time) {
         let handle_use = HandleUse::default();
         handle_use.kept.replace(
-            parent.kept_handles.borrow().vars().map(|var| (var, self.worker.hold(var))).collect(),
+            parent.kept_handles.borrow().vars().map(|var| (var, hold(&self.worker, var))).collect(),
         );
         let mut history = self.history.borrow_mut();
         history.now = now;

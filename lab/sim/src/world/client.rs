@@ -157,10 +157,17 @@ impl World {
         child
     }
 
-    /// Gives a worker a copy of each of another's handles, as a pickle does.
+    /// Gives a worker a copy of each of another's handles, as a process's second connection gets one.
     pub fn send_handles(&mut self, from: usize, to: usize) {
         self.clients[to].context.inherit(&self.clients[from].context, self.now());
         self.run_worker_at(to, self.now());
+    }
+
+    /// As [`Self::send_handles`], but the worker knows that they come from outside, as in a pickle.
+    pub fn unpickle_handles(&mut self, from: usize, to: usize) {
+        let (from, now) = (&self.clients[from].context, self.now());
+        self.clients[to].context.copy_handles(from, Worker::adopt, now);
+        self.run_worker_at(to, now);
     }
 
     /// Has a worker hold any number of variables, for as long as the result lasts. No checker knows of them.

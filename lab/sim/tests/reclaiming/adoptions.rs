@@ -40,6 +40,23 @@ fn a_hold_of_a_discarded_attempt_does_not_stand_in_for_an_adoption() {
     });
 }
 
+/// As above, but worker 2 never uses the handle, and the sender keeps its own for only a second.
+#[test]
+fn a_pickle_is_adopted_though_a_parked_call_holds_its_variable() {
+    needs(Rule::OutsideHandlesAreAdopted, 3, |world| {
+        transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
+        make(world, 0, 1)?;
+        transact(world, 0, [Pass(0, B)])?;
+        world.call(2, [AwaitChange(B)]);
+        world.run_for(ms(20));
+        world.unpickle_handles(0, 2);
+        world.run_for(ms(1000));
+        transact(world, 0, [Set(B), Discard(0)])?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
 /// Forks worker 1, and stops the child before it has run at all.
 fn fork_and_stop(world: &mut World) -> usize {
     let child = world.fork_worker(1, ms(1000));

@@ -4,7 +4,8 @@
 //! - Each connection is told everything afresh, and then who the worker is.
 //! - A hold that comes from no attempt is *adopted*, and the variable's host [is told of it](super::enrolments).
 //! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
-//!   program may get the same reference elsewhere meanwhile, so any other call that uses it adopts it.
+//!   program may get the same reference elsewhere meanwhile. So a handle from outside any attempt
+//!   adopts it, and so does any other call that uses it.
 //! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
@@ -120,12 +121,23 @@ impl Holds {
 
     /// Like `take`, for a variable that perhaps no attempt is holding.
     pub fn adopt(&mut self, var: VarId) -> Hold {
-        let is_new = !self.held.get(&var).is_some_and(is_used) && !var.is_inborn();
+        let is_new = !self.is_in_use(var) && !var.is_inborn();
         let hold = self.take(var);
         if is_new {
             self.adopt_held(var);
         }
         hold
+    }
+
+    pub fn is_in_use(&self, var: VarId) -> bool {
+        self.held.get(&var).is_some_and(is_used)
+    }
+
+    /// An uncommitted variable is left out, because the commit that creates it will tell its host.
+    pub fn adopt_if_unconfirmed(&mut self, var: VarId) {
+        if self.unconfirmed.contains(&var) && !self.is_uncommitted(var) {
+            self.adopt_held(var);
+        }
     }
 
     /// Arranges for the variable's host to be told of this hold.
