@@ -14,6 +14,18 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Handles
 
+- [Closing a connection during a call deleted its handles' variables](bug-close-during-a-call.md).
+- [A handle that was derived after `close` held nothing](bug-handle-derived-after-close.md).
+- [A variable made on a second connection was deleted when the first went silent](bug-second-connection-horizon.md).
+- [An unpickled handle was never reported if a parked call had read the same reference](bug-pickle-behind-a-parked-call.md).
+- [Python said goodbye before its other exit hooks had run](bug-exit-hook-before-join.md).
+- [A forked child released its parent's connection to another cluster](bug-fork-releases-another-cluster.md).
+- [An operation that was awaited late had lost its handle's variable](bug-pending-export.md).
+- [Cloning a value turned its handles into plain data](bug-clone-drops-a-handle.md).
+- [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
+- [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
+- [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
+
 ### Transactions in the clients
 
 ### Values and commands

@@ -150,6 +150,8 @@ class Run:
             self.pauses.enter_context(self.cluster.paused())
         elif order == "resume":
             self.pauses.close()
+        elif order == "collect":
+            self.cluster.outlast_garbage()
         else:
             assert order == "kill_first"
             os.kill(self.cluster.nodes[0]["pid"], signal.SIGKILL)

@@ -86,10 +86,11 @@ impl Connection {
     /// Ends every wait, and then the connection.
     fn close(&self, py: Python) -> PyResult<()> {
         let Open { session, holder, background, .. } = self.0.get()?;
+        // No body can commit after this, so none can make a handle that the connection must hold.
+        session.closed.cancel();
         *lock(holder) = None;
         let (tessel, background) = (lock(&session.tessel).take(), lock(background).take());
         py.detach(|| {
-            session.closed.cancel();
             background.map(JoinHandle::join);
             tessel.into_iter().for_each(Tessel::close);
         });
@@ -117,6 +118,12 @@ impl Connection {
             tessel::binding::enrol(&tessel).await?;
             Ok(Reply::Value(Dynamic::Nil))
         })
+    }
+
+    /// See [`holds::release_ancestors`]. Call it once this connection has enrolled.
+    fn release_ancestors(&self) -> PyResult<()> {
+        holds::release_ancestors(self.session()?.tessel()?.cluster());
+        Ok(())
     }
 
     fn hosts(&self) -> PyResult<Task> {

@@ -32,12 +32,6 @@ pub fn after_fork() {
     holds::after_fork();
 }
 
-/// See [`holds::release_ancestors`].
-#[pyfunction]
-pub fn release_ancestors() {
-    holds::release_ancestors();
-}
-
 /// See [`tessel::binding::prepare_to_exit`].
 #[pyfunction]
 pub fn prepare_to_exit() {

@@ -1,12 +1,9 @@
 //! What a Python handle is made of.
 
-use std::sync::Arc;
-
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tessel::{AnyHandle, Dynamic, binding};
-use tessel_ffi::holds::Hold;
-use tessel_ffi::operations;
+use tessel_ffi::{holds, operations};
 
 use crate::errors::{exception, raise};
 
@@ -15,9 +12,8 @@ const EXTENSION: i8 = 84;
 
 #[pyclass(frozen, eq, hash, module = "tessel._native")]
 pub struct Reference {
+    /// It keeps the variable, and so does any clone that a task takes.
     pub handle: AnyHandle,
-    /// An array's elements share this.
-    hold: Arc<Hold>,
 }
 
 #[pymethods]
@@ -25,7 +21,8 @@ impl Reference {
     #[new]
     fn unpack(packed: Vec<u8>) -> PyResult<Self> {
         let handle = binding::unheld(&Dynamic::Ext(EXTENSION, packed));
-        handle.map(Self::new).ok_or_else(|| raise("BadValue", "these bytes are not a handle"))
+        let handle = handle.ok_or_else(|| raise("BadValue", "these bytes are not a handle"))?;
+        Ok(Self { handle: holds::adopt(&handle) })
     }
 
     fn __getnewargs__(&self) -> (Vec<u8>,) {
@@ -51,7 +48,7 @@ impl Reference {
     /// The Python handle on an element of this array.
     fn element<'py>(&self, py: Python<'py>, index: u64) -> PyResult<Bound<'py, PyAny>> {
         let handle = operations::element(&self.handle, index).map_err(exception)?;
-        Self { handle, hold: self.hold.clone() }.into_handle(py)
+        Self { handle }.into_handle(py)
     }
 
     /// The Python handle on the dead letters of this work queue.
@@ -62,7 +59,7 @@ impl Reference {
 
 impl Reference {
     pub fn new(handle: AnyHandle) -> Self {
-        Self { hold: Hold::new(handle.clone()), handle }
+        Self { handle: holds::keep(&handle) }
     }
 
     /// Wraps it in the Python class of its kind.

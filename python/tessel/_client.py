@@ -10,6 +10,7 @@ from __future__ import annotations
 import atexit
 import functools
 import os
+import sys
 import threading
 import weakref
 from abc import abstractmethod
@@ -39,6 +40,8 @@ _CHILD_CONNECTS_SECONDS = 1.0
 
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 _arrived: dict[object, Client] = {}
+#: The process that has arranged to close its connections as it exits, if it needs to.
+_hooked_child = 0
 
 
 class Client(Variables):
@@ -49,6 +52,7 @@ class Client(Variables):
         self._open = [self._adopt(connection)] if connection else []
         self._closed = False
         _clients.add(self)
+        _close_when_child_exits()
 
     @property
     def home(self) -> int:
@@ -88,6 +92,7 @@ class Client(Variables):
             # Several threads may get here at once. All use the first connection, and the others
             # stay idle.
             self._open.append(self._adopt(_native.Connection.connect(self._routes)))
+            _close_when_child_exits()
         return self._open[0]
 
     def _close(self) -> None:
@@ -189,27 +194,66 @@ def _connect_soon() -> None:
 
 
 def _connect_all() -> None:
-    enrolled, must_retry = False, False
+    must_retry = False
     for client in list(_clients):
+        # In a cluster where a child has no connection, its ancestors go on keeping its handles.
         try:
-            client._connection().enrol().wait(False)
-            enrolled = True
+            connection = client._connection()
+            connection.enrol().wait(False)
+            connection.release_ancestors()
         except Error:
             must_retry |= not client._closed and bool(client._routes)
-    # A child with no connection still has its handles, so its ancestors go on keeping them.
     if must_retry:
         _connect_soon()
-    elif enrolled:
-        _native.release_ancestors()
 
 
-@atexit.register
 def _close_all() -> None:
+    """Ends every session, even one that has handles. Only the process's last act may do that."""
     _native.prepare_to_exit()
     for client in list(_clients):
         client._close()
 
 
+class _AfterExitHooks:
+    """Closes the connections after every exit hook, in whatever order those were registered.
+
+    Another hook may use a handle, or wait for a child that relies on one, as `multiprocessing`'s
+    does. The interpreter drops the hooks only when all have run, so this acts when it is dropped.
+    """
+
+    is_exiting = False
+
+    def __call__(self) -> None:
+        self.is_exiting = True
+
+    def __del__(self) -> None:
+        if self.is_exiting:
+            _close_all()
+
+
+def _close_when_child_exits() -> None:
+    """A forked child of `multiprocessing` leaves by `os._exit`, which runs no exit hook."""
+    global _hooked_child
+    process = sys.modules.get("multiprocessing.process")
+    if process and process.parent_process() and _hooked_child != os.getpid():
+        _hooked_child = os.getpid()
+        sys.modules["multiprocessing.util"].Finalize(None, _close_before_exit, exitpriority=0)
+
+
+def _close_before_exit() -> None:
+    """The child's target has returned, but its other threads may use handles until it exits."""
+    leave = os._exit
+
+    def close_and_leave(status: int) -> Any:
+        try:
+            _close_all()
+        finally:
+            leave(status)
+
+    os._exit = close_and_leave
+
+
+atexit.register(_AfterExitHooks())
 os.register_at_fork(
     before=_native.before_fork, after_in_parent=_native.after_fork, after_in_child=_disown
 )

@@ -33,6 +33,13 @@ class Cluster:
         command = [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]
         return json.loads(subprocess.check_output(command))
 
+    def outlast_garbage(self, address=None):
+        """Waits until several variables in turn have been made, dropped and collected."""
+        with tessel.connect(address or self.address) as t:
+            for _ in range(5):
+                garbage = t.var(0).id
+                eventually(lambda it=garbage: self.ask("why", it)["state"] != "live")
+
     @contextmanager
     def paused(self):
         """Commits are sent meanwhile, and not answered."""

@@ -1,22 +1,30 @@
 //! An operation's arguments, checked as they are taken.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tessel::{AnyHandle, Due, Dynamic, Error, HostId, binding};
 
+use crate::holds::{self, Hold};
+
 /// The arguments that an operation has not taken yet. A missing argument is nil.
-pub struct Arguments(VecDeque<Dynamic>);
+///
+/// They share the holds of the handles among them, since a program may drop its own handle as soon
+/// as it has started an operation.
+pub struct Arguments(VecDeque<Dynamic>, Option<Arc<Vec<Arc<Hold>>>>);
 
 impl From<Vec<Dynamic>> for Arguments {
     fn from(arguments: Vec<Dynamic>) -> Self {
-        Self(arguments.into())
+        let mut found = Vec::new();
+        arguments.iter().for_each(|argument| holds::find_in(argument, &mut found));
+        Self(arguments.into(), (!found.is_empty()).then(|| Arc::new(found)))
     }
 }
 
 impl FromIterator<Dynamic> for Arguments {
     fn from_iter<I: IntoIterator<Item = Dynamic>>(arguments: I) -> Self {
-        Self(arguments.into_iter().collect())
+        Vec::from_iter(arguments).into()
     }
 }
 
@@ -76,7 +84,7 @@ impl Arguments {
 
     fn list(&mut self) -> Result<Self, Error> {
         match self.value() {
-            Dynamic::Array(items) => Ok(items.into()),
+            Dynamic::Array(items) => Ok(Self(items.into(), self.1.clone())),
             other => Err(expected("a list", &other)),
         }
     }
@@ -89,10 +97,11 @@ impl Arguments {
         }
     }
 
-    /// The next argument, which must be a handle. The result does not hold its variable.
+    /// The next argument, which must be a handle. It shares the holds of the arguments.
     pub fn handle(&mut self) -> Result<AnyHandle, Error> {
         let value = self.value();
-        binding::unheld(&value).ok_or_else(|| expected("a handle", &value))
+        let handle = binding::unheld(&value).ok_or_else(|| expected("a handle", &value))?;
+        Ok(self.1.clone().map(|holds| binding::kept_by(&handle, holds)).unwrap_or(handle))
     }
 
     /// All the remaining arguments, each as `take` reads it.

@@ -1,27 +1,34 @@
 //! Keeping the variables that a client has handles on.
 //!
-//! A handle can outlast the connection that it came through, be inherited by a forked child, or
-//! arrive in a pickle. So each is held by every connection that the process has to its cluster:
-//! a new handle by those that are open, and a new connection takes up the handles that are alive. A
-//! connection that has been closed goes on holding a handle, unless another is sure to.
+//! A handle keeps its variable from the moment that it exists until it is dropped, whatever its
+//! connection is doing. It can outlast that connection, be inherited by a forked child, or arrive in
+//! a pickle. So a variable is not kept by one connection, but by the process's one [`Hold`] on it.
 //!
-//! A forked child has no connection at first. Its parent's connections keep its handles until it
-//! releases the locks that it inherited: see [`Fork`].
+//! - Every handle on the variable shares that hold, and so does every request that has such a handle
+//!   among its [arguments](crate::Arguments).
+//! - A new hold is taken by the open connections to its cluster, or else by those that have been
+//!   closed. A new connection takes every hold that is alive.
+//! - A connection that has been closed keeps its holds, until another is sure to keep them.
+//! - A forked child has no connection at first. Its parent's connections to a cluster keep its handles
+//!   until it releases the locks that it inherited for that cluster: see [`Fork`].
 //!
 //! Python uses the list only under the GIL, so no fork finds it locked.
 
 use std::mem;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::{self, ThreadId};
 
 use parking_lot::Mutex;
-use tessel::AnyHandle;
-use tessel::binding::{Fork, Holder, LivenessLock};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tessel::binding::{self, Fork, Holder, LivenessLock, Variable};
+use tessel::{AnyHandle, ClusterId, Dynamic};
 
 static ALL: Mutex<All> = Mutex::new(All {
     holders: Vec::new(),
-    holds: Vec::new(),
+    holds: FxHashMap::with_hasher(FxBuildHasher),
+    wholes: FxHashMap::with_hasher(FxBuildHasher),
     forks: Vec::new(),
     inherited: Vec::new(),
 });
@@ -29,18 +36,21 @@ static ALL: Mutex<All> = Mutex::new(All {
 struct All {
     /// The open connections, and those that have been closed but still hold something.
     holders: Vec<Weak<Keeper>>,
-    holds: Vec<Weak<Hold>>,
+    holds: FxHashMap<Variable, Weak<Hold>>,
+    /// For a variable that is a [part](note_part) of another, the hold on that other.
+    wholes: FxHashMap<Variable, Weak<Hold>>,
     /// The forks that are under way, each with the thread that is making it.
-    forks: Vec<(ThreadId, Fork)>,
+    forks: Vec<(ThreadId, FxHashMap<ClusterId, Fork>)>,
     /// This process's shares of its ancestors' locks.
-    inherited: Vec<Arc<LivenessLock>>,
+    inherited: Vec<(ClusterId, Arc<LivenessLock>)>,
 }
 
 /// Keeps one variable.
 pub struct Hold {
     handle: AnyHandle,
     /// A copy from each connection that holds it.
-    copies: Mutex<Vec<(Arc<Keeper>, AnyHandle)>>,
+    copies: AssertUnwindSafe<Mutex<Vec<(Arc<Keeper>, AnyHandle)>>>,
+    _whole: Option<Arc<Hold>>,
 }
 
 struct Keeper {
@@ -55,24 +65,35 @@ impl Keeper {
     fn is_open(&self) -> bool {
         self.is_open.load(Ordering::Relaxed)
     }
+
+    fn keep_for_child(&self, forks: &mut FxHashMap<ClusterId, Fork>) {
+        forks.entry(self.holder.cluster()).or_insert_with(Fork::begin).cover(&self.holder);
+    }
 }
 
 impl Drop for Enlisted {
     fn drop(&mut self) {
         let all = ALL.lock();
         self.0.is_open.store(false, Ordering::Relaxed);
-        all.holds.iter().filter_map(Weak::upgrade).for_each(|hold| hold.drop_spare_copies());
+        all.holds.values().filter_map(Weak::upgrade).for_each(|hold| hold.drop_spare_copies());
     }
 }
 
 impl Hold {
-    /// Keeps the variable of `handle` until the result is dropped.
-    pub fn new(handle: AnyHandle) -> Arc<Self> {
-        let hold = Arc::new(Self { handle, copies: Mutex::default() });
-        let mut all = ALL.lock();
-        let open = all.holders.iter().filter_map(Weak::upgrade).filter(|it| it.is_open());
-        open.for_each(|keeper| hold.add(&keeper));
-        list(&mut all.holds, &hold);
+    /// The process's hold on the variable of `handle`.
+    fn on(handle: &AnyHandle) -> Arc<Self> {
+        let (variable, mut all) = (binding::variable(handle), ALL.lock());
+        if let Some(hold) = all.holds.get(&variable).and_then(Weak::upgrade) {
+            return hold;
+        }
+        let _whole = all.wholes.get(&variable).and_then(Weak::upgrade);
+        let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default(), _whole });
+        let keepers = || all.holders.iter().filter_map(Weak::upgrade);
+        keepers().filter(|it| it.is_open()).for_each(|keeper| hold.add(&keeper));
+        if hold.copies.lock().is_empty() {
+            keepers().for_each(|keeper| hold.add(&keeper));
+        }
+        list(&mut all.holds, variable, &hold);
         hold
     }
 
@@ -82,29 +103,71 @@ impl Hold {
     }
 
     /// Keeps the copies of open connections, and one that is sure. If none is sure, it keeps them all.
+    ///
+    /// It also keeps the copy of the connection that made the variable. Another may have told the host
+    /// of its hold before the variable existed, and that does not keep it if the connection goes silent.
     fn drop_spare_copies(&self) {
         let mut copies = self.copies.lock();
         let sure = copies.iter().map(|it| &it.0).filter(|it| it.holder.is_sure_of(&self.handle));
         if let Some(sure) = sure.min_by_key(|keeper| !keeper.is_open()).cloned() {
-            copies.retain(|(keeper, _)| keeper.is_open() || Arc::ptr_eq(keeper, &sure));
+            copies.retain(|(it, _)| {
+                it.is_open() || Arc::ptr_eq(it, &sure) || it.holder.has_made(&self.handle)
+            });
         }
+    }
+}
+
+/// The same handle, which keeps its variable until it and its clones are dropped. Something else must
+/// be keeping the variable at this moment: an attempt, or another handle.
+pub fn keep(handle: &AnyHandle) -> AnyHandle {
+    binding::kept_by(handle, Hold::on(handle))
+}
+
+/// As [`keep`], for a handle that came from outside the process, such as in a pickle.
+pub fn adopt(handle: &AnyHandle) -> AnyHandle {
+    let hold = Hold::on(handle);
+    hold.copies.lock().iter().for_each(|(keeper, _)| keeper.holder.adopt(handle));
+    binding::kept_by(handle, hold)
+}
+
+/// Notes that `whole` will always refer to `part`. A handle on the part that is made while the whole
+/// is held then keeps the whole, and so does not depend on the part's host hearing of it in time.
+pub fn note_part(whole: &AnyHandle, part: &AnyHandle) {
+    let mut all = ALL.lock();
+    if let Some(hold) = all.holds.get(&binding::variable(whole)).and_then(Weak::upgrade) {
+        list(&mut all.wholes, binding::variable(part), &hold);
+    }
+}
+
+/// Adds to `found` the process's holds on the handles in `value`.
+pub(crate) fn find_in(value: &Dynamic, found: &mut Vec<Arc<Hold>>) {
+    match value {
+        Dynamic::Array(items) => items.iter().for_each(|item| find_in(item, found)),
+        Dynamic::Map(entries) => {
+            entries.iter().flat_map(|(key, item)| [key, item]).for_each(|it| find_in(it, found));
+        }
+        _ => found.extend(
+            binding::unheld(value)
+                .and_then(|handle| ALL.lock().holds.get(&binding::variable(&handle))?.upgrade()),
+        ),
     }
 }
 
 /// Has a new connection hold every handle.
 pub fn enlist(holder: Holder) -> Enlisted {
     let (keeper, mut all) = (Arc::new(Keeper { holder, is_open: true.into() }), ALL.lock());
-    all.holds.iter().filter_map(Weak::upgrade).for_each(|hold| hold.add(&keeper));
-    all.forks.iter_mut().for_each(|(_, fork)| fork.cover(&keeper.holder));
-    list(&mut all.holders, &keeper);
+    all.holds.values().filter_map(Weak::upgrade).for_each(|hold| hold.add(&keeper));
+    all.forks.iter_mut().for_each(|(_, forks)| keeper.keep_for_child(forks));
+    all.holders.retain(|old| old.strong_count() > 0);
+    all.holders.push(Arc::downgrade(&keeper));
     Enlisted(keeper)
 }
 
 /// Has every connection keep its variables for the child that this thread is about to fork.
 pub fn before_fork() {
-    let (mut fork, mut all) = (Fork::begin(), ALL.lock());
-    all.holders.iter().filter_map(Weak::upgrade).for_each(|keeper| fork.cover(&keeper.holder));
-    all.forks.push((thread::current().id(), fork));
+    let (mut forks, mut all) = (FxHashMap::default(), ALL.lock());
+    all.holders.iter().filter_map(Weak::upgrade).for_each(|it| it.keep_for_child(&mut forks));
+    all.forks.push((thread::current().id(), forks));
 }
 
 /// The parent calls this after the fork, whether or not that succeeded.
@@ -114,25 +177,35 @@ pub fn after_fork() {
 
 /// Forgets the connections, which are the parent's, but keeps this process's shares of their locks.
 pub fn disown() {
-    let All { holders, holds, forks, inherited } = &mut *ALL.lock();
-    inherited.extend(holders.drain(..).filter_map(|it| it.upgrade()?.holder.liveness().cloned()));
+    let All { holders, holds, forks, inherited, .. } = &mut *ALL.lock();
+    for keeper in holders.drain(..).filter_map(|it| it.upgrade()) {
+        let holder = &keeper.holder;
+        inherited.extend(holder.liveness().map(|lock| (holder.cluster(), lock.clone())));
+    }
     // Another thread may have had a session locked at the fork.
-    for hold in holds.iter().filter_map(Weak::upgrade) {
+    for hold in holds.values().filter_map(Weak::upgrade) {
         mem::forget(mem::take(&mut *hold.copies.lock()));
     }
-    inherited.extend(forks.drain(..).filter_map(|(_, fork)| fork.liveness().cloned()));
+    for (cluster, fork) in forks.drain(..).flat_map(|(_, forks)| forks) {
+        inherited.extend(fork.liveness().map(|lock| (cluster, lock.clone())));
+    }
 }
 
-/// Lets the ancestors' connections stop keeping variables for this process.
-pub fn release_ancestors() {
-    ALL.lock().inherited.drain(..).for_each(|lock| lock.release());
+/// Lets the ancestors' connections stop keeping variables for this process in the cluster where it has
+/// `enrolled`, and in any where it has no handle.
+pub fn release_ancestors(enrolled: ClusterId) {
+    let All { holds, inherited, .. } = &mut *ALL.lock();
+    let has_handles =
+        |cluster| holds.iter().any(|(of, it)| of.0 == cluster && it.strong_count() > 0);
+    let is_spare = |(cluster, _): &mut (_, _)| *cluster == enrolled || !has_handles(*cluster);
+    inherited.extract_if(.., is_spare).for_each(|(_, lock)| lock.release());
 }
 
-/// Adds `new` to a list, and removes the dead entries whenever the list would have to grow.
-fn list<T>(all: &mut Vec<Weak<T>>, new: &Arc<T>) {
+/// Adds `new` to a table, and removes the dead entries whenever the table would have to grow.
+fn list(all: &mut FxHashMap<Variable, Weak<Hold>>, variable: Variable, new: &Arc<Hold>) {
     if all.len() == all.capacity() {
-        all.retain(|old| old.strong_count() > 0);
+        all.retain(|_, old| old.strong_count() > 0);
         all.reserve(all.len());
     }
-    all.push(Arc::downgrade(new));
+    all.insert(variable, Arc::downgrade(new));
 }

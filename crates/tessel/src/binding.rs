@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tessel_core::worker::{self, Forking, Stop};
 pub use tessel_node::LivenessLock;
-use tessel_wire::{Key, Value};
+use tessel_wire::{Key, Value, VarId};
 
 use crate::handle::EXTENSION;
+pub use crate::handle::holding::Opaque;
 use crate::kinds::index_of;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
@@ -82,6 +83,20 @@ pub fn handle(cluster: ClusterId, id: Id) -> AnyHandle {
     AnyHandle::unheld(cluster, id)
 }
 
+/// The same handle, which keeps `keeper` and nothing else. So do its clones, and the handles that
+/// are derived from it.
+pub fn kept_by(handle: &AnyHandle, keeper: Arc<dyn Opaque>) -> AnyHandle {
+    handle.kept_by(keeper)
+}
+
+/// What a handle keeps from being reclaimed. For an element, that is its array.
+pub type Variable = (ClusterId, VarId);
+
+/// The variable that `handle` refers to.
+pub fn variable(handle: &AnyHandle) -> Variable {
+    handle.variable()
+}
+
 /// Where a name is kept, in the table of names that has it.
 pub fn index_of_name(name: &str) -> Result<u64, Error> {
     value::encode(name, ClusterId::default()).map(index_of)
@@ -129,6 +144,23 @@ impl Holder {
         // The node must hear of it even if the program makes no call.
         self.1.leave_unattended();
         Some(held)
+    }
+
+    /// Has the variable's host told of this connection's hold, unless an attempt of this connection
+    /// has confirmed it. Call it for a handle that came from outside any attempt.
+    pub fn adopt(&self, handle: &AnyHandle) {
+        drop(self.1.worker.adopt(handle.id().var));
+        self.1.leave_unattended();
+    }
+
+    /// The cluster that the connection is to.
+    pub fn cluster(&self) -> ClusterId {
+        self.0
+    }
+
+    /// Whether this connection created the handle's variable.
+    pub fn has_made(&self, handle: &AnyHandle) -> bool {
+        self.1.worker.has_made(handle.id().var)
     }
 
     /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.

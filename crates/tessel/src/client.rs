@@ -119,7 +119,7 @@ impl Tessel {
         let welcome = link.worker.ready().await.map_err(Error::from_core)?;
         let task = scopeguard::ScopeGuard::into_inner(task);
         let anchor = Anchor::new(&link);
-        let _listed = Listed::new(welcome.cluster, &link.worker);
+        let _listed = Listed::new(welcome.cluster, &link.worker, &anchor);
         Ok(Self {
             home: welcome.home,
             session: Arc::new(Session {
@@ -334,7 +334,7 @@ impl Tessel {
     /// The handle keeps the variable if it is still reachable, but cannot save one that is already
     /// garbage.
     pub fn handle(&self, id: Id) -> Result<AnyHandle> {
-        Ok(AnyHandle::new(self.cluster(), id, self.worker()))
+        Ok(AnyHandle::adopted(self.cluster(), id, self.worker()))
     }
 
     /// The hosts that variables can be created on.

@@ -254,5 +254,5 @@ impl Client {
 /// No attempt holds an imported handle, so the reply carries a hold for the client to release.
 async fn import(tessel: Tessel, text: String) -> Reply {
     let handle: AnyHandle = tessel.import(&text).await?;
-    Ok(Dynamic::Array(vec![handle.to_dynamic(), process::hold(handle.clone()).into()]))
+    Ok(Dynamic::Array(vec![handle.to_dynamic(), process::hold(&handle).into()]))
 }

@@ -1,18 +1,17 @@
 //! The requests that need no connection. Each is answered at once.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessel::{AnyHandle, Delay, Dynamic, Kind};
 
 use super::{Reply, unknown};
-use crate::holds::Hold;
-use crate::{Arguments, ErrorKind, Fault, operations};
+use crate::{Arguments, ErrorKind, Fault, holds, operations};
 
-static HOLDS: Mutex<BTreeMap<u64, Arc<Hold>>> = Mutex::new(BTreeMap::new());
+static HOLDS: Mutex<BTreeMap<u64, AnyHandle>> = Mutex::new(BTreeMap::new());
 static NEXT_HOLD: AtomicU64 = AtomicU64::new(1);
 
 /// A delay crosses the ABI as its end, in microseconds since this instant.
@@ -22,14 +21,19 @@ const NEVER: u64 = (1 << 53) - 1;
 
 pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
     Ok(match verb {
-        "hold" => hold(arguments.handle()?).into(),
+        "hold" => hold(&arguments.handle()?).into(),
         "release" => {
             let released = HOLDS.lock().remove(&arguments.number()?);
             released.map(|_| Dynamic::Nil).ok_or_else(|| Fault::misuse("there is no such hold"))?
         }
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
-        "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),
+        "dead_letters" => {
+            let queue = arguments.handle()?;
+            let dead_letters = operations::dead_letters(&queue)?;
+            holds::note_part(&queue, &dead_letters);
+            dead_letters.to_dynamic()
+        }
         "delay" => {
             let end = EPOCH.elapsed().saturating_add(arguments.seconds()?).as_micros();
             u64::try_from(end).unwrap_or(NEVER).min(NEVER).into()
@@ -42,8 +46,8 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
 }
 
 /// Holds a variable until a `release` request names the number that this returns.
-pub fn hold(handle: AnyHandle) -> u64 {
-    let (number, hold) = (NEXT_HOLD.fetch_add(1, Ordering::Relaxed), Hold::new(handle));
+pub fn hold(handle: &AnyHandle) -> u64 {
+    let (number, hold) = (NEXT_HOLD.fetch_add(1, Ordering::Relaxed), holds::keep(handle));
     HOLDS.lock().insert(number, hold);
     number
 }

@@ -2,20 +2,33 @@
 //!
 //! `serde` passes no context, so a handle that is being decoded finds its connection here: that of
 //! the transaction that read it, or else any that this process has open to its cluster. If there
-//! is none, the next to be opened holds it.
+//! is none, the next to be opened holds it. That connection's word takes time to reach the variable's
+//! host, so any other session that is holding the variable holds the new handle too, even one that
+//! only [lingers](crate::link::anchor).
 
 use std::cell::RefCell;
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tessel_core::worker::{Hold, Worker};
 use tessel_wire::{ClusterId, VarId};
 
-static ALL: Mutex<All> = Mutex::new(All { open: Vec::new(), awaiting: Vec::new() });
+use crate::link::anchor::Anchor;
+
+static ALL: Mutex<All> = Mutex::new(All { sessions: Vec::new(), awaiting: Vec::new() });
 
 struct All {
-    open: Vec<(ClusterId, Worker)>,
+    sessions: Vec<Session>,
     awaiting: Vec<(ClusterId, VarId, Weak<OnceLock<Hold>>)>,
+}
+
+#[derive(Clone)]
+struct Session {
+    cluster: ClusterId,
+    worker: Worker,
+    anchor: Weak<Anchor>,
+    is_open: bool,
 }
 
 /// What keeps a handle's variable.
@@ -23,9 +36,14 @@ struct All {
 #[expect(dead_code, reason = "they are only kept")]
 pub(super) enum Keeper {
     Now(Hold),
-    /// The next connection to its cluster fills this in.
-    Later(Arc<OnceLock<Hold>>),
+    /// Several holds, or what a binding keeps the variable with.
+    Other(Arc<dyn Opaque>),
 }
+
+/// Anything that a handle can keep without looking at it.
+pub trait Opaque: Send + Sync + UnwindSafe + RefUnwindSafe {}
+
+impl<T: Send + Sync + UnwindSafe + RefUnwindSafe> Opaque for T {}
 
 thread_local! {
     static DECODING: RefCell<Option<Worker>> = const { RefCell::new(None) };
@@ -35,9 +53,11 @@ thread_local! {
 pub(crate) struct Listed(Worker);
 
 impl Listed {
-    pub(crate) fn new(cluster: ClusterId, worker: &Worker) -> Self {
+    pub(crate) fn new(cluster: ClusterId, worker: &Worker, anchor: &Arc<Anchor>) -> Self {
         let mut all = ALL.lock();
-        all.open.push((cluster, worker.clone()));
+        let anchor = Arc::downgrade(anchor);
+        all.sessions.retain(|it| it.anchor.strong_count() > 0);
+        all.sessions.push(Session { cluster, worker: worker.clone(), anchor, is_open: true });
         let awaiting = Vec::from_iter(all.awaiting.extract_if(.., |it| it.0 == cluster));
         drop(all);
         for (_, var, later) in awaiting {
@@ -49,7 +69,10 @@ impl Listed {
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        ALL.lock().open.retain(|(_, worker)| *worker != self.0);
+        ALL.lock().sessions.retain_mut(|it| {
+            it.is_open &= it.worker != self.0;
+            it.anchor.strong_count() > 0
+        });
     }
 }
 
@@ -64,15 +87,22 @@ pub(super) fn hold(cluster: ClusterId, var: VarId) -> Keeper {
         return Keeper::Now(hold);
     }
     let mut all = ALL.lock();
-    if let Some(oldest) = all.open.iter().find(|it| it.0 == cluster).map(|it| it.1.clone()) {
-        drop(all);
-        return Keeper::Now(oldest.hold(var));
-    }
+    let sessions = Vec::from_iter(all.sessions.iter().filter(|it| it.cluster == cluster).cloned());
+    let oldest = sessions.iter().find(|it| it.is_open).map(|it| &it.worker);
+    let later = oldest.is_none().then(|| await_connection(&mut all, cluster, var));
+    drop(all);
+    let holds = |it: &&Session| oldest.is_none_or(|w| *w == it.worker) || it.worker.is_holding(var);
+    let holds = Vec::from_iter(sessions.iter().filter(holds).map(|it| it.worker.adopt(var)));
+    Keeper::Other(Arc::new((holds, later)))
+}
+
+/// The next connection to `cluster` puts its hold on `var` in the result.
+fn await_connection(all: &mut All, cluster: ClusterId, var: VarId) -> Arc<OnceLock<Hold>> {
     let (awaiting, later) = (&mut all.awaiting, Arc::default());
     if awaiting.len() == awaiting.capacity() {
         awaiting.retain(|it| it.2.strong_count() > 0);
         awaiting.reserve(awaiting.len());
     }
     awaiting.push((cluster, var, Arc::downgrade(&later)));
-    Keeper::Later(later)
+    later
 }

@@ -8,8 +8,9 @@ mod id;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
-use holding::Keeper;
+use holding::{Keeper, Opaque};
 pub use id::{Id, Kind};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -54,6 +55,20 @@ pub struct AnyHandle {
 impl AnyHandle {
     pub(crate) fn new(cluster: ClusterId, id: Id, worker: &Worker) -> Self {
         Self { cluster, id, _hold: Some(Keeper::Now(worker.hold(id.var))) }
+    }
+
+    /// As [`Self::new`], for a handle that comes from outside any attempt.
+    pub(crate) fn adopted(cluster: ClusterId, id: Id, worker: &Worker) -> Self {
+        Self { cluster, id, _hold: Some(Keeper::Now(worker.adopt(id.var))) }
+    }
+
+    /// The same handle, with `keeper` in place of whatever kept its variable.
+    pub(crate) fn kept_by(&self, keeper: Arc<dyn Opaque>) -> Self {
+        Self { cluster: self.cluster, id: self.id, _hold: Some(Keeper::Other(keeper)) }
+    }
+
+    pub(crate) fn variable(&self) -> (ClusterId, VarId) {
+        (self.cluster, self.id.var)
     }
 
     /// A handle that does not keep its variable from being reclaimed.
