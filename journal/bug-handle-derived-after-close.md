@@ -7,12 +7,11 @@ of a handle which was copied through a pickle.
 **Cause.** Each handle had a hold of its own, and only open connections took a new hold.
 
 **Fix.** A process now has one hold on each variable, which all its handles on that variable share
-(`tessel-ffi/src/holds.rs`). A handle on dead letters shares the work queue's hold too. If no
-connection is open, those that linger take a new hold. In Rust, a handle that is decoded outside a
-transaction is also held by any session that is holding its variable.
+(`tessel-ffi/src/holds.rs`). If no connection is open, those that linger take a new hold. In Rust, a
+handle that is decoded outside a transaction is also held by any session that is holding its
+variable.
 
-**Cost.** In every language, a handle on dead letters now keeps its work queue, as it always did in
-Rust. Making a handle costs a lookup in a table.
+**Cost.** Making a handle costs a lookup in a table.
 
 **Tests.** The cases in `clients/conformance/cases/handles.yaml`, in five languages, and "unpickled
 after closing" in `python/tests/test_handles.py`.

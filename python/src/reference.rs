@@ -53,7 +53,10 @@ impl Reference {
 
     /// The Python handle on the dead letters of this work queue.
     fn dead_letters<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        Self::new(operations::dead_letters(&self.handle).map_err(exception)?).into_handle(py)
+        // They get a hold of their own, and so must not share the one that keeps the queue.
+        let (cluster, _) = binding::variable(&self.handle);
+        let id = operations::dead_letters(&self.handle).map_err(exception)?.id();
+        Self::new(binding::handle(cluster, id)).into_handle(py)
     }
 }
 

@@ -28,7 +28,6 @@ use tessel::{AnyHandle, ClusterId, Dynamic};
 static ALL: Mutex<All> = Mutex::new(All {
     holders: Vec::new(),
     holds: FxHashMap::with_hasher(FxBuildHasher),
-    wholes: FxHashMap::with_hasher(FxBuildHasher),
     forks: Vec::new(),
     inherited: Vec::new(),
 });
@@ -37,8 +36,6 @@ struct All {
     /// The open connections, and those that have been closed but still hold something.
     holders: Vec<Weak<Keeper>>,
     holds: FxHashMap<Variable, Weak<Hold>>,
-    /// For a variable that is a [part](note_part) of another, the hold on that other.
-    wholes: FxHashMap<Variable, Weak<Hold>>,
     /// The forks that are under way, each with the thread that is making it.
     forks: Vec<(ThreadId, FxHashMap<ClusterId, Fork>)>,
     /// This process's shares of its ancestors' locks.
@@ -50,7 +47,6 @@ pub struct Hold {
     handle: AnyHandle,
     /// A copy from each connection that holds it.
     copies: AssertUnwindSafe<Mutex<Vec<(Arc<Keeper>, AnyHandle)>>>,
-    _whole: Option<Arc<Hold>>,
 }
 
 struct Keeper {
@@ -86,8 +82,7 @@ impl Hold {
         if let Some(hold) = all.holds.get(&variable).and_then(Weak::upgrade) {
             return hold;
         }
-        let _whole = all.wholes.get(&variable).and_then(Weak::upgrade);
-        let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default(), _whole });
+        let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default() });
         let keepers = || all.holders.iter().filter_map(Weak::upgrade);
         keepers().filter(|it| it.is_open()).for_each(|keeper| hold.add(&keeper));
         if hold.copies.lock().is_empty() {
@@ -128,15 +123,6 @@ pub fn adopt(handle: &AnyHandle) -> AnyHandle {
     let hold = Hold::on(handle);
     hold.copies.lock().iter().for_each(|(keeper, _)| keeper.holder.adopt(handle));
     binding::kept_by(handle, hold)
-}
-
-/// Notes that `whole` will always refer to `part`. A handle on the part that is made while the whole
-/// is held then keeps the whole, and so does not depend on the part's host hearing of it in time.
-pub fn note_part(whole: &AnyHandle, part: &AnyHandle) {
-    let mut all = ALL.lock();
-    if let Some(hold) = all.holds.get(&binding::variable(whole)).and_then(Weak::upgrade) {
-        list(&mut all.wholes, binding::variable(part), &hold);
-    }
 }
 
 /// Adds to `found` the process's holds on the handles in `value`.

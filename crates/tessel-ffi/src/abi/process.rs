@@ -28,12 +28,7 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
         }
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
-        "dead_letters" => {
-            let queue = arguments.handle()?;
-            let dead_letters = operations::dead_letters(&queue)?;
-            holds::note_part(&queue, &dead_letters);
-            dead_letters.to_dynamic()
-        }
+        "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),
         "delay" => {
             let end = EPOCH.elapsed().saturating_add(arguments.seconds()?).as_micros();
             u64::try_from(end).unwrap_or(NEVER).min(NEVER).into()
