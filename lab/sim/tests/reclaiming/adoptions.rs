@@ -57,6 +57,26 @@ fn a_pickle_is_adopted_though_a_parked_call_holds_its_variable() {
     });
 }
 
+/// A body sends worker 2 a handle on a variable that it has made, and commits only a second later.
+/// Worker 2 never uses the handle, and then its node answers no collector.
+#[test]
+#[should_panic(expected = "the variable was deleted under a handle")]
+fn known_issue_a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
+    holds(3, |world| {
+        let last = make(world, 0, 2)?;
+        let var = VarId { serial: last.serial + 1, ..last };
+        let _holds = world.adopt(2, &[var]);
+        world.run_for(ms(1000));
+        assert_eq!(make(world, 0, 2)?, var);
+        world.run_for(MINUTE);
+        world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
+        transact(world, 0, [Discard(0), Discard(1)])?;
+        world.run_for(PROMISED);
+        assert!(world.residence(var) != Residence::Gone, "the variable was deleted under a handle");
+        Ok(())
+    });
+}
+
 /// Forks worker 1, and stops the child before it has run at all.
 fn fork_and_stop(world: &mut World) -> usize {
     let child = world.fork_worker(1, ms(1000));
