@@ -45,9 +45,11 @@ struct All {
 /// Keeps one variable.
 pub struct Hold {
     handle: AnyHandle,
-    /// A copy from each connection that holds it.
-    copies: AssertUnwindSafe<Mutex<Vec<(Arc<Keeper>, AnyHandle)>>>,
+    copies: AssertUnwindSafe<Mutex<Copies>>,
 }
+
+/// A copy of a handle from each connection that holds its variable.
+type Copies = Vec<(Arc<Keeper>, AnyHandle)>;
 
 struct Keeper {
     holder: Holder,
