@@ -167,9 +167,10 @@ impl Attempt {
     }
 
     /// The bounds that the stored count must be within for `amount` more to be taken.
-    fn needed(&self, key: Key, amount: i64) -> Result<Bounds, Error> {
+    fn needed(&self, key: Key, amount: i64) -> Result<Bounds, Halt> {
         check_amount(amount)?;
-        let min = amount.checked_sub(self.added(key)?).ok_or(Error::Overflow(key))?;
+        // No count is ever enough for takes that add up to more than a count can hold.
+        let min = amount.checked_sub(self.added(key)?).ok_or(RETRY)?;
         Ok(Bounds { min, ..Bounds::ANY })
     }
 
