@@ -3,6 +3,7 @@
 use std::fmt;
 use std::future::{pending, poll_fn};
 use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -286,7 +287,11 @@ impl Tessel {
         };
         if result.is_ok() {
             let actions = mem::take(&mut notes.lock().actions);
-            actions.into_iter().for_each(|action| action());
+            for action in actions {
+                if catch_unwind(AssertUnwindSafe(action)).is_err() {
+                    tracing::error!("an action panicked after its transaction committed");
+                }
+            }
         }
         if let Err(worker::Failure::Error(worker::Error::Closed)) = result {
             // This error comes at once, so a loop that retries would never let its runtime stop.
