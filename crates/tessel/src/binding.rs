@@ -50,6 +50,19 @@ pub fn time_out(tx: &Tx) {
     tx.core.time_out();
 }
 
+/// Ends an attempt because the binding has refused one of its operations. The call fails with the
+/// error that this returns, even if the body swallows it.
+pub fn refuse(tx: &Tx, why: String) -> Abort {
+    tx.core.fail(worker::Error::Refused(why)).into()
+}
+
+/// The present value of a variable that the attempt has read before. It never waits, so a binding's
+/// `modify` can read, change and write in one step.
+pub fn reread(tx: &Tx, var: &AnyHandle) -> Attempt<Dynamic> {
+    let id = tx.admit(var)?;
+    Ok(tx.decode(&tx.core.reread(id.key())?, id)?)
+}
+
 /// As [`Tessel::atomically_until`], for a binding. Under overload, the calls of different bodies
 /// take turns. All of a binding's bodies have the same Rust type, so it tells them apart by `code`.
 pub async fn atomically(

@@ -38,7 +38,7 @@ impl Tx {
         choices: impl IntoIterator<Item = C>,
         branch: impl AsyncFnOnce(&Tx, C) -> Attempt<T> + Clone,
     ) -> impl Future<Output = Attempt<T>> {
-        self.operation("`Tx::first_of`", async move {
+        self.branching("`Tx::first_of`", async move {
             for choice in choices {
                 let branch = branch.clone();
                 if let Some(result) =
@@ -56,7 +56,7 @@ impl Tx {
         &self,
         branches: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> impl Future<Output = Attempt<T>> {
-        self.operation("`or_else!`", async move { branches(self).await })
+        self.branching("`or_else!`", async move { branches(self).await })
     }
 }
 

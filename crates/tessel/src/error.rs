@@ -77,8 +77,8 @@ pub enum Error {
     EmptyRetry,
     #[error("a connection was used inside a transaction; use its `tx` instead")]
     Nested,
-    /// The body left an operation unawaited, or stored a handle on a variable whose creation was
-    /// abandoned.
+    /// The body left an operation unawaited, abandoned a branch that other work had depended on, or
+    /// stored a handle on a variable whose creation was abandoned.
     #[error("{0}")]
     Misuse(String),
     #[error("{0}")]
@@ -125,7 +125,9 @@ impl Error {
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },
             Core::Closed => Self::Closed,
-            Core::Unawaited(_) | Core::Dangling(_) => Self::Misuse(error.to_string()),
+            Core::Unawaited(_) | Core::Dangling(_) | Core::Tangled | Core::Refused(_) => {
+                Self::Misuse(error.to_string())
+            }
             other => Self::Invalid(other.to_string()),
         }
     }

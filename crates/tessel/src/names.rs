@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tessel_wire::{HostId, VarId};
 
 use crate::kinds::index_of;
-use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TMap, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TMap, Tessel, Tx, binding};
 
 const NAME_BYTES: usize = 1024;
 
@@ -19,7 +19,13 @@ impl Tx {
     pub fn register(&self, name: &str, handle: &impl Handle) -> impl Future<Output = Attempt<()>> {
         self.operation("`Tx::register`", async move {
             match self.find(name).await? {
-                None => self.replace(name, handle).await.map(drop),
+                // Any read may yield, so a joined future may have taken the name meanwhile.
+                None => match self.replace(name, handle).await? {
+                    Some(holder) if holder != *handle.any() => {
+                        Err(binding::refuse(self, format!("{name:?} was registered twice at once")))
+                    }
+                    _ => Ok(()),
+                },
                 Some(holder) if holder == *handle.any() => Ok(()),
                 Some(_) => Err(Error::NameTaken(name.into()).into()),
             }
@@ -66,7 +72,7 @@ impl Tx {
     ///
     /// It reads them all, whatever the prefix, and one transaction can read about 200,000.
     pub fn names(&self, prefix: &str) -> impl Future<Output = Attempt<Vec<(String, AnyHandle)>>> {
-        self.operation("`Tx::names`", async move {
+        self.listing("`Tx::names`", move || async move {
             let list = async |host| self.map_on(host)?.entries(self).await;
             // If one host fails, the other listings still finish, so the body may carry on without them.
             let lists = join_all(self.welcome.name_hosts.iter().copied().map(list)).await;

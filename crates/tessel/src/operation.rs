@@ -2,6 +2,9 @@
 //!
 //! Such an operation is a plain function that returns a future, and not an `async fn`. The attempt
 //! thus learns of it when it is called, and refuses to commit if the body never awaits it.
+//!
+//! An operation such as `modify` reads and then writes within one poll. Each poll has the attempt to
+//! itself, so tasks on several threads interleave only where they would on one.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -18,6 +21,7 @@ pin_project! {
     pub(crate) struct Operation<'a, F> {
         tx: &'a Tx,
         id: OperationId,
+        runs_alone: bool,
         timer: Option<Pin<Box<Sleep>>>,
         #[pin]
         work: F,
@@ -30,7 +34,38 @@ impl Tx {
     where
         F: Future<Output = Attempt<T>>,
     {
-        Operation { tx: self, id: self.core.start_operation(name), timer: None, work }
+        Operation { runs_alone: true, ..self.branching(name, work) }
+    }
+
+    /// As [`Self::operation`], for one that reads in several rounds. If a joined future writes
+    /// between them, it reads again, so that its result comes from one point in the attempt.
+    pub(crate) fn listing<T, F>(
+        &self,
+        name: &'static str,
+        read: impl Fn() -> F,
+    ) -> impl Future<Output = Attempt<T>>
+    where
+        F: Future<Output = Attempt<T>>,
+    {
+        self.operation(name, async move {
+            loop {
+                let before = self.core.mutations()?;
+                let result = read().await?;
+                if self.core.mutations()? == before {
+                    return Ok(result);
+                }
+            }
+        })
+    }
+
+    /// As [`Self::operation`], for one that runs the program's branches. They may wait for other
+    /// threads that use the attempt, so it does not keep those out.
+    pub(crate) fn branching<T, F>(&self, name: &'static str, work: F) -> Operation<'_, F>
+    where
+        F: Future<Output = Attempt<T>>,
+    {
+        let id = self.core.start_operation(name);
+        Operation { tx: self, id, runs_alone: false, timer: None, work }
     }
 }
 
@@ -44,7 +79,10 @@ impl<T, F: Future<Output = Attempt<T>>> Future for Operation<'_, F> {
         if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             return time_out();
         }
-        let poll = this.work.poll(cx);
+        let poll = match *this.runs_alone {
+            true => core.alone(|| this.work.poll(cx)),
+            false => this.work.poll(cx),
+        };
         if poll.is_ready() {
             core.finish_operation(*this.id);
         } else if let Some(deadline) = *deadline {
@@ -65,7 +103,7 @@ pub(crate) struct InUse(worker::Tx, OperationId);
 
 impl InUse {
     pub(crate) fn new(tx: &worker::Tx) -> Self {
-        Self(tx.clone(), tx.start_operation("a task that has a `Tx` from `on`"))
+        Self(tx.clone(), tx.start_task("a task that has a `Tx` from `on`"))
     }
 }
 

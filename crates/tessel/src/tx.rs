@@ -30,6 +30,11 @@ use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value}
 /// that, the call fails with [`Error::Misuse`] and applies nothing. An operation may be dropped
 /// unfinished only along with the writes around it: when the body fails or retries, as after a
 /// `try_join!` in which another operation did, or in a branch that is abandoned.
+///
+/// Joined futures, tasks and threads may share an attempt, and their operations then take effect one
+/// at a time. But a branch of [`or_else`](Self::or_else) or [`catch`](Self::catch) cannot be undone
+/// once something else has seen its writes, or written among them, or if it has a task that writes
+/// or is still running. The call then fails with [`Error::Misuse`] as well.
 pub struct Tx {
     pub(crate) core: worker::Tx,
     pub(crate) welcome: Arc<Welcome>,
@@ -87,7 +92,7 @@ impl Tx {
         first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
         second: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> impl Future<Output = Attempt<T>> {
-        self.operation("`Tx::or_else`", async move {
+        self.branching("`Tx::or_else`", async move {
             // Each async layer here would count towards the compiler's recursion limit once for every
             // nested branch in a program, so the core's branch is stepped by hand.
             let mut branch = self.branch();
@@ -140,7 +145,7 @@ impl Tx {
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> impl Future<Output = Attempt<Result<T, E>>> {
-        self.operation("`Tx::catch`", async move {
+        self.branching("`Tx::catch`", async move {
             let mut branch = self.branch();
             let result = {
                 let mut body = pin!(body(self));
@@ -162,7 +167,8 @@ impl Tx {
     ///
     /// Actions run in order. Like a write, an action is dropped with an attempt or a branch that is
     /// abandoned. No action runs if the call ends in doubt, or if the process dies first. If
-    /// something must always follow a commit, have the commit put a job for it in a bag.
+    /// something must always follow a commit, have the commit put a job for it in a bag. If an action
+    /// panics, that is only logged, because a panic would tell the caller that nothing was applied.
     ///
     /// ```
     /// # #[tokio::main(flavor = "current_thread")]
@@ -227,7 +233,9 @@ impl Tx {
     fn step<T>(&self, branch: &mut Branch, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         let others = self.notes.lock().actions.len();
         let poll = self.core.step(&mut branch.core, poll);
-        branch.actions.extend(self.notes.lock().actions.drain(others..));
+        let actions = &mut self.notes.lock().actions;
+        // A branch on another thread may have taken some meanwhile.
+        branch.actions.extend(actions.drain(others.min(actions.len())..));
         poll
     }
 

@@ -1,4 +1,8 @@
 //! `or_else` and `catch`: an abandoned branch leaves no writes, but what it read still counts.
+//!
+//! An attempt has one list of writes, and abandoning a branch cuts off its end. That is right only
+//! if the end is all the branch's own, if the branch has no other writes, and if nothing outside the
+//! branch has seen them. Otherwise the branch is *tangled*, and abandoning it fails the attempt.
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -13,11 +17,18 @@ use super::{Error, Items, OperationId, Stop, Tx};
 
 /// The start of a part of a body that may be abandoned. Dropping it keeps what that part wrote.
 pub struct Branch {
-    /// `None` if the branch's writes cannot be separated from those of concurrent futures.
+    tx: Tx,
+    /// `None` if the branch is tangled.
     start: Option<Savepoint>,
+    /// Whether something outside the branch has seen its writes.
+    was_seen: bool,
     /// Whether something outside the branch has retried. The branch must not clear that retry.
     outer_retry: bool,
     paused: Option<Pause>,
+    /// Whether its body is polled through [`Tx::step`]. It then runs on one thread between pauses.
+    is_stepped: bool,
+    /// How often the attempt had changed threads when the branch began, or last resumed.
+    thread_changes: u64,
     /// How many reads the attempt's locks had noted when the branch began.
     earlier_reads: usize,
     /// The operations that it started are those from `operations_from` on, and those in
@@ -30,33 +41,82 @@ pub struct Branch {
 struct Pause {
     savepoint: Savepoint,
     mutations: u64,
+    looks: u64,
     retried: bool,
+    retries: u64,
     next_operation: OperationId,
-}
-
-impl Pause {
-    fn of(state: &State) -> Self {
-        let changes = &state.attempt.changes;
-        Self {
-            savepoint: changes.savepoint(),
-            mutations: changes.mutations(),
-            retried: retried(state),
-            next_operation: state.operations.next_id(),
-        }
-    }
+    /// Whether a task that the branch may have started was running.
+    has_task: bool,
 }
 
 impl Branch {
-    /// Accounts for what futures joined with this branch did while it waited.
-    fn resume(&mut self, then: &Pause, now: &Pause) {
-        self.outer_retry |= now.retried && !then.retried;
-        if now.next_operation != then.next_operation {
+    fn pause(&mut self, state: &State) {
+        self.check_threads(state);
+        let changes = &state.attempt.changes;
+        self.paused = Some(Pause {
+            savepoint: changes.savepoint(),
+            mutations: changes.mutations(),
+            looks: changes.looks(),
+            retried: retried(state),
+            retries: state.retries,
+            next_operation: state.operations.next_id(),
+            has_task: self.has_task(state),
+        });
+    }
+
+    /// Accounts for what other futures and tasks did while this branch waited.
+    fn resume(&mut self, state: &mut State) {
+        let Some(then) = self.paused.take() else { return };
+        state.note_thread();
+        self.thread_changes = state.thread_changes;
+        let (changes, next_operation) = (&state.attempt.changes, state.operations.next_id());
+        if next_operation != then.next_operation {
             self.earlier_operations.push(self.operations_from..then.next_operation);
-            self.operations_from = now.next_operation;
+            self.operations_from = next_operation;
         }
-        if now.mutations != then.mutations {
-            let wrote_nothing = self.start == Some(then.savepoint);
-            self.start = wrote_nothing.then_some(now.savepoint);
+        self.was_seen |=
+            self.start.is_some_and(|start| changes.was_seen(start, then.savepoint, then.looks));
+        if changes.mutations() != then.mutations {
+            let wrote_nothing = self.start == Some(then.savepoint) && !then.has_task;
+            self.start = wrote_nothing.then_some(changes.savepoint());
+        }
+        if !retried(state) {
+            self.outer_retry = false;
+        } else if state.retries != then.retries && !self.outer_retry {
+            // If the branch has retried too, or its task may have, no one knows whose retry stands.
+            match then.retried || then.has_task {
+                true => self.start = None,
+                false => self.outer_retry = true,
+            }
+        }
+    }
+
+    /// What another thread does while the branch runs may or may not be part of the branch.
+    fn check_threads(&mut self, state: &State) {
+        if self.is_stepped && state.thread_changes != self.thread_changes {
+            self.start = None;
+        }
+    }
+
+    fn has_task(&self, state: &State) -> bool {
+        let first = self.earlier_operations.first().map_or(self.operations_from, |ids| ids.start);
+        state.operations.has_task_from(first)
+    }
+}
+
+impl Drop for Branch {
+    /// A retry outside the branch may rest on writes of the branch that would never have stood. So
+    /// may anything else, if the branch is dropped before its end.
+    fn drop(&mut self) {
+        let is_unfinished = self.paused.is_some();
+        if is_unfinished || self.was_seen {
+            _ = self.tx.clone().with(|state| {
+                self.resume(state);
+                if self.was_seen && (is_unfinished || self.outer_retry) {
+                    state.note(Error::Tangled.into());
+                }
+                Ok(())
+            });
         }
     }
 }
@@ -94,34 +154,49 @@ impl Tx {
     /// Starts a branch that the caller drives by hand. Nothing else may use the attempt, except
     /// between [`Self::step`]s.
     pub fn branch(&self) -> Branch {
-        let now = self.pause();
-        let outer_retry = now.as_ref().is_some_and(|now| now.retried);
-        Branch {
-            start: now.as_ref().map(|now| now.savepoint),
-            outer_retry,
+        let mut branch = Branch {
+            tx: self.clone(),
+            start: None,
+            was_seen: false,
+            outer_retry: false,
             paused: None,
-            earlier_reads: self.with(|state| Ok(state.locks.read_count())).unwrap_or_default(),
-            operations_from: now.map(|now| now.next_operation).unwrap_or_default(),
+            is_stepped: false,
+            thread_changes: 0,
+            earlier_reads: 0,
+            operations_from: OperationId::default(),
             earlier_operations: Vec::new(),
-        }
+        };
+        _ = self.with(|state| {
+            state.note_thread();
+            branch.start = Some(state.attempt.changes.savepoint());
+            branch.outer_retry = retried(state);
+            branch.thread_changes = state.thread_changes;
+            branch.earlier_reads = state.locks.read_count();
+            branch.operations_from = state.operations.next_id();
+            Ok(())
+        });
+        branch
     }
 
     /// Polls a branch's body once. Other futures may use the attempt between such polls.
     pub fn step<T>(&self, branch: &mut Branch, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-        if let Some(then) = branch.paused.take()
-            && let Some(now) = self.pause()
-        {
-            branch.resume(&then, &now);
-        }
+        branch.is_stepped = true;
+        _ = self.with(|state| {
+            branch.resume(state);
+            Ok(())
+        });
         let poll = poll();
         if poll.is_pending() {
-            branch.paused = self.pause();
+            _ = self.with(|state| {
+                branch.pause(state);
+                Ok(())
+            });
         }
         poll
     }
 
     /// The step in the middle of `or_else`. Returns whether the second branch is to run.
-    pub fn abandon_if_retried(&self, branch: Branch) -> bool {
+    pub fn abandon_if_retried(&self, mut branch: Branch) -> bool {
         let abandoned = self.with(|state| {
             let own_retry = retried(state) && !branch.outer_retry;
             if own_retry {
@@ -130,23 +205,25 @@ impl Tx {
                     self.worker().notify(Request::Return(state.locks.priority, key));
                 }
             }
-            Ok(own_retry && self.abandon(branch, state))
+            Ok(own_retry && self.abandon(&mut branch, state))
         });
         abandoned == Ok(true)
     }
 
     /// The step in the middle of `catch`. Returns whether the handler is to run.
-    pub fn abandon_failed(&self, branch: Branch) -> bool {
-        self.with(|state| Ok(!retried(state) && self.abandon(branch, state))) == Ok(true)
+    pub fn abandon_failed(&self, mut branch: Branch) -> bool {
+        self.with(|state| Ok(!retried(state) && self.abandon(&mut branch, state))) == Ok(true)
     }
 
-    fn abandon(&self, branch: Branch, state: &mut State) -> bool {
-        let Some(start) = branch.start else {
+    fn abandon(&self, branch: &mut Branch, state: &mut State) -> bool {
+        branch.check_threads(state);
+        let Some(start) = branch.start.filter(|_| !branch.was_seen && !branch.has_task(state))
+        else {
             state.note(Error::Tangled.into());
             return false;
         };
         let latest = branch.operations_from..state.operations.next_id();
-        for started in branch.earlier_operations.into_iter().chain([latest]) {
+        for started in branch.earlier_operations.drain(..).chain([latest]) {
             state.operations.excuse(started);
         }
         let untaken = state.attempt.changes.roll_back(start);
@@ -165,10 +242,6 @@ impl Tx {
         let (mut branch, mut body) = (self.branch(), pin!(body));
         let result = poll_fn(|cx| self.step(&mut branch, || body.as_mut().poll(cx))).await;
         (branch, result)
-    }
-
-    fn pause(&self) -> Option<Pause> {
-        self.with(|state| Ok(Pause::of(state))).ok()
     }
 }
 

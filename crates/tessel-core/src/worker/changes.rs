@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
@@ -54,6 +55,15 @@ pub struct Changes {
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
     mutations: u64,
+    looks: Mutex<Looks>,
+}
+
+/// When operations have looked at the attempt's own changes.
+#[derive(Default)]
+struct Looks {
+    count: u64,
+    /// What `count` was after the latest look at each key. A bag or queue goes by its head.
+    latest: BTreeMap<Key, u64>,
 }
 
 impl Changes {
@@ -66,12 +76,13 @@ impl Changes {
     }
 
     pub fn cell(&self, key: Key) -> Option<&Change> {
-        self.cells.get(&key)
+        self.cells.get(&key).inspect(|_| self.note_look(key))
     }
 
     /// The values written to `first` and to the later elements of its variable, by index.
     pub fn sets_from(&self, first: Key) -> impl Iterator<Item = (u64, &Value)> {
         let cells = self.cells.range(first..=first.var.at(u64::MAX));
+        let cells = cells.inspect(|&(&key, _)| self.note_look(key));
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
 
@@ -88,7 +99,7 @@ impl Changes {
 
     pub fn traffic(&self, items: Items) -> &Traffic {
         static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
-        self.traffic.get(&items).unwrap_or(&NONE)
+        self.traffic.get(&items).inspect(|_| self.note_look(items.var().head())).unwrap_or(&NONE)
     }
 
     pub fn create(&mut self, var: VarId, shape: Shape) {
@@ -127,6 +138,28 @@ impl Changes {
 
     pub fn mutations(&self) -> u64 {
         self.mutations
+    }
+
+    fn note_look(&self, key: Key) {
+        let Looks { count, latest } = &mut *self.looks.lock();
+        *count += 1;
+        latest.insert(key, *count);
+    }
+
+    /// How many times an operation has looked at one of these changes.
+    pub fn looks(&self) -> u64 {
+        self.looks.lock().count
+    }
+
+    /// Whether a look after the first `looks` was at something that changed between two savepoints.
+    pub fn was_seen(&self, from: Savepoint, to: Savepoint, looks: u64) -> bool {
+        let Looks { count, latest } = &*self.looks.lock();
+        let mut keys = self.undo.iter().take(to.0).skip(from.0).map(|undo| match undo {
+            Undo::Create(var) => var.head(),
+            Undo::Change(key, _) => *key,
+            Undo::Put(items) | Undo::TakeStored(items) | Undo::TakeOwn(items) => items.var().head(),
+        });
+        *count > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
     }
 
     pub fn savepoint(&self) -> Savepoint {

@@ -29,12 +29,14 @@ pub enum Error {
     #[error("`atomically` was called inside a transaction's body; pass the outer `tx` instead")]
     Nested,
     #[error(
-        "a branch cannot be abandoned after another future wrote in the middle of it; \
-         run `or_else` and `catch` before or after the other writes, not joined with them"
+        "a branch cannot be undone after another future, task or thread has written in the middle \
+         of it, or seen its writes; run `or_else` and `catch` before or after those"
     )]
     Tangled,
     #[error("the body returned before {0} had finished; await each operation, and each task")]
     Unawaited(&'static str),
+    #[error("{0}")]
+    Refused(String),
     #[error(
         "a handle on variable {0} cannot be stored, as the branch or attempt that created the \
          variable was abandoned; create it again"

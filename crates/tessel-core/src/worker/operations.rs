@@ -9,9 +9,10 @@
 //! does not apply to an attempt that retries or fails, nor to the operations of an abandoned
 //! branch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::tx::State;
 use super::{Error, Tx};
 
 /// Identifies an operation within its attempt. Later operations have greater ids.
@@ -23,12 +24,19 @@ pub(super) struct Operations {
     next: OperationId,
     /// The name of each unfinished operation.
     unfinished: BTreeMap<OperationId, &'static str>,
+    /// Those that stand for a task, which goes on even if the future that started it is dropped.
+    tasks: BTreeSet<OperationId>,
 }
 
 impl Operations {
     /// The id that the next operation will get.
     pub fn next_id(&self) -> OperationId {
         self.next
+    }
+
+    /// Whether a task is running that got the id `first`, or a later one.
+    pub fn has_task_from(&self, first: OperationId) -> bool {
+        self.tasks.last().is_some_and(|&last| last >= first)
     }
 
     /// Lets these operations stay unfinished.
@@ -42,7 +50,7 @@ impl Tx {
     /// result. The error then names the operation as `name`.
     pub fn start_operation(&self, name: &'static str) -> OperationId {
         let started = self.with(|state| {
-            let Operations { next, unfinished } = &mut state.operations;
+            let Operations { next, unfinished, .. } = &mut state.operations;
             unfinished.insert(*next, name);
             Ok(std::mem::replace(next, OperationId(next.0 + 1)))
         });
@@ -50,9 +58,19 @@ impl Tx {
         started.unwrap_or_default()
     }
 
+    /// As [`Self::start_operation`], for a task that may use the attempt at any time until then.
+    pub fn start_task(&self, name: &'static str) -> OperationId {
+        let id = self.start_operation(name);
+        _ = self.with(|state| Ok(state.operations.tasks.insert(id)));
+        id
+    }
+
     /// Records that an operation has given the body its result, whether a value or an error.
     pub fn finish_operation(&self, id: OperationId) {
-        _ = self.with(|state| Ok(state.operations.unfinished.remove(&id)));
+        _ = self.with(|State { operations, .. }| {
+            operations.tasks.remove(&id);
+            Ok(operations.unfinished.remove(&id))
+        });
     }
 
     /// Fails an attempt whose body has succeeded, if it would commit with an operation unfinished.

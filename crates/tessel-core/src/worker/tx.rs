@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
+use std::thread::{self, ThreadId};
 
 use futures_util::lock::Mutex as AsyncMutex;
+use parking_lot::ReentrantMutex;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
@@ -34,6 +36,8 @@ struct Shared {
     reason: Reason,
     priority: Priority,
     home: HostId,
+    /// Held for each use of `state`, and across the several uses of [`Tx::alone`].
+    turn: ReentrantMutex<()>,
     /// None once the attempt has ended.
     state: Mutex<Option<State>>,
 }
@@ -42,6 +46,12 @@ pub(super) struct State {
     pub attempt: Attempt,
     pub locks: Locks,
     pub noted: Option<Stop>,
+    /// How many times the body has retried, in all its branches.
+    pub retries: u64,
+    /// The thread that last did something that matters to a branch, and how often that has been
+    /// another thread than the time before.
+    thread: ThreadId,
+    pub thread_changes: u64,
     pub operations: Operations,
     /// How many operations that may wait have been run.
     runs: u64,
@@ -71,9 +81,20 @@ pub(super) struct State {
 impl State {
     /// Any other reason to stop replaces a retry, since `or_else` may clear a retry.
     pub fn note(&mut self, stop: Stop) {
+        self.retries += u64::from(stop == Stop::Retry);
         if matches!(self.noted, None | Some(Stop::Retry)) {
             self.noted = Some(stop);
         }
+    }
+
+    pub fn note_thread(&mut self) {
+        let last = std::mem::replace(&mut self.thread, thread::current().id());
+        self.thread_changes += u64::from(last != self.thread);
+    }
+
+    /// A count of all that matters to a branch: writes, looks at them, and retries.
+    fn activity(&self) -> u64 {
+        self.attempt.changes.mutations() + self.attempt.changes.looks() + self.retries
     }
 }
 
@@ -104,16 +125,32 @@ impl Tx {
     /// Ends the attempt because its call's deadline has passed. Every later operation fails too,
     /// and no branch can catch the error.
     pub fn time_out(&self) -> Stop {
+        self.fail(Error::Timeout)
+    }
+
+    /// Ends the attempt with `error`, whatever the body goes on to do.
+    pub fn fail(&self, error: Error) -> Stop {
         _ = self.with(|state| {
-            state.note(Error::Timeout.into());
+            state.note(error.clone().into());
             Ok(())
         });
-        Error::Timeout.into()
+        error.into()
+    }
+
+    /// Runs `steps` while no other thread can use the attempt, so that they count as one step.
+    pub fn alone<T>(&self, steps: impl FnOnce() -> T) -> T {
+        let _turn = self.0.turn.lock();
+        steps()
     }
 
     /// The recorded reason to stop, which will end the attempt whatever the body returns.
     pub fn stopped(&self) -> Option<Stop> {
         self.with(|state| Ok(state.noted.clone())).unwrap_or_else(Some)
+    }
+
+    /// How many writes the attempt has made or undone, if it can still continue.
+    pub fn mutations(&self) -> Result<u64, Stop> {
+        self.with(|state| Ok(state.attempt.changes.mutations()))
     }
 
     /// Makes a variable, which exists once the transaction commits.
@@ -133,6 +170,17 @@ impl Tx {
     /// A plain variable's value.
     pub async fn read(&self, key: Key) -> Result<Value, Stop> {
         self.run(|attempt| attempt.read(key)).await
+    }
+
+    /// The present value of a plain variable that the attempt has read before. It never waits.
+    pub fn reread(&self, key: Key) -> Result<Value, Stop> {
+        self.with(|state| match state.attempt.read(key) {
+            Ok(value) => Ok(value),
+            Err(Halt::Stop(stop)) => Err(stop),
+            Err(Halt::Ask(_)) => {
+                Err(Error::Invalid("the variable has not been read".into()).into())
+            }
+        })
     }
 
     /// Several values, in one round.
@@ -224,6 +272,9 @@ impl Tx {
             attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
             locks,
             noted: None,
+            retries: 0,
+            thread: thread::current().id(),
+            thread_changes: 0,
             operations: Operations::default(),
             runs: 0,
             asked: Prefetch::default(),
@@ -238,7 +289,8 @@ impl Tx {
             is_in_batch: false,
             consumers: BTreeMap::new(),
         };
-        Self(Arc::new(Shared { worker, reason, priority, home, state: Mutex::new(Some(state)) }))
+        let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
+        Self(Arc::new(Shared { worker, reason, priority, home, turn, state }))
     }
 
     /// Holds these until the attempt has finished.
@@ -273,14 +325,19 @@ impl Tx {
         &self,
         act: impl FnOnce(&mut State) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
+        let _turn = self.0.turn.lock();
         let mut state = lock(&self.0.state);
         let state = state.as_mut().ok_or(Error::Ended)?;
         if let Some(doom @ (Stop::Conflict | Stop::Error(_))) = &state.noted {
             return Err(doom.clone());
         }
+        let activity = state.activity();
         let result = act(state);
         if let Err(stop @ (Stop::Retry | Stop::Conflict)) = &result {
             state.note(stop.clone());
+        }
+        if state.activity() != activity {
+            state.note_thread();
         }
         result
     }

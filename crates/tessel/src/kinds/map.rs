@@ -207,7 +207,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     where
         K: DeserializeOwned,
     {
-        tx.operation("`TMap::entries`", async move {
+        tx.listing("`TMap::entries`", move || async move {
             let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
             while let Some(cursor) = next {
                 let mut page;
@@ -226,7 +226,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     where
         K: DeserializeOwned,
     {
-        tx.operation("`TMap::page`", async move {
+        tx.listing("`TMap::page`", move || async move {
             let table = tx.admit(self)?.var;
             let listing = tx.core.list(table, from.0).await?;
             let cells: Vec<_> = listing.indexes.iter().map(|&index| table.at(index)).collect();

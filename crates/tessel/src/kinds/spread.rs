@@ -103,7 +103,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
 impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::len`]. It involves every host of the map.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
-        tx.operation("`TSpreadMap::len`", async move {
+        tx.listing("`TSpreadMap::len`", move || async move {
             let parts = self.parts(tx).await?;
             Ok(try_join_all(parts.iter().map(|part| part.len(tx))).await?.iter().sum())
         })
@@ -114,7 +114,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     where
         K: DeserializeOwned,
     {
-        tx.operation("`TSpreadMap::entries`", async move {
+        tx.listing("`TSpreadMap::entries`", move || async move {
             let parts = self.parts(tx).await?;
             let entries = try_join_all(parts.iter().map(|part| part.entries(tx))).await?;
             Ok(entries.into_iter().flatten().collect())

@@ -13,5 +13,6 @@ mod names;
 mod nodes;
 mod semantics;
 mod support;
+mod tasks;
 mod timers;
 mod toolbox;
