@@ -41,11 +41,6 @@ pub const TESSEL_FAILED: i64 = -3;
 /// The least room that a buffer for replies may have.
 pub const TESSEL_MIN_BUFFER: usize = 512;
 
-/// Memory is often freed by another thread than the one that allocated it, which glibc does slowly.
-/// This serves only the library, and does not replace the program's `malloc`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 static CLIENTS: RwLock<BTreeMap<u64, Arc<Client>>> = RwLock::new(BTreeMap::new());
 static NEXT_CLIENT: AtomicU64 = AtomicU64::new(1);
 
