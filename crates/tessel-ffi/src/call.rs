@@ -23,6 +23,8 @@ pub struct Call {
     handover: Arc<Mutex<Handover>>,
     /// The retry loop, until it ends.
     running: Option<BoxFuture<'static, Result<(), Failure>>>,
+    /// How the loop ended. A client may be interrupted before it has passed that on.
+    ending: GaveUp,
 }
 
 /// What passes between the library's body and the client's.
@@ -33,6 +35,7 @@ struct Handover {
 }
 
 /// How a call stood when it was given up.
+#[derive(Clone)]
 pub enum GaveUp {
     /// Nothing was applied, and nothing will be.
     NotApplied,
@@ -42,13 +45,23 @@ pub enum GaveUp {
     InDoubt(DoubtId),
 }
 
+impl GaveUp {
+    fn after(result: &Result<(), Failure>) -> Self {
+        match result {
+            Ok(()) => Self::Committed,
+            Err(Failure::InDoubt(id)) => Self::InDoubt(id.clone()),
+            Err(Failure::NotApplied(_)) => Self::NotApplied,
+        }
+    }
+}
+
 impl Call {
     /// A transaction that starts when it is first polled. `code` is any number that identifies the
     /// code of its body.
     pub fn new(tessel: Tessel, limit: Limit, code: u64) -> Self {
         let handover = Arc::<Mutex<Handover>>::default();
         let running = run(tessel, limit.clone(), code, handover.clone()).boxed();
-        Self { limit, handover, running: Some(running) }
+        Self { limit, handover, running: Some(running), ending: GaveUp::NotApplied }
     }
 
     /// When its waits must end.
@@ -70,7 +83,7 @@ impl Call {
             let attempt = self.handover.lock().attempt.take();
             return attempt.map_or(Poll::Pending, |tx| Poll::Ready(Ok(Some(tx))));
         };
-        self.running = None;
+        (self.running, self.ending) = (None, GaveUp::after(&result));
         Poll::Ready(match result {
             // The client has kept the body's own error.
             Ok(()) | Err(Failure::NotApplied(Error::Aborted(_))) => Ok(None),
@@ -79,15 +92,16 @@ impl Call {
         })
     }
 
-    /// Ends the call without waiting.
+    /// Ends the call without waiting, unless it has ended already, and says how it stands.
     pub fn give_up(&mut self) -> GaveUp {
-        let Some(mut running) = self.running.take() else { return GaveUp::NotApplied };
-        self.limit.cancel();
-        match running.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(Ok(())) => GaveUp::Committed,
-            Poll::Ready(Err(Failure::InDoubt(id))) => GaveUp::InDoubt(id),
-            _ => GaveUp::NotApplied,
+        if let Some(mut running) = self.running.take() {
+            self.limit.cancel();
+            if let Poll::Ready(result) = running.poll_unpin(&mut Context::from_waker(Waker::noop()))
+            {
+                self.ending = GaveUp::after(&result);
+            }
         }
+        self.ending.clone()
     }
 }
 

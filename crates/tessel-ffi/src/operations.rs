@@ -10,7 +10,7 @@ use rmpv::ext::{from_value, to_value};
 use tessel::{
     AnyHandle, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome, TArray, TBag,
     TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer,
-    TVar, TWorkQueue, Tessel, Tx,
+    TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
 use crate::{Arguments, ErrorKind, Fault, reply};
@@ -43,7 +43,8 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
 }
 
 /// The operations that finish when they are first polled, so a client need not await them.
-pub const NEVER_WAIT: [&str; 11] = [
+pub const NEVER_WAIT: [&str; 12] = [
+    "var.reread",
     "var.write",
     "counter.add",
     "bag.put",
@@ -93,6 +94,7 @@ pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> 
 async fn var(tx: &Tx, var: TVar<Dynamic>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
     match verb {
         "read" => var.read(tx).await,
+        "reread" => binding::reread(tx, &var.erase()),
         "write" => var.write(tx, args.value()).map(nil),
         _ => unknown(verb),
     }

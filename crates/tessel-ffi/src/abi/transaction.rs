@@ -6,12 +6,13 @@
 //! when it has no operation running. A body that breaks these rules cannot commit, even if it
 //! swallows the error: that is how a forgotten `await` is kept from applying half a transaction.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tessel::binding::Branch;
+use tessel::binding::{self, Branch};
 use tessel::{AnyHandle, Attempt, Dynamic, HostId, Reason, Tx};
 
 use super::{Reply, process, unknown};
@@ -40,6 +41,11 @@ struct Body {
     /// The branches that failed. Tasks that they started may still be running, which is not the
     /// program's mistake.
     failed: Vec<u64>,
+    /// The failed branches whose tasks have had a request refused. Their writes are incomplete, so
+    /// the attempt can commit only if they have been undone.
+    incomplete: Vec<u64>,
+    /// Each branch that was undone, with the branches inside it.
+    undone: Vec<RangeInclusive<u64>>,
 }
 
 /// What a request asks of the job.
@@ -73,7 +79,14 @@ impl Transaction {
         };
         let scope = self.new_scope();
         let reply = Dynamic::Array(vec![scope.into(), tx.attempt().into(), reason.into()]);
-        let body = Body { tx: Arc::new(tx), scope, branches: Vec::new(), failed: Vec::new() };
+        let body = Body {
+            tx: Arc::new(tx),
+            scope,
+            branches: Vec::new(),
+            failed: Vec::new(),
+            incomplete: Vec::new(),
+            undone: Vec::new(),
+        };
         (self.body, self.misuse) = (Some(body), None);
         Poll::Ready(Ok(reply))
     }
@@ -89,6 +102,7 @@ impl Transaction {
         match verb {
             "end" => return self.end(scope, &args.text()?, is_busy),
             "leave" => return self.leave(scope, &args.text()?, &args.text()?, is_busy),
+            "refuse" => return Err(self.refuse(scope, args.text()?)),
             _ => {}
         }
         let tx = self.admit(scope)?;
@@ -123,7 +137,9 @@ impl Transaction {
         if outcome == "abandoned" {
             return Ok(Step::Abandon);
         }
-        let is_busy = is_busy || !body.branches.is_empty();
+        let is_undone = |branch| body.undone.iter().any(|undone| undone.contains(branch));
+        let is_busy =
+            is_busy || !body.branches.is_empty() || !body.incomplete.iter().all(is_undone);
         let succeeded = self.judge(outcome, is_busy)?;
         self.body = None;
         self.call.end_body(succeeded && self.misuse.is_none());
@@ -142,13 +158,26 @@ impl Transaction {
             body.failed.extend(body.branches[depth..].iter().map(|&(open, _)| open));
         }
         let (_, branch) = body.branches.drain(depth..).next().expect("it was found at this depth");
-        Ok(Step::LeftBranch(match undo {
+        let is_undone = match undo {
             _ if !succeeded && outcome != "failed" => Err(Fault::misuse(UNAWAITED)),
-            "if_retried" => Ok(branch.abandon_if_retried().into()),
-            "if_failed" => Ok((!succeeded && branch.abandon_failed()).into()),
-            "never" => Ok(false.into()),
+            "if_retried" => Ok(branch.abandon_if_retried()),
+            "if_failed" => Ok(!succeeded && branch.abandon_failed()),
+            "never" => Ok(false),
             _ => Err(self.broke("a branch ended with an unknown rule for undoing it")),
-        }))
+        };
+        if is_undone == Ok(true) {
+            let scopes = scope..=self.scopes;
+            self.body()?.undone.push(scopes);
+        }
+        Ok(Step::LeftBranch(is_undone.map(Dynamic::from)))
+    }
+
+    /// Fails the attempt that `scope` is part of, because the client has refused an operation.
+    fn refuse(&mut self, scope: u64, why: String) -> Fault {
+        match &self.body {
+            Some(body) if scope >= body.scope => binding::refuse(&body.tx, why).into(),
+            _ => Fault::misuse(ENDED_SCOPE),
+        }
     }
 
     /// Whether a scope that ended with this outcome succeeded.
@@ -168,7 +197,10 @@ impl Transaction {
         let innermost = body.branches.last().map_or(body.scope, |&(scope, _)| scope);
         if scope == innermost {
             Ok(body.tx.clone())
-        } else if scope < body.scope || body.failed.contains(&scope) {
+        } else if scope < body.scope {
+            Err(Fault::misuse(ENDED_SCOPE))
+        } else if body.failed.contains(&scope) {
+            body.incomplete.push(scope);
             Err(Fault::misuse(ENDED_SCOPE))
         } else if scope == body.scope || body.branches.iter().any(|&(open, _)| open == scope) {
             Err(self.broke(OUTER_SCOPE))
@@ -195,7 +227,7 @@ impl Transaction {
 
 /// Whether a request with this verb may have to wait. Any other is always answered at once.
 pub fn may_wait(verb: &str) -> bool {
-    !(["branch", "leave", "retry", "is_over", "new"].contains(&verb)
+    !(["branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
         || operations::NEVER_WAIT.contains(&verb))
 }
 
