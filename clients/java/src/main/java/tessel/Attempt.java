@@ -1,7 +1,5 @@
 package tessel;
 
-import static tessel.TesselException.Kind.MISUSE;
-
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,22 +14,22 @@ final class Attempt {
   private final long call;
   private final Thread owner = Thread.currentThread();
   private final List<Runnable> actions = new ArrayList<>();
+  private final long bodyScope;
   private long scope;
 
   /** {@code reply} is the native library's {@code [scope, attempt, reason]}. */
   Attempt(Connection connection, long call, List<Object> reply) {
     this.connection = connection;
     this.call = call;
-    scope = (Long) reply.get(0);
+    bodyScope = (Long) reply.get(0);
+    scope = bodyScope;
     number = ((Long) reply.get(1)).intValue();
     reason = (String) reply.get(2);
   }
 
   /** Makes a request in the innermost scope. */
   <T> T ask(Type result, String verb, Object... arguments) {
-    if (Thread.currentThread() != owner) {
-      throw new TesselException(MISUSE, "a tx may be used only by the thread that runs its body");
-    }
+    refuseOtherThreads();
     Object[] request = new Object[3 + arguments.length];
     request[0] = verb;
     request[1] = call;
@@ -76,6 +74,7 @@ final class Attempt {
   }
 
   void afterCommit(Runnable action) {
+    refuseOtherThreads();
     actions.add(action);
   }
 
@@ -87,10 +86,18 @@ final class Attempt {
     for (Runnable action : actions) {
       try {
         action.run();
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         System.getLogger("tessel")
             .log(System.Logger.Level.ERROR, "an action failed after its transaction committed", e);
       }
+    }
+  }
+
+  /** Fails the attempt as well as the operation, whose exception a {@code Future} may swallow. */
+  private void refuseOtherThreads() {
+    if (Thread.currentThread() != owner) {
+      String why = "a tx may be used only by the thread that runs its body";
+      connection.ask(call, connection.newToken(), Object.class, "refuse", call, bodyScope, why);
     }
   }
 

@@ -68,11 +68,9 @@ final class Connection {
   }
 
   private void pump() {
-    // A platform thread usually needs a system call to wake a virtual thread. So it starts one
-    // virtual thread for each batch, which wakes the others.
-    Native.pump(
-        client,
-        batch -> Thread.startVirtualThread(() -> Native.forEachReply(batch, this::deliver)));
+    // No virtual thread may do this, because every carrier may be busy, or pinned by a waiting
+    // call.
+    Native.pump(client, batch -> Native.forEachReply(batch, this::deliver));
     closed.complete(null);
   }
 }

@@ -182,9 +182,12 @@ class TesselTest {
 
   @Test
   void aTxBelongsToItsThread() {
-    Throwable failure =
-        tessel.atomically(
-            tx -> CompletableFuture.runAsync(() -> counter.add(tx, 1)).handle((_, e) -> e).join());
-    assertEquals(MISUSE, assertInstanceOf(TesselException.class, failure.getCause()).kind());
+    Throwable[] failure = {null};
+    Body<Throwable, RuntimeException> swallow =
+        tx ->
+            failure[0] =
+                CompletableFuture.runAsync(() -> counter.add(tx, 1)).handle((_, e) -> e).join();
+    assertFails(MISUSE, () -> tessel.atomically(swallow));
+    assertEquals(MISUSE, assertInstanceOf(TesselException.class, failure[0].getCause()).kind());
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +41,7 @@ import tessel.TBoundedBag;
 import tessel.TMap;
 import tessel.TQueue;
 import tessel.TSpreadArray;
+import tessel.TVar;
 import tessel.TWorkQueue;
 import tessel.Tessel;
 import tessel.TesselException;
@@ -91,6 +93,7 @@ public final class Driver {
           yield kindOf(error);
         }
       }
+      case "in_thread" -> CompletableFuture.supplyAsync(() -> eval(tx, args[0])).join();
       case "repeat" -> {
         for (long i = 0; i < (Long) args[0]; i++) {
           variables.put("i", i);
@@ -207,6 +210,12 @@ public final class Driver {
       case "check" -> tx.check((Boolean) first);
       case "keep_tx" -> keptTx = tx;
       case "after_commit" -> tx.afterCommit(() -> notes.add(first));
+      case "failing_action" ->
+          tx.afterCommit(
+              () -> {
+                throw new NoClassDefFoundError();
+              });
+      case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
