@@ -28,16 +28,19 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
-	return tx.do(nil, "var.write", v.Handle, value)
+	return tx.alone(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, value) })
 }
 
-// Modify writes what change makes of its value.
+// Modify writes what change makes of its value. Other goroutines' writes to it come before or after.
 func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
-	value, err := v.Read(tx)
-	if err != nil {
-		return err
-	}
-	return v.Write(tx, change(value))
+	return tx.alone(v.Handle, func() error {
+		value, err := v.Read(tx)
+		if err != nil {
+			return err
+		}
+		runChange(func() { value = change(value) })
+		return tx.do(nil, "var.write", v.Handle, value)
+	})
 }
 
 // ReadVars reads variables in one round, whichever hosts they are on.

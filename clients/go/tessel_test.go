@@ -231,3 +231,43 @@ func TestAStructThatWouldLoseAFieldIsRefused(t *testing.T) {
 		t.Errorf("got %v, want %v", read, now)
 	}
 }
+
+func TestAWriteWaitsForAModifyOfItsVariable(t *testing.T) {
+	c := connect(t)
+	got := must(Atomically(t.Context(), c, func(tx *Tx) (int, error) {
+		v, written := must(NewVar(tx, 0)), make(chan error, 1)
+		err := v.Modify(tx, func(n int) int {
+			go func() { written <- v.Write(tx, 10) }()
+			time.Sleep(50 * time.Millisecond)
+			return n + 1
+		})
+		if err := errors.Join(err, <-written); err != nil {
+			return 0, err
+		}
+		return v.Read(tx)
+	}))
+	if got != 10 {
+		t.Errorf("the write was lost: the variable holds %d", got)
+	}
+}
+
+func TestAChangeThatWritesItsOwnVariableCannotCommit(t *testing.T) {
+	c := connect(t)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+		v := must(NewVar(tx, 0))
+		return v.Modify(tx, func(n int) int { _ = v.Write(tx, 10); return n + 1 })
+	}), ErrMisuse)
+}
+
+func TestAnOperationThatIsRefusedAfterItsBranchFailedCannotCommit(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+		var branch *Tx
+		fails := func(tx *Tx) error { branch = tx; return errors.Join(counter.Add(tx, 1), ErrNotFound) }
+		_ = tx.OrElse(fails, fails) // This keeps the branch's writes.
+		_ = counter.Add(branch, 1)
+		return nil
+	}), ErrMisuse)
+	expectUnchanged(t, c, counter)
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,7 @@ type attempt struct {
 	number int
 	reason string
 	ended  atomic.Bool
+	locks  sync.Map // From a variable's packed handle to the *sync.Mutex that orders its writes.
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.
@@ -52,8 +55,19 @@ func (a *actions) add(more ...func()) {
 
 func (a *actions) run() {
 	for _, action := range a.list {
-		action()
+		runAction(action)
 	}
+}
+
+// runAction only logs a panic, which would otherwise tell the caller that nothing was applied.
+func runAction(action func()) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			slog.Error("tessel: an action panicked after its transaction committed",
+				"panic", failure, "stack", string(debug.Stack()))
+		}
+	}()
+	action()
 }
 
 // Attempt returns how many times the body has been run in this call, this time included.
@@ -87,6 +101,7 @@ func (tx *Tx) Check(condition bool) error {
 
 // AfterCommit has action run once, after the commit and before Atomically returns. Like a write, it
 // is dropped with an attempt or branch that is abandoned. It does not run if the call ends in doubt.
+// If it panics, that is only logged.
 func (tx *Tx) AfterCommit(action func()) { tx.actions.add(action) }
 
 // OrElse runs first, and if that retries, undoes its writes and runs the next, and so on. If all

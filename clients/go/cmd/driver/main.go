@@ -85,7 +85,7 @@ func (p place) form(name string, args []any) (result any, err error) {
 			result, _ = describe(err)
 		}
 		return result, nil
-	case "together":
+	case "together", "in_thread":
 		values, errs := make([]any, len(args)), make([]error, len(args))
 		var group sync.WaitGroup
 		for i, arg := range args {
@@ -197,14 +197,18 @@ func (p place) functions() map[string]any {
 			return []any{claim.Lease, claim.Tries, job}, err
 		},
 
-		"fail":          func() error { return thrown{} },
-		"retry":         p.tx.Retry,
-		"check":         p.tx.Check,
-		"attempt":       p.tx.Attempt,
-		"reason":        p.tx.Reason,
-		"keep_tx":       func() { keptTx = p.tx },
-		"after_commit":  func(value any) { p.tx.AfterCommit(func() { note(value) }) },
-		"wait_out":      func(delay tessel.Delay) error { return delay.Wait(p.tx) },
+		"fail":           func() error { return thrown{} },
+		"retry":          p.tx.Retry,
+		"check":          p.tx.Check,
+		"attempt":        p.tx.Attempt,
+		"reason":         p.tx.Reason,
+		"keep_tx":        func() { keptTx = p.tx },
+		"after_commit":   func(value any) { p.tx.AfterCommit(func() { note(value) }) },
+		"wait_out":       func(delay tessel.Delay) error { return delay.Wait(p.tx) },
+		"failing_action": func() { p.tx.AfterCommit(func() { panic(thrown{}) }) },
+		"increase": func(v tessel.Var[any], amount int64) error {
+			return v.Modify(p.tx, func(value any) any { return value.(int64) + amount })
+		},
 		"name.register": p.tx.Register,
 		"name.replace": func(name string, v tessel.Variable) (any, error) {
 			previous, _, err := p.tx.Replace(name, v)
