@@ -119,6 +119,8 @@ const functions: Table = {
   reason: ({ tx }) => tx.reason,
   keep_tx: ({ tx }) => void (keptTx = tx),
   after_commit: ({ tx }, note) => tx.afterCommit(() => notes.push(note)),
+  failing_action: ({ tx }) => tx.afterCommit(() => Promise.reject(Object.create(null))),
+  increase: ({ tx }, variable, amount) => variable.modify(tx, (value: number) => value + amount),
   wait_out: ({ tx }, delay) => delay.wait(tx),
   read_vars: ({ tx }, ...cells) => tx.readMany(cells),
   read_counters: ({ tx }, ...cells) => tx.readMany(cells),

@@ -1,6 +1,7 @@
 // One transaction's loop. It uses callbacks, because each promise costs about a microsecond.
 
 import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
+import { inspect } from "node:util";
 import { TesselError } from "./errors.js";
 import type { Connection, Waiter } from "./native.js";
 import { type Ending, Scope } from "./scope.js";
@@ -64,7 +65,8 @@ async function runActions(actions: (() => unknown)[]): Promise<void> {
     try {
       await action();
     } catch (error) {
-      process.emitWarning(`an action failed after its transaction committed: ${error}`, "Tessel");
+      const message = `an action failed after its transaction committed: ${inspect(error)}`;
+      process.emitWarning(message, "Tessel");
     }
   }
 }

@@ -86,7 +86,10 @@ export class TVar<T> extends Handle {
 
   /** Writes what `change` makes of its value. */
   modify(tx: Tx, change: (value: T) => T): Promise<void> {
-    return scopeOf(tx).track(this.read(tx).then((value) => this.write(tx, change(value))));
+    const scope = scopeOf(tx);
+    // Another task may write it before the reply is used, so the first read only fetches it.
+    const write = () => this.write(tx, change(scope.now("var.reread", this)));
+    return scope.track(this.read(tx).then(write));
   }
 }
 

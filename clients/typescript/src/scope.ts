@@ -2,6 +2,10 @@
 
 import { TesselError } from "./errors.js";
 import type { Connection, Waiter } from "./native.js";
+import { noteUnwinding } from "./unwinding.js";
+
+/** The errors that the call itself is sure to end with, once an operation has had them. */
+const LIMITS = ["Timeout", "Cancelled", "Closed"];
 
 /** How a body or a branch ended, in the native library's words, with its value or error. */
 export type Ending<T> =
@@ -19,17 +23,31 @@ export class Scope {
    */
   forgotten = false;
   #requests = 0;
+  #hasFailed = false;
 
   constructor(
     readonly connection: Connection,
     readonly call: number,
     readonly number: number,
+    private readonly outer?: Scope,
   ) {}
 
   /** Makes a request that never waits. */
   now<T>(verb: string, ...args: unknown[]): T {
     this.#requests++;
-    return this.connection.now([verb, this.call, this.number, ...args]);
+    try {
+      return this.connection.now([verb, this.call, this.number, ...args]);
+    } catch (error) {
+      throw this.noted(error);
+    }
+  }
+
+  /** Returns the error of a request, after noting whether it only unwinds a task. */
+  noted(error: unknown): unknown {
+    if (!(error instanceof TesselError)) return error;
+    if (this.#hasFailed || LIMITS.includes(error.code)) noteUnwinding(error);
+    else this.outer?.noted(error);
+    return error;
   }
 
   /** Makes a request that may wait. Its result is what `convert` makes of the reply. */
@@ -53,7 +71,10 @@ export class Scope {
 
   /** Runs this scope's function, and tells `ended` how that went. */
   run<T>(body: () => T | PromiseLike<T>, ended: (ending: Ending<T>) => void): void {
-    const failed = (error: unknown) => ended({ outcome: "failed", error });
+    const failed = (error: unknown) => {
+      this.#hasFailed = true;
+      ended({ outcome: "failed", error });
+    };
     const returned = (value: T) => {
       const requests = this.#requests;
       this.forgotten = this.unfinished > 0;
@@ -134,7 +155,7 @@ class Operation<T> extends Promise<T> implements Waiter {
   }
 
   reject(error: unknown): void {
-    this.#result = error;
+    this.#result = this.#scope.noted(error);
     this.#settle = this.#fail;
     this.#finish();
   }

@@ -239,7 +239,7 @@ export class Tx {
     otherwise: (error: unknown) => T | PromiseLike<T>,
   ): Promise<T> {
     const run = async (outer: Scope) => {
-      const scope = new Scope(outer.connection, outer.call, outer.now("branch"));
+      const scope = new Scope(outer.connection, outer.call, outer.now("branch"), outer);
       const tx = new Tx(scope, this.attempt, this.reason, this.#host);
       const ending = await new Promise<Ending<T>>((ended) => scope.run(() => body(tx), ended));
       const error = ending.outcome === "returned" ? undefined : ending.error;

@@ -77,6 +77,62 @@ test("a job that cannot be decoded is claimed, and blocks no other", async () =>
   assert.equal((await tessel.atomically((tx) => jobs.claim(tx, 3_600_000))).job, 7);
 });
 
+test("modify sees a write that is made while it waits, and runs its change once", async () => {
+  const seen: number[] = [];
+  const result = await tessel.atomically(async (tx) => {
+    const variable = tx.var(0);
+    const modifying = variable.modify(tx, (value) => (seen.push(value), value + 1));
+    variable.write(tx, 10);
+    await modifying;
+    return variable.read(tx);
+  });
+  assert.deepEqual([result, seen], [11, [10]]);
+});
+
+/** Runs a module in a process of its own, and returns what it printed. */
+function run(program: string): string {
+  const words = ["--input-type=module", "-e", program];
+  return execFileSync(process.execPath, words, { stdio: "pipe" }).toString();
+}
+
+const library = new URL("../src/index.js", import.meta.url);
+const connecting = `const t = await (await import("${library}")).Tessel.connect();`;
+
+test("a helper that is stopped before it is awaited does not end the process", () => {
+  const program = `${connecting}
+    const [empty, full] = await t.atomically((tx) => [tx.counter(0), tx.counter(9)]);
+    const helpers = [
+      async (tx) => empty.take(tx),
+      async (tx) => tx.retry(),
+      async (tx) => (await new Promise((later) => setTimeout(later, 20)), full.take(tx)),
+    ];
+    for (const other of helpers) {
+      const both = async (tx) => {
+        const [first, second] = [helpers[0](tx), other(tx)];
+        return [await first, await second];
+      };
+      console.log(await t.atomically((tx) => tx.orElse(both, () => "waits")));
+    }`;
+  assert.equal(run(program), "waits\nwaits\nwaits\n");
+  assert.throws(() => run(`${connecting} Promise.reject(new Error("its own"))`), /its own/);
+});
+
+test("the process outlives the thread that loaded the library", () => {
+  const work = `import("${library}").then(async ({ Tessel }) => {
+    const t = await Tessel.connect();
+    await t.atomically((tx) => void tx.counter(0));
+    await t.close();
+  })`;
+  const program = `import { Worker } from "node:worker_threads";
+    for (let i = 0; i < 5; i++) {
+      const worker = new Worker(${JSON.stringify(work)}, { eval: true });
+      await new Promise((exited) => worker.on("exit", exited));
+      await new Promise((later) => setTimeout(later, 200));
+    }
+    console.log("survived");`;
+  assert.equal(run(program), "survived\n");
+});
+
 test("an idle connection does not keep the process alive", () => {
   const index = new URL("../src/index.js", import.meta.url);
   const program = `const t = await (await import("${index}")).Tessel.connect();

@@ -1,0 +1,27 @@
+// Keeping the errors that only unwind a body from ending the process.
+//
+// A body may start two async helpers and await them in turn. If its attempt stops, both helpers are
+// rejected, and no one awaits the second. Node.js ends a process that has an unhandled rejection.
+// The promise is the program's own, so this package cannot give it a handler. It hides the event
+// instead, for its own errors alone: a listener would change how all other rejections are treated.
+
+import { Retry } from "./errors.js";
+
+const unwinding = new WeakSet<object>();
+const hidden = new WeakSet<object>();
+
+/** Notes that `error` only stops a task of a body or branch whose fate is decided already. */
+export function noteUnwinding(error: unknown): void {
+  if (error instanceof Error) unwinding.add(error);
+}
+
+const emit: (...args: any[]) => unknown = process.emit;
+
+process.emit = function (this: unknown, ...args: any[]) {
+  const [event, first, promise] = args;
+  if (event === "unhandledRejection" && (first instanceof Retry || unwinding.has(first))) {
+    hidden.add(promise);
+    return true;
+  }
+  return (event === "rejectionHandled" && hidden.has(first)) || emit.apply(this, args);
+} as typeof process.emit;
