@@ -35,6 +35,17 @@ impl Tx {
         self.tx()?.retry().map_err(exception)
     }
 
+    /// See [`binding::refuse`].
+    fn refuse(&self, why: String) -> PyResult<()> {
+        Err(exception(binding::refuse(self.tx()?, why)))
+    }
+
+    /// Raises if the call has reached its limit.
+    fn admit(&self) -> PyResult<()> {
+        let (tx, caller) = self.0.get()?;
+        caller.limit.admit(tx).map_err(exception)
+    }
+
     fn branch(&self) -> PyResult<Branch> {
         Ok(Branch(Local::new(Mutex::new(Some(binding::Branch::open(self.tx()?))))))
     }

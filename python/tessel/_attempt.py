@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from abc import abstractmethod
 from collections.abc import Callable, Iterable
 from types import CoroutineType, FunctionType, MethodType
@@ -37,10 +38,10 @@ class Attempt(Variables):
 
     All that is read through it comes from one state of the whole cluster, even in an attempt that
     will be thrown away. Writes are kept here until the commit. Any function that takes a `tx`
-    composes with any other.
+    composes with any other. It is for the thread that runs the body, and no other.
     """
 
-    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown")
+    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown", "_thread")
 
     #: What an operation returns that has nothing to return and no need to wait.
     _DONE: Any = None
@@ -49,6 +50,7 @@ class Attempt(Variables):
         self._native = native
         self._actions: list[Callable[[], object]] = []
         self._ended = False
+        self._thread = threading.get_ident()
         #: The variables whose record was read with unknown fields, and the class it was read as.
         self._read_with_unknown: dict[Handle, type] = {}
 
@@ -85,7 +87,8 @@ class Attempt(Variables):
         Actions run in order. Like a write, an action is dropped with an attempt or a branch that is
         abandoned. No action runs if the call ends in doubt, or if the process dies first. If an
         action raises, that is only logged, because an exception would tell the caller that nothing
-        was applied.
+        was applied. If it is interrupted or cancelled, the others run, and the call then raises an
+        `InDoubt`.
         """
         self._admit()
         if not callable(action):
@@ -155,7 +158,12 @@ class Attempt(Variables):
         logging.getLogger("tessel").exception("an action failed after its transaction committed")
 
     def _admit(self) -> None:
-        """Raises if the caller may not use the attempt just now."""
+        """Fails the attempt if the caller may not use it just now."""
+        self._admit_thread()
+
+    def _admit_thread(self) -> None:
+        if threading.get_ident() != self._thread:
+            self._native.refuse("a `tx` may be used only by the thread that runs its body")
 
     @abstractmethod
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes
+from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
@@ -123,6 +123,7 @@ class Tx(Attempt):
         """
         if not others:
             return first(self)
+        self._admit()
         branch, kept = self._native.branch(), len(self._actions)
         try:
             result = first(self)
@@ -145,6 +146,7 @@ class Tx(Attempt):
 
         A plain `try` would keep those writes. Retries and conflicts pass through.
         """
+        self._admit()
         branch, kept = self._native.branch(), len(self._actions)
         try:
             return body(self)
@@ -155,6 +157,7 @@ class Tx(Attempt):
             return handler(self, error)
 
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
+        self._admit()
         result = _block(task)
         return then(result) if then else result
 
@@ -179,30 +182,29 @@ class Tessel(Client):
         timeout this waits for as long as the outcome is unknown.
         """
         call = self._call(body, timeout)
-        with Trace(body) as trace:
-            try:
-                attempt = _block(call.advance(None))
-                while attempt is not None:
-                    tx = Tx(attempt)
-                    trace.start_attempt(tx)
-                    result, error = _run(body, tx, args, kwargs)
-                    trace.end_attempt(error)
-                    attempt = _block(call.advance(error is None))
-            except BaseException as stop:
-                doubt, committed = call.give_up()
-                raise_doubt(COMMITTED if committed else doubt, stop)
-                raise
-            if error is not None:
+        try:
+            with Trace(body) as trace:
                 try:
-                    raise error
-                finally:
-                    del error  # Its traceback holds this frame, and so the handles in it.
-        for action in tx._actions:
-            try:
-                action()
-            except Exception:
-                tx._report_failed_action()
-        return result
+                    attempt = _block(call.advance(None))
+                    while attempt is not None:
+                        tx = Tx(attempt)
+                        trace.start_attempt(tx)
+                        result, error = _run(body, tx, args, kwargs)
+                        trace.end_attempt(error)
+                        attempt = _block(call.advance(error is None))
+                except BaseException as stop:
+                    give_up(call, stop)  # The trace must see the doubt.
+                    raise
+                if error is not None:
+                    try:
+                        raise error
+                    finally:
+                        del error  # Its traceback holds this frame, and so the handles in it.
+            _run_actions(tx)
+            return result
+        except BaseException as stop:
+            give_up(call, stop)
+            raise
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of
@@ -224,6 +226,20 @@ class Tessel(Client):
 
     def _wait(self, task: _native.Task) -> Any:
         return _block(task)
+
+
+def _run_actions(tx: Tx) -> None:
+    """An interruption ends one action, and is raised once the others have run."""
+    interruption = None
+    for action in tx._actions:
+        try:
+            action()
+        except Exception:
+            tx._report_failed_action()
+        except BaseException as stop:
+            interruption = interruption or stop
+    if interruption:
+        raise interruption
 
 
 def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:

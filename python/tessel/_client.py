@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._errors import Closed, Error, InDoubt, Interrupted, Misuse
+from ._errors import Closed, Error, InDoubt, Misuse
 from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
@@ -158,10 +158,20 @@ def routes(addresses: Addresses | None) -> list[str]:
     return [addresses] if isinstance(addresses, str) else list(addresses)
 
 
-def raise_doubt(id: str | None, stop: BaseException) -> None:
-    """If `stop` has left a commit in doubt, says so in a way that still stops the program."""
-    if id is not None and isinstance(stop, (Exception, KeyboardInterrupt)):
-        raise (InDoubt if isinstance(stop, Exception) else Interrupted)(id) from stop
+def give_up(call: _native.Call, stop: BaseException) -> None:
+    """Ends a call that `stop` has cut short. If its commit may have been applied, raises an
+    `InDoubt` that still stops the program if `stop` would have."""
+    id, committed = call.give_up()
+    id = COMMITTED if committed else id
+    # A coroutine that is being closed may raise nothing else, and has no caller to tell.
+    if id is None or isinstance(stop, GeneratorExit) or getattr(stop, "id", None) == id:
+        return
+    # Each subclass of `InDoubt` is also one kind of interruption.
+    kinds = (kind for kind in InDoubt.__subclasses__() if isinstance(stop, kind.__bases__[1:]))
+    doubt = next(kinds, InDoubt)(id)
+    if isinstance(doubt, SystemExit) and isinstance(stop, SystemExit):
+        doubt.code = stop.code
+    raise doubt from stop
 
 
 def _arrive(kind: type[Client], routes: list[str]) -> Client:

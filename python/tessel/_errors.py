@@ -67,6 +67,10 @@ class Interrupted(InDoubt, KeyboardInterrupt):
     """Ctrl-C came while a commit was on the way. A handler for either base catches it."""
 
 
+class Exited(InDoubt, SystemExit):
+    """A signal's handler called `sys.exit` while a commit was on the way, or an action did."""
+
+
 class Forgotten(Exception):
     """`resolve` came too long after the process that made the commit had gone.
 

@@ -1,7 +1,9 @@
 """Keeping a body's branches apart from the tasks that run beside them.
 
 An attempt has one list of writes, and abandoning a branch cuts off its end. So while a branch is
-open only it, and the tasks that it started, may use the attempt. The others wait their turn.
+open only it, and the tasks that it started, may use the attempt. The others wait their turn. A
+branch that awaits one of those others would wait for ever, so the attempt fails if they have waited
+for five seconds while no operation ran.
 
 The scopes also track unfinished operations, by the rule that the Rust library has: an attempt may
 commit only if each of those belongs to a branch that was abandoned.
@@ -16,7 +18,13 @@ from contextlib import asynccontextmanager
 from contextvars import Context, ContextVar
 from dataclasses import dataclass
 
+from . import _native
 from ._errors import Misuse, Retry
+
+#: How often, in seconds, the tasks that wait their turn check on the call.
+_TICK = 0.1
+#: After this many ticks with no operation running, the open branch is taken to be waiting for them.
+_STUCK_TICKS = 50
 
 
 @dataclass(eq=False)
@@ -48,7 +56,10 @@ _scope: ContextVar[Scope | None] = ContextVar("scope", default=None)
 class Scopes:
     """The scopes of one attempt."""
 
-    def __init__(self) -> None:
+    def __init__(self, native: _native.Tx) -> None:
+        self._native = native
+        self._timer: asyncio.TimerHandle | None = None
+        self._idle_ticks = 0
         self._open = [Scope(self)]
         self._waiting: list[asyncio.Future[None]] = []
         self._unfinished: dict[object, tuple[Scope, str]] = {}
@@ -76,7 +87,7 @@ class Scopes:
     def admit(self) -> None:
         """Checks that an operation that cannot wait may go ahead."""
         if not self._may_go(self._own()):
-            raise Misuse(
+            self._native.refuse(
                 "a task wrote while another was in the middle of `or_else` or `catch`; "
                 "run those before or after the other writes, not gathered with them"
             )
@@ -123,10 +134,28 @@ class Scopes:
 
     async def _until(self, ready: Callable[[], bool]) -> None:
         while not ready():
-            self._waiting.append(asyncio.get_running_loop().create_future())
+            self._native.admit()
+            if self._idle_ticks >= _STUCK_TICKS:
+                self._native.refuse(
+                    "a branch of `or_else` or `catch` seems to await an operation that began "
+                    "outside it, which must wait for the branch; await that before the branch"
+                )
+            loop = asyncio.get_running_loop()
+            self._timer = self._timer or loop.call_later(_TICK, self._tick)
+            self._waiting.append(loop.create_future())
             await self._waiting[-1]
 
+    def _tick(self) -> None:
+        self._timer = None
+        self._idle_ticks += not self._open[-1].operations
+        self._wake()
+
     def _stir(self) -> None:
+        """Tells those who wait that an operation or a branch has ended."""
+        self._idle_ticks = 0
+        self._wake()
+
+    def _wake(self) -> None:
         while self._waiting:
             if not (waiter := self._waiting.pop()).done():
                 waiter.set_result(None)

@@ -21,7 +21,7 @@ import asyncio
 import inspect
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from contextvars import Context
+from types import CoroutineType
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import tessel
@@ -29,9 +29,9 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
+from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
 from ._errors import InDoubt
-from ._forgotten import holds, on_dropped_coroutine, other_tasks
+from ._forgotten import on_dropped_coroutine, other_tasks, reachable
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
@@ -92,7 +92,7 @@ class Tx(Attempt):
 
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native)
-        self._scopes: Scopes = twin._scopes if twin else Scopes()
+        self._scopes: Scopes = twin._scopes if twin else Scopes(native)
         if twin:
             self._actions = twin._actions
 
@@ -165,6 +165,7 @@ class Tx(Attempt):
     async def _finish(self, token: object, operation: Callable[..., Any], *args: Any) -> Any:
         """Runs an operation. It has finished once it returns or fails, but not if cancelled."""
         try:
+            self._admit_thread()
             result = await operation(*args)
         except Exception:
             self._scopes.finish(token)
@@ -203,6 +204,7 @@ class Tx(Attempt):
                 return None, error, branch, scope, kept
 
     def _admit(self) -> None:
+        self._admit_thread()
         self._scopes.admit()
 
     async def _complete(self, task: _native.Task, then: Then) -> Any:
@@ -243,33 +245,29 @@ class Tessel(Client):
         `asyncio.wait_for` hides that, so prefer `timeout=`.
         """
         call = self._call(body, timeout)
-        with Trace(body) as trace:
-            try:
-                attempt = await complete(call.advance(None))
-                while attempt is not None:
-                    tx = Tx(attempt)
-                    trace.start_attempt(tx)
-                    result, error = await _run(body, tx, args, kwargs)
-                    trace.end_attempt(error)
-                    attempt = await complete(call.advance(error is None))
-            except BaseException as stop:
-                doubt, committed = call.give_up()
-                doubt = COMMITTED if committed else doubt
-                if doubt is not None and isinstance(stop, asyncio.CancelledError):
-                    raise Cancelled(doubt) from None
-                raise_doubt(doubt, stop)
-                raise
-            if error is not None:
+        try:
+            with Trace(body) as trace:
                 try:
-                    raise error
-                finally:
-                    del error  # Its traceback holds this frame, and so the handles in it.
-        for action in tx._actions:
-            try:
-                await _settle(action())
-            except Exception:
-                tx._report_failed_action()
-        return result
+                    attempt = await complete(call.advance(None))
+                    while attempt is not None:
+                        tx = Tx(attempt)
+                        trace.start_attempt(tx)
+                        result, error = await _run(body, tx, args, kwargs)
+                        trace.end_attempt(error)
+                        attempt = await complete(call.advance(error is None))
+                except BaseException as stop:
+                    give_up(call, stop)  # The trace must see the doubt.
+                    raise
+                if error is not None:
+                    try:
+                        raise error
+                    finally:
+                        del error  # Its traceback holds this frame, and so the handles in it.
+            await _run_actions(tx)
+            return result
+        except BaseException as stop:
+            give_up(call, stop)
+            raise
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
@@ -293,6 +291,22 @@ class Tessel(Client):
         return complete(task)
 
 
+async def _run_actions(tx: Tx) -> None:
+    """An interruption or a cancellation ends one action, and is raised once the others have run."""
+    interruption = None
+    for action in tx._actions:
+        try:
+            await _settle(action())
+        except Exception:
+            tx._report_failed_action()
+        except GeneratorExit:
+            raise
+        except BaseException as stop:
+            interruption = interruption or stop
+    if interruption:
+        raise interruption
+
+
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
@@ -306,10 +320,12 @@ async def _run(
         result = await _settle(body(lent, *args, **kwargs))
         del lent
         if leaked() is not None:
-            _report_forgotten(result)
+            for kept in reachable(result, body, args, kwargs):
+                if _is_unstarted(kept) and _is_helper(kept) and _has(kept, tx):
+                    tx._scopes.start(f"`{kept.__qualname__}`")
             for coroutine, context in other_tasks():
-                if context.get(running) is tx:
-                    _report_forgotten(coroutine, context)
+                if context.get(running) is tx and _is_helper(coroutine) and _has(coroutine, tx):
+                    tx._scopes.start(f"`{coroutine.__qualname__}`", context)
         tx._scopes.require_finished()
         return result, None
     except Exception as error:
@@ -319,16 +335,30 @@ async def _run(
         running.reset(token)
 
 
-def _report_forgotten(coroutine: Any, context: Context | None = None) -> None:
-    """Counts a coroutine as an unfinished operation, if it has the running attempt's `tx`."""
+def _is_unstarted(it: object) -> bool:
+    return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
+
+
+def _is_helper(coroutine: Any) -> bool:
+    """The library's own coroutines were counted when they were made."""
+    return getattr(coroutine, "cr_code", None) not in (None, Tx._finish.__code__)
+
+
+def _has(coroutine: Any, tx: Tx) -> bool:
+    return any(type(it) is Tx and it._native is tx._native for it in reachable(coroutine))
+
+
+def _count_dropped(coroutine: Any, is_collected: bool) -> None:
+    """Counts a coroutine that a body drops as an unfinished operation.
+
+    The garbage collector runs in whichever body it interrupts, so what it frees may be another's.
+    """
     tx = running.get()
-    if not isinstance(tx, Tx) or getattr(coroutine, "cr_code", None) is Tx._finish.__code__:
-        return  # The library's own coroutines were counted when they were made.
-    if holds(coroutine, lambda it: type(it) is Tx and it._native is tx._native):
-        tx._scopes.start(f"`{coroutine.__qualname__}`", context)
+    if isinstance(tx, Tx) and _is_helper(coroutine) and (not is_collected or _has(coroutine, tx)):
+        tx._scopes.start(f"`{coroutine.__qualname__}`")
 
 
-on_dropped_coroutine(_report_forgotten)
+on_dropped_coroutine(_count_dropped)
 
 
 def __getattr__(name: str) -> Any:

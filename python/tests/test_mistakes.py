@@ -43,7 +43,25 @@ async def forget_beside_an_abandoned_branch(tx, source, kept):
     await asyncio.gather(tx.or_else(lambda tx: source.take(tx, 10), lambda tx: None), forget())
 
 
+async def decorated(*args):
+    await take_later(*args)
+
+
+class Picker:
+    def __init__(self, tx):
+        self.tx = tx
+
+    async def take(self, source):
+        await take_later(self.tx, source)
+
+
 MISTAKES = {
+    "decorated helper": lambda tx, source, kept: decorated(tx, source) and None,
+    "method": lambda tx, source, kept: Picker(tx).take(source) and None,
+    "kept method": lambda tx, source, kept: kept.append(Picker(tx).take(source)),
+    "method's task": lambda tx, source, kept: kept.append(
+        asyncio.create_task(Picker(tx).take(source))
+    ),
     "dropped": lambda tx, source, kept: source.take(tx, 10) and None,
     "kept": lambda tx, source, kept: kept.append(source.take(tx, 10)),
     "read_many": lambda tx, source, kept: kept.append(tx.read_many([source])),
