@@ -16,6 +16,22 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Transactions in the clients
 
+- [Two calls of `modify` in one body committed one change](bug-concurrent-modify.md).
+- [Tasks and joined futures in a Rust body lost writes, or kept undone ones](bug-tasks-in-a-rust-body.md).
+- [One Python thread's abandoned branch undid another's writes](bug-threads-in-a-python-body.md).
+- [An operation was refused, and the rest of the body committed](bug-swallowed-refusals.md).
+- [A forgotten `await` committed half a transfer](bug-forgotten-await.md).
+- [A coroutine that is stored out of sight and never awaited goes unnoticed](bug-stored-coroutine.md). **Open.**
+- [A signal raised a plain exception, though the commit had applied](bug-signal-hides-commit.md).
+- [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
+- [An after-commit action's failure looked like a failed body](bug-failed-action.md).
+- [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).
+- [Java and Node.js crashed once the thread that loaded the library had ended](bug-first-thread-exit.md).
+- [Java's calls hung while every carrier of virtual threads was taken](bug-busy-carriers.md).
+- [An asyncio branch that awaited a read from outside it hung past its timeout](bug-branch-awaits-outside.md).
+- [An internal `Retry` ended a Node.js process](bug-retry-ends-node.md).
+- [One bad job ended the README's worker](bug-readme-worker.md).
+
 ### Values and commands
 
 ### Security and hostile callers

@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, Tessel, Tx,
-    binding,
+    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, TVar,
+    Tessel, Tx, binding,
 };
 use tessel_ffi::{Arguments, Fault, operations, reply};
 use tokio::sync::mpsc;
@@ -208,6 +208,11 @@ impl<'a> Place<'a> {
             "keep_tx" => nil(driver(|it| it.kept_tx.replace(binding::share(self.tx())))),
             "after_commit" => {
                 nil(self.tx().after_commit(move || driver(|it| it.notes.push(args.value()))))
+            }
+            "failing_action" => nil(self.tx().after_commit(|| panic!("the action failed"))),
+            "increase" => {
+                let (var, amount): (TVar<i64>, i64) = (args.handle()?.cast()?, args.number()?);
+                nil(var.modify(self.tx(), |value| value + amount).await?)
             }
             "wait_out" => {
                 nil(driver(|it| it.delays[values[0].as_u64().unwrap() as usize]).wait(self.tx())?)
