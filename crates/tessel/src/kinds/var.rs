@@ -58,6 +58,8 @@ impl<T> TVar<T> {
     }
 
     /// Reads it, and writes what `change` makes of that.
+    ///
+    /// No other thread can use the attempt while `change` runs, so it must not wait for one that does.
     pub fn modify(&self, tx: &Tx, change: impl FnOnce(T) -> T) -> impl Future<Output = Attempt<()>>
     where
         T: Serialize + DeserializeOwned,
