@@ -14,5 +14,6 @@ mod names;
 mod nodes;
 mod semantics;
 mod support;
+mod tasks;
 mod timers;
 mod toolbox;
