@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::{env, fmt};
 
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::{self, PemObject};
@@ -15,6 +15,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tessel_wire::Role;
 
+use crate::chain::ShortChains;
 use crate::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, Session, name_of};
 
 /// The environment variable that names a process's folder of certificates.
@@ -81,12 +82,15 @@ impl Identity {
             authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
             let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
+            let of_nodes =
+                WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+            let of_callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+            let verifier = Arc::new(ShortChains(of_callers.build()?));
             let mut client = ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots.clone())
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(ShortChains(of_nodes.build()?)))
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
-            let verifier =
-                WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
             let mut server = ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier.clone())

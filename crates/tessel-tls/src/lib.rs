@@ -9,6 +9,7 @@
 //! use TLS, and it never falls back to plaintext.
 
 mod authority;
+mod chain;
 mod identity;
 mod session;
 mod stream;

@@ -165,6 +165,48 @@ mod tests {
         assert_eq!(group.name(), rustls::NamedGroup::X25519);
     }
 
+    /// A node whose chain has `depth` authorities below the trusted one. With `decoy`, it first
+    /// shows another certificate for the lowest of those, which leads nowhere.
+    fn chained(depth: usize, decoy: bool) -> Identity {
+        use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+        let authority = |level: usize| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, level.to_string());
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            (params, KeyPair::generate().unwrap())
+        };
+        let (params, key) = authority(0);
+        let root = params.self_signed(&key).unwrap().pem();
+        let (mut issuer, mut chain) = (Issuer::new(params, key), String::new());
+        for (params, key) in (1..=depth).map(authority) {
+            chain.insert_str(0, &params.signed_by(&key, &issuer).unwrap().pem());
+            issuer = Issuer::new(params, key);
+        }
+        let (params, key) = authority(depth);
+        if decoy {
+            chain.insert_str(0, &params.self_signed(&key).unwrap().pem());
+        }
+        let own = CertificateParams::new([crate::name_of(Role::Node).into()]).unwrap();
+        chain.insert_str(0, &own.signed_by(&key, &issuer).unwrap().pem());
+        let folder = tempfile::tempdir().unwrap();
+        let files = [("ca.pem", root), ("cert.pem", chain), ("key.pem", key.serialize_pem())];
+        files.iter().for_each(|(name, it)| std::fs::write(folder.path().join(name), it).unwrap());
+        Identity::read(folder.path()).unwrap()
+    }
+
+    #[test]
+    fn neither_side_searches_a_long_chain_or_more_than_one_path() {
+        let cases = [(4, false, true), (5, false, false), (2, true, false)];
+        for (depth, decoy, is_accepted) in cases {
+            let node = chained(depth, decoy);
+            // This asks the verifier that a node and its HTTPS port use for their callers.
+            assert_eq!(node.check_for_node().is_ok(), is_accepted, "{depth} deep");
+            let mut caller = node.dial();
+            let heard = call(&mut caller, &mut node.accept(), b"secret");
+            assert_eq!([caller.role().is_some(), heard.is_ok()], [is_accepted; 2], "{depth} deep");
+        }
+    }
+
     #[test]
     fn only_a_node_can_answer() {
         for role in [Role::Worker, Role::Operator] {
