@@ -1,12 +1,12 @@
-//! The roles of callers, and which requests each may make.
+//! The roles of callers, which requests each may make, and for which session.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::HostId;
 use crate::handshake::Hello;
 use crate::worker::{Park, Request};
+use crate::{HostId, Priority, Query, SessionId};
 
 /// The role that a caller has proved that it has. Each may do everything that the one before may.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,12 +78,62 @@ impl Request {
             | Self::Attach(_)
             | Self::Enrol(..)
             | Self::Goodbye
+            | Self::Identify(_)
             | Self::Why(_)
             | Self::Residences(_)
             | Self::Alive
             | Self::Ping
             | Self::Map
             | Self::Status => Role::Worker,
+        }
+    }
+
+    /// Whether the request acts for no session but `proved`, which is the one that its connection
+    /// has [identified](Self::Identify). The match has no wildcard, so each new request must say
+    /// whom it acts for.
+    pub fn acts_only_for(&self, proved: Option<SessionId>) -> bool {
+        let is_own = |session| Some(session) == proved;
+        // The default priority is no session's. Commands that only look at a cluster use it.
+        let is_own_call = |call: &Priority| is_own(call.session) || *call == Priority::default();
+        let are_own = |queries: &[(HostId, Query)]| {
+            queries.iter().all(|(_, query)| match query {
+                Query::Enrol(enrolment) => is_own(enrolment.holder.session),
+                Query::Read { .. }
+                | Query::ConfirmedRead(_)
+                | Query::Extend { .. }
+                | Query::Confirm { .. }
+                | Query::Export(..)
+                | Query::Import(_)
+                | Query::Recollect(_) => true,
+            })
+        };
+        match self {
+            Self::Identify(secret) => proved.is_none() || is_own(secret.session()),
+            Self::Query { priority, queries, .. } => is_own_call(priority) && are_own(queries),
+            Self::Commit { id, priority, .. } => is_own(id.session) && is_own_call(priority),
+            Self::Park(Park { priority, next, prefetch, .. }) => {
+                is_own_call(priority) && is_own_call(next) && are_own(prefetch)
+            }
+            Self::Leave(priority) | Self::Return(priority, _) => is_own_call(priority),
+            Self::Attach(holder) => is_own(holder.session),
+            // A receipt carries its own proof.
+            Self::Release(receipt) => receipt.secret.session() == receipt.id.session,
+            // Anyone may ask for an outcome. At worst that fences a commit that is still to come,
+            // which is then refused and run again.
+            Self::Resolve { .. } => true,
+            // These act for their own connection, or for the holder that it has attached.
+            Self::Cancel | Self::Alive | Self::Holds { .. } | Self::Enrol(..) | Self::Goodbye => {
+                true
+            }
+            Self::Ping
+            | Self::Map
+            | Self::Status
+            | Self::Why(_)
+            | Self::Residences(_)
+            | Self::Override { .. }
+            | Self::OverrideSeed(_)
+            | Self::Condemn(_)
+            | Self::Backup(..) => true,
         }
     }
 }

@@ -3,8 +3,9 @@
 //! - A commit's id is **sealed** to its participants: it includes a digest of their list. With any
 //!   other list the id is invalid. So no client can have a commit decided by only some of its
 //!   hosts, or by another host.
-//! - A session's id is a one-way digest of its **secret**, which only its receipts carry. Anyone
-//!   who knows a commit's id can ask for its outcome, but only its session can release it.
+//! - A session's id is a one-way digest of its **secret**, which it shows only to its gateways.
+//!   Anyone who knows a commit's id can ask for its outcome, but only its session can send or
+//!   release it.
 
 use std::hash::Hasher;
 

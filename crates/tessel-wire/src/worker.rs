@@ -84,6 +84,9 @@ pub enum Request {
     /// An operator's order that this node stop waiting to hear from this seed address. The response
     /// is `Status`.
     OverrideSeed(String),
+    /// Proves which session this connection belongs to, for as long as it lasts. It comes before
+    /// any request that [acts for](Request::acts_only_for) that session.
+    Identify(Secret),
 }
 
 /// An attempt whose body called `retry`, and so waits for something that it read to change.

@@ -12,12 +12,13 @@ use tessel_core::gateway::{Gateway, Outgoing};
 use tessel_core::node::ConnId;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::Request::Identify;
 use tessel_wire::worker::{FromWorker, Response};
 use tessel_wire::*;
 
 use crate::interned::{Interned, Machine};
 use crate::message::{Message, leader_node};
-use crate::script::TRANSACTIONS;
+use crate::script::{self, TRANSACTIONS};
 
 /// Long enough for a gateway to send what it has been gathering.
 const MOMENT: Duration = Duration::from_millis(50);
@@ -88,6 +89,12 @@ impl GatewayModel {
             unreachable!("it is a worker's")
         };
         self.gateway.handle_joined(conn, tessel_wire::Role::Worker, self.now);
+        let identify = Identify(script::secret(conn.0 as usize % TRANSACTIONS));
+        self.gateway.handle_worker(
+            conn,
+            FromWorker { id: RequestId(0), request: identify },
+            self.now,
+        );
         (conn, FromWorker { id: RequestId(1), request })
     }
 

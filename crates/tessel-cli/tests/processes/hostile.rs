@@ -4,13 +4,13 @@ use std::net::TcpStream;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
+use tessel_wire::reclaim::{Enrolment, Holder};
 use tessel_wire::worker::{Park, Parked, Receipt, Request, Response};
 use tessel_wire::*;
 
-use crate::raw::Raw;
+use crate::raw::{Raw, SECRET};
 use crate::rig::{Rig, eventually, freeze, in_time, signal};
 
-const SECRET: Secret = Secret(7);
 const A: HostId = HostId(1);
 const B: HostId = HostId(2);
 
@@ -97,11 +97,13 @@ fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
     for step in [0, 1] {
         let (mut raw, queries) = (attack(&rig), queries.clone());
         let priority = move |n: u32| Priority {
-            drawn: Timestamp(1),
-            session: SessionId(u64::MAX - 1 - u64::from(n * step)),
+            drawn: Timestamp(100_000 - u64::from(n * step)),
+            session: SECRET.session(),
         };
         let mut hog = move |n: u32| {
-            raw.ask(Request::Query { priority: priority(n), attempt: n, queries: queries.clone() });
+            let queries = queries.clone();
+            let answer = raw.ask(Request::Query { priority: priority(n), attempt: n, queries });
+            assert!(!matches!(answer, Response::Invalid(_)), "{answer:?}");
             if step > 0 {
                 raw.send(Request::Leave(priority(n - 1)));
             }
@@ -169,6 +171,39 @@ fn a_commit_is_decided_only_by_its_own_hosts_and_released_only_by_its_own_sessio
     let text = |hosts| format!("{cluster}-{}-1-{hosts}-{:016x}", id.session, id.seal);
     assert!(rig.tessel(&["resolve", &text("1.2")]).ok().to_lowercase().contains("committed"));
     rig.tessel(&["resolve", &text("1.3")]).fails_with("not the id of a commit");
+}
+
+#[test]
+fn no_request_acts_for_a_session_whose_secret_was_not_shown() {
+    let rig = Rig::new(1);
+    let (session, nobody) = (SECRET.session(), Priority::default());
+    let priority = Priority { drawn: Timestamp(1), session };
+    let holder = Holder { session, connection: 2, node: NodeId(1), process: Default::default() };
+    let enrolment =
+        Enrolment { holder: holder.clone(), adopted: Vec::new(), sponsors: None, is_firm: false };
+    let Request::Park(parked) = park([spare(A)].into_iter()) else { unreachable!() };
+    let forgeries = [
+        commit(1, vec![(A, Part::default())]),
+        Request::Attach(holder),
+        query(vec![(A, Query::Enrol(enrolment.into()))]),
+        Request::Query { priority, attempt: 1, queries: vec![read(A, 1)] },
+        Request::Park(Park { priority, ..parked.clone() }),
+        Request::Park(Park { priority: nobody, next: priority, ..parked }),
+        Request::Leave(priority),
+        Request::Return(priority, spare(A)),
+    ];
+    let (mut forger, other) = (Raw::anonymous(rig.node(0).address(), None), Secret(session.0));
+    forgeries.iter().for_each(|it| forger.is_refused(it.clone(), "only the session"));
+    forger.send(Request::Identify(other));
+    forgeries.iter().for_each(|it| forger.is_refused(it.clone(), "only the session"));
+    let id = TxId::new(Timestamp(1), other.session(), [A]);
+    forger.is_refused(Request::Commit { id, priority, parts: vec![set(A, 1)] }, "only the session");
+    forger.is_refused(Request::Identify(SECRET), "only the session");
+
+    // The forged commit left nothing behind, and anyone may ask about the real one.
+    let committed = attack(&rig).ask(commit(1, vec![set(A, 1)]));
+    assert!(matches!(committed, Response::Committed(_)), "{committed:?}");
+    assert_eq!(forger.ask(resolve(1, &[A])), committed);
 }
 
 #[test]

@@ -9,10 +9,8 @@ use tessel_wire::worker::{Park, Parked, Receipt, Request};
 use tessel_wire::*;
 
 use crate::hostile::is_unharmed;
-use crate::raw::Raw;
+use crate::raw::{Raw, SECRET};
 use crate::rig::Rig;
-
-const SECRET: Secret = Secret(7);
 
 struct Babbler {
     rng: Rng,

@@ -8,9 +8,12 @@ use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{RequestId, Timestamp};
+use tessel_wire::{RequestId, Secret, Timestamp};
 
 use crate::rig::PATIENCE;
+
+/// The secret of the session that [`Raw::worker`] belongs to.
+pub const SECRET: Secret = Secret(7);
 
 pub struct Raw {
     stream: Stream,
@@ -41,6 +44,13 @@ impl Raw {
     }
 
     pub fn worker(address: &str, identity: Option<&Identity>) -> Self {
+        let mut raw = Self::anonymous(address, identity);
+        raw.send(Request::Identify(SECRET));
+        raw
+    }
+
+    /// A worker that has not said which session it is.
+    pub fn anonymous(address: &str, identity: Option<&Identity>) -> Self {
         let mut raw = Self::hail(address, identity, Hello::Worker).unwrap();
         assert!(matches!(raw.next().response, Response::Welcome(_)));
         raw

@@ -141,6 +141,7 @@ impl Gateway {
             Request::Holds { taken, dropped } => {
                 sessions.change_holds(conn, taken, dropped, transport)
             }
+            Request::Identify(secret) => sessions.identify(conn, secret.session()),
             Request::Attach(holder) => sessions.holds.attach(conn, holder),
             Request::Enrol(host, adopted, sponsors) => {
                 sessions.holds.enrol_later(conn, host, adopted, sponsors)

@@ -1,7 +1,7 @@
 //! The checks that a worker's request must pass before the gateway acts on it.
 //!
-//! Workers are not trusted, so a request's size, hosts, timestamps and ids are all checked. A
-//! request that is rejected leaves no state behind.
+//! Workers are not trusted, so a request's session, size, hosts, timestamps and ids are all
+//! checked. A request that is rejected leaves no state behind.
 
 use tessel_wire::worker::{FromWorker, Park, Request, Response};
 use tessel_wire::*;
@@ -48,8 +48,6 @@ impl Demand {
             Request::Resolve { id, hosts } => demand.add_commit(*id, hosts.iter().copied())?,
             Request::Park(park) => demand.add_park(park)?,
             Request::Release(receipt) => {
-                let is_own = receipt.secret.session() == receipt.id.session;
-                require(is_own, "only the session that made a commit may release it")?;
                 demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
@@ -162,6 +160,9 @@ impl Sessions {
         transport: &mut Transport,
         now: Time,
     ) -> Result<usize, Response> {
+        let proved = self.conns.get(&conn).and_then(|state| state.session);
+        let complaint = "a request may act for only the session that its sender has proved to be";
+        require(message.request.acts_only_for(proved), complaint).map_err(Response::Invalid)?;
         let demand = Demand::of(&message.request).map_err(Response::Invalid)?;
         let newest = transport.map.hosts.keys().next_back().map_or(0, |host| host.0);
         if demand.max_host.0.saturating_sub(newest) > MAX_UNKNOWN_HOSTS {

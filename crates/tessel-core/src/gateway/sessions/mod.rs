@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
-use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, TxId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, SessionId, TxId};
 
 use self::clock_limiter::ClockLimiter;
 use super::ids::{Caller, ParkId};
@@ -48,6 +48,8 @@ pub enum Open {
 #[derive(Clone, Debug, Default)]
 struct Conn {
     role: Role,
+    /// The session whose secret the worker has shown.
+    session: Option<SessionId>,
     last_heard: Time,
     open: FxHashMap<RequestId, Open>,
     /// How many of the open requests are parks, woken or not.
@@ -112,6 +114,11 @@ impl Sessions {
             debug_assert!(state.open.is_empty(), "a connection's requests are closed before it is");
             self.holds.close(conn, state.last_heard);
         }
+    }
+
+    /// Records that the worker on `conn` has shown this session's secret.
+    pub fn identify(&mut self, conn: ConnId, session: SessionId) {
+        self.conns.entry(conn).and_modify(|state| state.session = Some(session));
     }
 
     pub fn role(&self, conn: ConnId) -> Role {

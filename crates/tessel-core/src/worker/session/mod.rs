@@ -61,6 +61,8 @@ pub struct Session {
     closed: bool,
 
     link: Link,
+    /// Whether this connection has been shown the session's secret.
+    is_identified: bool,
     /// When the last welcomed connection ended.
     lost: Time,
     health: Health,
@@ -101,6 +103,7 @@ impl Session {
             welcome: None,
             closed: false,
             link: Link::Down,
+            is_identified: false,
             lost: now,
             credits: Credits::new(),
             open: BTreeMap::new(),
@@ -246,7 +249,7 @@ impl Session {
 impl Session {
     pub fn connected(&mut self, watched: bool, now: Time) {
         self.disconnected(now);
-        self.link = Link::Greeting;
+        (self.link, self.is_identified) = (Link::Greeting, false);
         self.health.connected(watched, now);
     }
 

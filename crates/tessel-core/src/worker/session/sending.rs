@@ -72,6 +72,9 @@ impl Session {
 
     fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
         self.last_sent = now;
+        if !mem::replace(&mut self.is_identified, true) {
+            out.push(FromWorker { id: NO_ID, request: Request::Identify(self.names.secret) });
+        }
         out.append(&mut self.notices);
         if !self.closed {
             self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));

@@ -125,6 +125,8 @@ struct Script<T> {
     worker: Worker,
     task: Option<Task<Outcome<T, Stop>>>,
     cancelled: Arc<Flag>,
+    /// The secret that this connection has been shown, and the other requests that it was sent.
+    shown: Option<tessel_wire::Secret>,
     sent: VecDeque<FromWorker>,
     /// The last request taken from `sent`.
     last: RequestId,
@@ -162,6 +164,7 @@ impl<T> Script<T> {
             world,
             task: None,
             cancelled: Arc::default(),
+            shown: None,
             sent: VecDeque::new(),
             last: RequestId(0),
             next: Next { timer: Time::NEVER, hang_up: false },
@@ -196,6 +199,7 @@ impl<T> Script<T> {
 
     fn connect(&mut self, cluster: ClusterId, watched: bool) -> Result<(), Error> {
         self.worker.connected(watched);
+        self.shown = None;
         self.poll();
         let (name_hosts, fallbacks) = Default::default();
         let welcome = Welcome {
@@ -242,7 +246,13 @@ impl<T> Script<T> {
         self.world.poll_asked.store(false, Relaxed);
         let mut out = Vec::new();
         self.next = self.worker.poll(&mut out);
-        self.sent.extend(out);
+        for message in out {
+            match message.request {
+                Request::Identify(secret) => assert_eq!(self.shown.replace(secret), None),
+                _ => self.sent.push_back(message),
+            }
+            assert!(self.shown.is_some(), "a connection begins with its session's secret");
+        }
     }
 
     fn settle(&mut self) {

@@ -36,7 +36,11 @@ impl Rig {
         [FLOOD, LIGHT]
             .into_iter()
             .for_each(|conn| gateway.handle_joined(conn, Role::Worker, Time(0)));
-        Self { is_contended: false, gateway, now: Time(0), last: 0 }
+        let mut rig = Self { is_contended: false, gateway, now: Time(0), last: 0 };
+        for conn in [FLOOD, LIGHT] {
+            rig.send(conn, Request::Identify(Secret(conn.0)));
+        }
+        rig
     }
 
     /// A gateway that has been sent many more commits for `A` than it has room for, and those it
@@ -62,7 +66,7 @@ impl Rig {
     fn write(&mut self, conn: ConnId, hosts: &[HostId], write: impl Fn(Key) -> Write) -> RequestId {
         self.last += 1;
         let part = |host| Part { writes: vec![write(VarId::root(host).head())], ..Part::default() };
-        let id = TxId::new(Timestamp(self.last), SessionId(conn.0), hosts.iter().copied());
+        let id = TxId::new(Timestamp(self.last), Secret(conn.0).session(), hosts.iter().copied());
         let parts = hosts.iter().map(|&host| (host, part(host))).collect();
         self.send(conn, Request::Commit { id, priority: Priority::default(), parts })
     }
@@ -71,7 +75,7 @@ impl Rig {
         self.last += 1;
         let asks = vec![Ask { key: VarId::root(A).head(), want: Want::Exact, lock }];
         let queries = vec![(A, Query::Read { asks, at: Timestamp::NEVER })];
-        let priority = Priority { drawn: Timestamp(self.last), session: SessionId(conn.0) };
+        let priority = Priority { drawn: Timestamp(self.last), session: Secret(conn.0).session() };
         self.send(conn, Request::Query { priority, attempt: 2, queries });
     }
 
@@ -136,9 +140,12 @@ impl Rig {
     }
 }
 
+/// The number of the connection that sent a commit, and when the commit was born.
 fn born(commit: &ToHost) -> (u64, u64) {
     let host::Request::Commit(proposal) = &commit.request else { panic!("{commit:?}") };
-    (proposal.id.session.0, proposal.id.born.0)
+    let sender =
+        [FLOOD, LIGHT].into_iter().find(|it| Secret(it.0).session() == proposal.id.session);
+    (sender.expect("there are two sessions").0, proposal.id.born.0)
 }
 
 #[test]
