@@ -26,6 +26,9 @@ pub const VALUE: Inspect = Inspect { cells: 1, only_referring: false };
 
 /// How many handles a search follows before it gives up.
 const MAX_HANDLES: usize = 100_000;
+/// About the most memory that a path may take, since a search keeps a path for each handle. A
+/// search does not follow a heavier one.
+const MAX_PATH_BYTES: usize = 2048;
 /// How many variables one request asks about. A host commits nothing while it answers.
 const BATCH: usize = 128;
 
@@ -123,10 +126,11 @@ impl Inspector {
             let batch: Vec<_> = pages.drain(..pages.len().min(BATCH)).collect();
             let answers = self.inspect(&batch.iter().map(Page::ask).collect::<Vec<_>>());
             for (page, answer) in batch.into_iter().zip(answers) {
+                let answer = answer.filter(|_| Instant::now() < self.deadline);
                 let Some(Inspection { values, next, .. }) = answer else { continue };
                 for reached in values.iter().flat_map(|(index, value)| page.leads_to(*index, value))
                 {
-                    if !seen.insert(reached.id) {
+                    if reached.path.weight() > MAX_PATH_BYTES || !seen.insert(reached.id) {
                         continue;
                     }
                     if visit(&reached).is_break() || seen.len() >= MAX_HANDLES {
@@ -215,7 +219,7 @@ impl Page {
         let mut found = Vec::new();
         match of.id.kind() {
             Kind::Map => entries_in(value).iter().for_each(|(key, value)| {
-                find_handles(&of.path.then(entry_step(key, index)), value, &mut found)
+                find_handles(&mut of.path.then(entry_step(key, index)), value, &mut found)
             }),
             Kind::VarArray => find_in_variable(&of.element(index), value, &mut found),
             Kind::Chan => {
@@ -254,19 +258,37 @@ fn find_in_variable(path: &Path, value: &Value, found: &mut Vec<Reached>) {
     let Some(value) = binding::decode(value) else { return };
     match binding::unheld(&value) {
         Some(handle) => found.push(Reached::whole(path.then(Step::Follow), handle.id())),
-        None => find_handles(path, &value, found),
+        None => find_handles(&mut path.clone(), &value, found),
     }
 }
 
-fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<Reached>) {
-    let mut descend = |key, inner: &Dynamic| {
-        if matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..)) {
-            find_handles(&path.then(Step::Key(key)), inner, found)
+/// Finds the handles in `value`, which is at `path`. The path ends up as it was.
+fn find_handles(path: &mut Path, value: &Dynamic, found: &mut Vec<Reached>) {
+    /// JSON shows a key that is not text as text. If that key has such keys itself, its quotes are
+    /// escaped again, and so double at each level.
+    fn has_plain_keys(value: &Dynamic) -> bool {
+        match value {
+            Dynamic::Array(items) => items.iter().all(has_plain_keys),
+            Dynamic::Map(fields) => fields
+                .iter()
+                .all(|(key, it)| !key.is_map() && !key.is_array() && has_plain_keys(it)),
+            _ => true,
+        }
+    }
+    if path.weight() > MAX_PATH_BYTES {
+        return;
+    }
+    let mut descend = |key: &Dynamic, inner: &Dynamic| {
+        let may_refer = matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..));
+        if may_refer && has_plain_keys(key) {
+            path.steps.push(Step::Key(to_json(key)));
+            find_handles(path, inner, found);
+            path.steps.pop();
         }
     };
     match value {
-        Dynamic::Array(items) => (0u64..).zip(items).for_each(|(at, it)| descend(at.into(), it)),
-        Dynamic::Map(fields) => fields.iter().for_each(|(key, it)| descend(to_json(key), it)),
+        Dynamic::Array(items) => (0u64..).zip(items).for_each(|(at, it)| descend(&at.into(), it)),
+        Dynamic::Map(fields) => fields.iter().for_each(|(key, it)| descend(key, it)),
         _ => found
             .extend(binding::unheld(value).map(|handle| Reached::whole(path.clone(), handle.id()))),
     }
@@ -321,4 +343,19 @@ pub fn id_from_outline(var: VarId, outline: Outline) -> Id {
 
 pub fn id(kind: Kind, var: VarId, extent: u64) -> Id {
     format!("{kind}:{var}:{extent}").parse().expect("this is how an id is written")
+}
+
+#[test]
+fn no_value_gives_its_handles_large_paths() {
+    // A handle's kind, and then zeros for its cluster, variable and extent.
+    let handle = Dynamic::Ext(84, [&[Kind::Bag as u8][..], &[0; 32]].concat());
+    let found_under = |key: Dynamic| {
+        let (mut path, mut found) = (Path::of(Root::Name("settings".into())), Vec::new());
+        find_handles(&mut path, &Dynamic::Map(vec![(key, handle.clone())]), &mut found);
+        found.len()
+    };
+    let nested =
+        |depth| (0..depth).fold("k".into(), |key, _| Dynamic::Map(vec![(key, Dynamic::Nil)]));
+    assert_eq!([0, 1, 2, 20].map(|depth| found_under(nested(depth))), [1, 1, 0, 0]);
+    assert_eq!([500, 500_000].map(|len| found_under("k".repeat(len).into())), [1, 0]);
 }

@@ -46,6 +46,27 @@ impl Path {
         path.steps.push(step);
         path
     }
+
+    /// Roughly how many bytes it takes in memory.
+    pub fn weight(&self) -> usize {
+        fn of_key(key: &Value) -> usize {
+            size_of::<Value>()
+                + match key {
+                    Value::String(text) => text.len(),
+                    Value::Array(items) => items.iter().map(of_key).sum(),
+                    Value::Object(fields) => {
+                        fields.iter().map(|(name, it)| 128 + name.len() + of_key(it)).sum()
+                    }
+                    _ => 0,
+                }
+        }
+        let of_step = |step: &Step| match step {
+            Step::Key(key) => of_key(key),
+            Step::Follow | Step::Hash(_) => size_of::<Step>(),
+        };
+        let name = if let Root::Name(name) = &self.root { name.len() } else { 0 };
+        name + self.steps.iter().map(of_step).sum::<usize>()
+    }
 }
 
 /// Whether a key that is text can be written without quotes.
