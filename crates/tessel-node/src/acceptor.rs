@@ -37,6 +37,17 @@ const STRANGERS: usize = 4096;
 /// How often, at most, a failed handshake is logged as a warning.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
+/// Whether a socket has taken a descriptor that is kept for the disk, and so must be closed.
+/// Whatever accepts connections in a node's process asks this.
+pub fn is_reserved(socket: &impl AsRawFd) -> bool {
+    is_reserved_within(socket, system::file_limit())
+}
+
+/// The kernel hands out the lowest free descriptor, so a high one means that few are left.
+fn is_reserved_within(socket: &impl AsRawFd, file_limit: u64) -> bool {
+    socket.as_raw_fd() as u64 + RESERVED_FILES >= file_limit
+}
+
 /// A connection that has sent its hello.
 pub struct Caller {
     pub connection: Connection,
@@ -208,8 +219,7 @@ impl Acceptor {
 
     fn admit(&mut self, socket: Socket, entrance: Entrance) -> io::Result<()> {
         socket.set_nonblocking(true)?;
-        // The kernel hands out the lowest free descriptor, so a high one means that few are left.
-        let rejection = if socket.as_raw_fd() as u64 + RESERVED_FILES >= self.file_limit {
+        let rejection = if is_reserved_within(&socket, self.file_limit) {
             Some(Rejection::Full)
         } else if !entrance.is_tcp() && socket_peercred(&socket)?.uid != rustix::process::geteuid()
         {

@@ -32,6 +32,7 @@ mod stalls;
 mod system;
 mod unjoined;
 
+pub use acceptor::is_reserved;
 pub use call::{CallError, fetch_map, in_parallel, with_advice};
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};

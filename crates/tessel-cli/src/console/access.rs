@@ -1,12 +1,18 @@
 //! Decides who may use the HTTP port. On loopback, anyone on the machine may. On other addresses a
 //! client must show an operator's certificate, unless the node has `--insecure` and no
 //! certificates.
+//!
+//! A visitor is a **stranger** until the answer to its request is begun. Strangers are turned away
+//! to make room for new visitors, and no visitor gets a descriptor that is kept for the disk.
 
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hyper::body::Incoming;
@@ -18,14 +24,23 @@ use tessel_wire::Role;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::{Answer, Console, TEXT};
 
-/// Clients beyond this number wait to be accepted, so that they cannot use up the node's open
-/// files.
+/// The most connections that are open at once.
 const VISITORS: usize = 64;
+/// How many more may wait in the kernel to be accepted.
+const BACKLOG: i32 = 4096;
+/// A stranger on this machine is not turned away before this time is up, so that a flood cannot
+/// cut short the handshake of `tessel health`.
+const LOCAL_GRACE: Duration = Duration::from_millis(100);
+/// An answer needs descriptors and memory of its own, so only a few are worked out at once. Those
+/// that search the cluster take their turns apart from the rest, and so delay no health check.
+static SEARCHES: Semaphore = Semaphore::const_new(2);
+static OTHER_ANSWERS: Semaphore = Semaphore::const_new(4);
 /// The time limit for a connection, which carries one request.
 const VISIT: Duration = Duration::from_secs(10);
 /// The page can load nothing from elsewhere, whatever a variable is named.
@@ -53,6 +68,7 @@ pub fn open(address: &str, insecure: bool, console: Arc<Console>) -> Result<()> 
     );
     let listener = TcpListener::bind(place).with_context(failed)?;
     listener.set_nonblocking(true)?;
+    rustix::net::listen(&listener, BACKLOG)?;
     let scheme = if let Access::Tls(_) = access { "https" } else { "http" };
     tracing::info!(url = format!("{scheme}://{}/", listener.local_addr()?), "serving the page");
 
@@ -63,23 +79,65 @@ pub fn open(address: &str, insecure: bool, console: Arc<Console>) -> Result<()> 
     Ok(())
 }
 
+struct Visitor {
+    from: IpAddr,
+    spared_until: Instant,
+    is_answered: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
 async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<Console>) {
-    let room = Arc::new(Semaphore::new(VISITORS));
-    while let Ok(place) = room.clone().acquire_owned().await {
-        let Ok((socket, _)) = listener.accept().await else {
+    let mut visitors = Vec::<Visitor>::new();
+    loop {
+        let Ok((socket, from)) = listener.accept().await else {
             // Most likely the node is out of files, and trying again at once would spin.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let visit = timeout(VISIT, visit(socket, access.clone(), console.clone()));
-        tokio::spawn(async move { drop((visit.await, place)) });
+        visitors.retain(|visitor| !visitor.task.is_finished());
+        if tessel_node::is_reserved(&socket) {
+            drop(socket);
+            turn_one_away(&mut visitors).await;
+            continue;
+        }
+        while visitors.len() >= VISITORS && !turn_one_away(&mut visitors).await {
+            sleep(LOCAL_GRACE / 10).await;
+            visitors.retain(|visitor| !visitor.task.is_finished());
+        }
+        let from = from.ip().to_canonical();
+        let is_local = from.is_loopback()
+            || socket.local_addr().is_ok_and(|own| own.ip().to_canonical() == from);
+        let spared_until = Instant::now() + if is_local { LOCAL_GRACE } else { Duration::ZERO };
+        let is_answered = Arc::<AtomicBool>::default();
+        let visit = visit(socket, access.clone(), console.clone(), is_answered.clone());
+        let task = tokio::spawn(async move { _ = timeout(VISIT, visit).await });
+        visitors.push(Visitor { from, spared_until, is_answered, task });
     }
 }
 
-async fn visit(socket: TcpStream, access: Access, console: Arc<Console>) -> Result<()> {
+/// Closes the oldest stranger of the address that has the most visitors, and returns whether it did.
+async fn turn_one_away(visitors: &mut Vec<Visitor>) -> bool {
+    let crowd = |from| visitors.iter().filter(|other| other.from == from).count();
+    let strangers = visitors.iter().enumerate().filter(|(_, it)| !it.is_answered.load(Relaxed));
+    let chosen = strangers.min_by_key(|(_, it)| Reverse(crowd(it.from)));
+    let Some((place, _)) = chosen.filter(|(_, it)| it.spared_until <= Instant::now()) else {
+        return false;
+    };
+    let task = visitors.remove(place).task;
+    task.abort();
+    _ = task.await;
+    true
+}
+
+async fn visit(
+    socket: TcpStream,
+    access: Access,
+    console: Arc<Console>,
+    is_answered: Arc<AtomicBool>,
+) -> Result<()> {
     match access {
-        Access::Loopback => serve(socket, console, names_this_machine).await,
-        Access::Anyone => serve(socket, console, |_| Ok(())).await,
+        Access::Loopback => serve(socket, console, &is_answered, names_this_machine).await,
+        Access::Anyone => serve(socket, console, &is_answered, |_| Ok(())).await,
         Access::Tls(acceptor) => {
             let stream = acceptor.accept(socket).await?;
             let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -87,7 +145,7 @@ async fn visit(socket: TcpStream, access: Access, console: Arc<Console>) -> Resu
                 true => Ok(()),
                 false => Err("this needs a certificate with the role of operator"),
             };
-            serve(stream, console, move |_| verdict).await
+            serve(stream, console, &is_answered, move |_| verdict).await
         }
     }
 }
@@ -108,6 +166,7 @@ fn names_this_machine(request: &Request<Incoming>) -> Result<(), &'static str> {
 async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     console: Arc<Console>,
+    is_answered: &AtomicBool,
     admit: impl Fn(&Request<Incoming>) -> Result<(), &'static str>,
 ) -> Result<()> {
     let service = service_fn(|request| {
@@ -120,8 +179,13 @@ async fn serve(
         async move {
             let answer = match refusal {
                 Some((status, why)) => (status, TEXT, format!("{why}\n")),
-                None => (tokio::task::spawn_blocking(move || console.answer(&path)).await)
-                    .expect("answering does not panic"),
+                None => {
+                    let is_search = matches!(&*path, "/metrics" | "/state");
+                    let turn = if is_search { &SEARCHES } else { &OTHER_ANSWERS }.acquire().await;
+                    is_answered.store(true, Relaxed);
+                    let answer = spawn_blocking(move || (console.answer(&path), turn).0);
+                    answer.await.expect("answering does not panic")
+                }
             };
             Ok::<_, Infallible>(response(answer))
         }

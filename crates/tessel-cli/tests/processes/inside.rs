@@ -2,17 +2,20 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::{Duration, UNIX_EPOCH};
+use std::process::Command;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, fs};
 
 use serde_json::Value;
 use tessel::{HostId, Tessel};
 use tessel_launch::{Claim, Node, Plan};
 use tessel_tls::{Identity, Stream};
+use tessel_wire::handshake::Hello;
 use tokio::task::JoinSet;
 
 use crate::browser::Browser;
-use crate::rig::{BINARY, PATIENCE, Rig, eventually, freeze, tessel, text};
+use crate::raw::Raw;
+use crate::rig::{BINARY, PATIENCE, Process, Rig, eventually, freeze, tessel, text};
 
 /// Markup in a name must reach the page as text.
 const QUEUE: &str = "<b>jobs</b>";
@@ -189,6 +192,42 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
             ["tessel_calls_queued", "tessel_calls_in_flight"].map(|it| metric(&metrics, it));
         (queued? + sent? >= 20.0).then_some(())
     });
+}
+
+#[test]
+fn idle_strangers_do_not_keep_a_health_check_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Plan { pages: true, timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), 1) };
+    let cluster = cluster.start().unwrap();
+    let page = http_address(cluster.node(0));
+    // If each 64 of these were given their 10 s, the check would wait for 30 s.
+    let began = Instant::now();
+    let _strangers = [(); 250].map(|()| TcpStream::connect(&page).unwrap());
+    eventually("it is healthy", || (get(cluster.node(0), "/health").0 == 200).then_some(()));
+    assert!(began.elapsed() < Duration::from_secs(29), "the check waited for the strangers");
+}
+
+#[test]
+fn strangers_on_both_ports_leave_the_disk_its_files() {
+    const FILES: usize = 200;
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(2).unwrap());
+    let (listen, page) = (ports[0].address(), ports[1].address());
+    let limited = format!("ulimit -n {FILES} && exec \"$@\"");
+    let node =
+        Process::start(
+            (Command::new("/bin/sh").env_clear().args(["-c", &limited, "sh", BINARY, "node"]))
+                .args(["--dir", text(dir.path()), "--listen", &listen, "--http", &page]),
+        );
+    let visit = || fetch(&page, "GET /page.css HTTP/1.1", None);
+    eventually("it answers", visit);
+    // Each port takes its callers in order, so the last one's end shows that all have been taken.
+    let _at_node =
+        [(); 128].map(|()| eventually("it listens", || TcpStream::connect(&listen).ok()));
+    _ = Raw::hail(&listen, None, Hello::Map);
+    let _at_page = [(); 50].map(|()| TcpStream::connect(&page).unwrap());
+    visit();
+    let open = fs::read_dir(format!("/proc/{}/fd", node.pid())).unwrap().count();
+    assert!(open < FILES - 40, "{open} files are open");
 }
 
 #[test]
