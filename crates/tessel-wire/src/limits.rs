@@ -2,6 +2,9 @@
 
 /// One encoded value.
 pub const VALUE_BYTES: usize = 1 << 20;
+/// The references that one value lists. A value's bytes have no room for nearly so many handles,
+/// and with this limit any value fits in an answer.
+pub const VALUE_REFS: usize = 1 << 17;
 /// One encoded request from a worker, and so one transaction. Also one answer to a read.
 pub const TRANSACTION_BYTES: usize = 8 << 20;
 /// One frame on any connection. Between nodes a message may be larger, since it travels in pieces.

@@ -276,6 +276,21 @@ fn each_limit_is_named_when_it_is_met() {
 }
 
 #[test]
+fn no_value_is_stored_that_an_answer_could_not_hold() {
+    let rig = Rig::new(1);
+    let mut raw = attack(&rig);
+    let mut store = |born, refs| {
+        let value = Value::new(&[1], vec![VarId::root(A); refs]);
+        let writes = vec![Write::Set(spare(A), value)];
+        raw.ask(commit(born, vec![(A, Part { writes, ..Part::default() })]))
+    };
+    assert!(matches!(store(1, limits::VALUE_REFS), Response::Committed(_)));
+    assert_eq!(store(2, 600_000), Response::Refused(Refusal::Malformed));
+    let Response::Answers(answers) = raw.ask(query(vec![read(A, 1)])) else { panic!("no answer") };
+    assert!(matches!(&answers[0], Answer::Read { seen, .. } if seen.len() == 1));
+}
+
+#[test]
 fn answers_from_many_hosts_still_fit_in_a_frame() {
     let rig = Rig::new(5);
     let (mut raw, hosts) = (attack(&rig), (1..=5).map(HostId));

@@ -149,7 +149,9 @@ impl<'a> Preview<'a> {
 
 /// Whether the part is one that a correct worker could send, whatever the state.
 pub fn is_well_formed(host: HostId, part: &Part) -> bool {
-    let fits = |value: &Value| value.bytes().len() <= limits::VALUE_BYTES;
+    let fits = |value: &Value| {
+        value.bytes().len() <= limits::VALUE_BYTES && value.refs().len() <= limits::VALUE_REFS
+    };
     let storable = |content: &Content| match content {
         Content::Value(value) => fits(value),
         Content::Count(count) => *count >= 0,
