@@ -260,6 +260,8 @@ fn each_limit_is_named_when_it_is_met() {
     raw.is_refused(query(vec![read(A, 1), read(A, 1)]), "each of its hosts once");
     let many: Vec<_> = (0..=limits::HOSTS as u32).map(HostId).collect();
     raw.is_refused(resolve(1, &many), "hosts in one request");
+    let adopted = vec![VarId::root(A); limits::BATCH + 1];
+    raw.is_refused(Request::Enrol(A, adopted, None), "variables in one enrolment");
     let large = commit(1, vec![set(A, limits::VALUE_BYTES + 1)]);
     assert_eq!(raw.ask(large), Response::Refused(Refusal::Malformed));
 

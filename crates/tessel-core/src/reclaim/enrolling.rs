@@ -95,7 +95,11 @@ impl Enrolling {
             for enrolment in all {
                 if reply.is_some() {
                     site.gateway.confirm_enrolment(&enrolment.holder, host, site.now);
-                } else {
+                } else if site.gateway.map().hosts.contains_key(&host)
+                    // A host that this node does not know may be new, or may never exist. So it is
+                    // tried again only while the connection lasts. The next one asks afresh.
+                    || site.gateway.holds().connection_of(&enrolment.holder).is_some()
+                {
                     site.gateway.holds_mut().unsent.waiting.add(host, enrolment);
                     if self.next_round <= site.now {
                         self.next_round = after_pause;
@@ -118,4 +122,34 @@ impl Enrolling {
             }
         }
     }
+}
+
+#[test]
+fn an_enrolment_at_an_unknown_host_is_kept_for_only_as_long_as_its_connection() {
+    use tessel_wire::reclaim::Holder;
+    use tessel_wire::{ClusterMap, NodeId};
+
+    use super::Pace;
+    use crate::gateway::Gateway;
+    use crate::io::ConnId;
+
+    let (me, conn, known, unknown) = (NodeId(1), ConnId(1), HostId(1), HostId(9));
+    // The known host has no replica to ask, so both enrolments fail each time.
+    let map = ClusterMap { hosts: [(known, Vec::new())].into(), ..ClusterMap::default() };
+    let mut gateway = Gateway::new(me, map.into(), 0);
+    let (session, process) = Default::default();
+    gateway.holds_mut().attach(conn, Holder { session, connection: 1, node: me, process });
+    for host in [known, unknown] {
+        gateway.holds_mut().enrol_later(conn, host, Vec::new(), None);
+    }
+    let mut enrolling = Enrolling::new(known);
+    let mut kept_after = |gateway: &mut Gateway, period: u32| {
+        let mut out = Outbox { me, last_id: 0, messages: Vec::new(), effects: Vec::new() };
+        let now = Time(0) + Pace::default().0 * period;
+        enrolling.poll(&mut Site { gateway, replicas: &mut BTreeMap::new(), now }, &mut out);
+        Vec::from_iter(gateway.holds().unsent.waiting.0.keys().map(|&(host, _)| host))
+    };
+    assert_eq!(kept_after(&mut gateway, 1), [known, unknown]);
+    gateway.holds_mut().close(conn, Time(0));
+    assert_eq!(kept_after(&mut gateway, 2), [known]);
 }

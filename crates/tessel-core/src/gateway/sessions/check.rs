@@ -53,6 +53,7 @@ impl Demand {
             }
             Request::Attach(holder) => check_holder(holder)?,
             Request::Enrol(host, adopted, sponsors) => {
+                at_most(adopted.len(), limits::BATCH, "variables in one enrolment")?;
                 demand.max_host = *host;
                 demand.add_enrolment(adopted, *sponsors)
             }
