@@ -6,7 +6,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 
@@ -33,7 +33,11 @@ impl Gone {
         let count = self
             .unheard(&survey)
             .context("some host has not looked for garbage yet; see `tessel status`")?;
-        ensure!(count > 0, "no worker of {machine} is unheard; see `tessel status`");
+        let may_be_unlisted = survey.reclaiming_everywhere().is_some_and(|it| it.is_cut_short());
+        ensure!(
+            count > 0 || may_be_unlisted,
+            "no worker of {machine} is unheard; see `tessel status`"
+        );
         let workers = counted(count, "unheard worker");
         ensure!(
             self.for_good,
@@ -43,6 +47,13 @@ impl Gone {
         note("Waiting for the next collections...");
         // The order is not logged until a collection acts on it, so repeat it until every host's
         // has.
+        if count == 0 {
+            self.condemn(&survey)?;
+            bail!(
+                "too many workers are unheard to tell whether any is {machine}'s; the order was \
+                 given, but it cannot be confirmed"
+            );
+        }
         while self.unheard(&survey) != Some(0) {
             self.condemn(&survey)?;
             sleep(LOOK_EVERY);

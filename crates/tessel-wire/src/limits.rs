@@ -29,6 +29,8 @@ pub const LOCKS: usize = 1 << 20;
 pub const HOLDS: usize = 1 << 23;
 /// The keys, commits or holds in one message, which keeps it well within a frame.
 pub const BATCH: usize = 1 << 16;
+/// The unheard workers that one node's status lists, which keeps it well within a frame.
+pub const UNHEARD_LISTED: usize = 4096;
 /// The workers that one node takes.
 pub const CONNECTIONS: usize = 1 << 16;
 /// The transactions that one connection may have parked.

@@ -304,11 +304,17 @@ pub struct Progress {
     /// took.
     pub took_ms: u64,
     pub absent_hosts: Vec<HostId>,
-    /// Holders that are neither heard nor known to be gone.
+    /// Holders that are neither heard nor known to be gone. Each node lists only its
+    /// [first few thousand](crate::limits::UNHEARD_LISTED).
     pub unheard: Vec<Holder>,
 }
 
 impl Progress {
+    /// Whether there may be more unheard holders than are listed.
+    pub fn is_cut_short(&self) -> bool {
+        self.unheard.len() >= crate::limits::UNHEARD_LISTED
+    }
+
     /// Adds the progress of other hosts.
     pub fn add(&mut self, other: &Self) {
         self.finished += other.finished;

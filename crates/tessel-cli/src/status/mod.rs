@@ -82,8 +82,8 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
 /// cluster, so these are not listed as problems.
 fn unheard(survey: &Survey) -> Vec<String> {
     let mut machines = BTreeMap::<_, u64>::new();
-    let unheard = survey.reclaiming().unwrap_or_default().unheard;
-    for holder in &unheard {
+    let progress = survey.reclaiming().unwrap_or_default();
+    for holder in &progress.unheard {
         *machines.entry(&holder.process.machine).or_default() += 1;
     }
     let line = |(machine, count)| {
@@ -93,7 +93,8 @@ fn unheard(survey: &Survey) -> Vec<String> {
             counted(count, "unheard worker")
         )
     };
-    machines.into_iter().map(line).collect()
+    let more = progress.is_cut_short().then(|| "More workers than these may be unheard.".into());
+    machines.into_iter().map(line).chain(more).collect()
 }
 
 fn node_row(survey: &Survey, node: NodeId) -> String {

@@ -119,7 +119,8 @@ impl Collector {
 
     /// How the last period went, if one has ended.
     pub fn progress(&self) -> Option<Progress> {
-        let unheard = self.unheard.values().cloned().collect();
+        let unheard =
+            self.unheard.values().take(tessel_wire::limits::UNHEARD_LISTED).cloned().collect();
         Some(Progress { unheard, ..self.progress.clone()? })
     }
 
@@ -357,4 +358,20 @@ fn expired_exports(state: &State) -> impl Iterator<Item = Mutation> + use<> {
         .into_iter()
         .filter(move |(_, until)| *until < led_ms)
         .map(|it| Mutation::Export(it.0, None))
+}
+
+#[test]
+fn a_report_fits_in_a_frame_however_many_workers_are_unheard() {
+    use tessel_wire::reclaim::Process;
+    use tessel_wire::{frame, limits};
+
+    let mut collector = Collector::new(HostId(1), Retention::default(), Pace::default(), Time(0));
+    let process = std::sync::Arc::new(Process { machine: "m".repeat(255), ..Process::default() });
+    for session in (0..130_000).map(SessionId) {
+        let holder = Holder { session, connection: 1, node: NodeId(1), process: process.clone() };
+        collector.unheard.insert(session, holder);
+    }
+    collector.progress = Some(Progress::default());
+    let progress = collector.progress().unwrap();
+    assert!(progress.is_cut_short() && frame::encode(&progress).len() < limits::FRAME_BYTES / 16);
 }

@@ -320,6 +320,7 @@ impl Reclaimer {
         let mut progress = Progress { finished, failed, ..Progress::default() };
         for led in self.led.values() {
             progress.add(&led.collector.progress()?);
+            progress.unheard.truncate(tessel_wire::limits::UNHEARD_LISTED);
         }
         Some(progress)
     }
