@@ -9,6 +9,7 @@ mod controller;
 mod delays;
 mod heat;
 mod hosted;
+mod inquiries;
 mod membership;
 mod outbox;
 mod retirement;
@@ -30,6 +31,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, b
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
+use self::inquiries::{Inquiries, Inquiry};
 use self::outbox::Outbox;
 use self::retirement::Retirement;
 use crate::detector::Detector;
@@ -55,6 +57,7 @@ pub struct Node {
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
+    inquiries: Inquiries,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
@@ -106,6 +109,7 @@ impl Node {
             gateway,
             replicas,
             reclaimer,
+            inquiries: Inquiries::default(),
             discarding: BTreeSet::new(),
             controller: None,
             retirement: Retirement::NotBegun,
@@ -149,6 +153,7 @@ impl Node {
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
+                self.inquiries.drop_those_of(conn);
                 self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
             }
             Input::PeerLinked(peer) => self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch)),
@@ -194,6 +199,7 @@ impl Node {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
         self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
+        self.answer_one_inquiry(now);
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
@@ -235,6 +241,7 @@ impl Node {
     pub fn next_timer(&self) -> Time {
         let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
             self.reclaimer.next_timer(),
+            self.inquiries.next_timer(),
             self.controller_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
@@ -334,7 +341,7 @@ impl Node {
             return self.gateway.respond(conn, message.id, complaint, now);
         }
         let response = match message.request {
-            Request::Status => self.status_response(now),
+            Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)
@@ -353,7 +360,7 @@ impl Node {
                 Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
                 None => backup::Report::Lapsed,
             }),
-            Request::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
+            Request::Why(var) => return self.inquire(conn, message.id, Inquiry::Why(var), now),
             Request::Residences(vars) => {
                 let mut site = self.site(now);
                 Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())
