@@ -119,6 +119,13 @@ pub enum Want {
     Inspect(Inspect),
 }
 
+impl Want {
+    /// Whether the answer is a page of many cells or items.
+    pub fn is_page(&self) -> bool {
+        matches!(self, Self::Listing(_) | Self::Front(_) | Self::Inspect(_))
+    }
+}
+
 /// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Taken {

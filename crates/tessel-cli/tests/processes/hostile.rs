@@ -293,6 +293,20 @@ fn no_value_is_stored_that_an_answer_could_not_hold() {
 }
 
 #[test]
+fn a_woken_park_is_not_sent_pages_of_cells() {
+    let rig = Rig::new(1);
+    let mut raw = attack(&rig);
+    raw.ask(commit(1, vec![set(A, 1)]));
+    let Request::Park(mut parked) = park([spare(A)].into_iter()) else { unreachable!() };
+    let want = Want::Inspect(inspect::Inspect { cells: 1024, only_referring: false });
+    let asks = vec![Ask { key: VarId::root(A).head(), want, lock: Lock::None }];
+    parked.prefetch = vec![(A, Query::Read { asks, at: Timestamp::NEVER })];
+    parked.reads[0].version = Timestamp(1);
+    let woken = raw.ask(Request::Park(parked));
+    assert!(matches!(woken, Response::Rerun(_, answers) if answers.is_empty()));
+}
+
+#[test]
 fn answers_from_many_hosts_still_fit_in_a_frame() {
     let rig = Rig::new(5);
     let (mut raw, hosts) = (attack(&rig), (1..=5).map(HostId));

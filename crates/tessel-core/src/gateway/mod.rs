@@ -433,7 +433,13 @@ impl Gateway {
         self.drain_coordinator(now);
     }
 
-    fn park(&mut self, caller: Caller, park: Park, now: Time) {
+    fn park(&mut self, caller: Caller, mut park: Park, now: Time) {
+        // A prefetch passes no admission, and all of them may be made at once. That is safe only if
+        // each answer takes about as much memory as its ask, which is not so for a page of cells.
+        let mut asks = park.prefetch.iter().flat_map(|(_, query)| query.asks());
+        if asks.any(|ask| ask.want.is_page()) {
+            park.prefetch = Vec::new();
+        }
         self.end_call(park.priority, &[], Ending::Parked(&park.reads), now);
         let id = self.parking.park(caller, park, now);
         self.sessions.open(caller, Open::Park(id));
