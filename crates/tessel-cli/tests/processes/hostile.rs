@@ -224,6 +224,15 @@ fn hosts_that_do_not_exist_leave_nothing_behind() {
         raw.send_as(asked, Request::Cancel);
     }
     assert_eq!(rounds(&mut raw), 0);
+    // A release must not make a round that is under way outlast its caller either.
+    for request in [commit(1, ghosts.map(|host| set(host, 1)).into()), resolve(1, &ghosts)] {
+        let (asked, hosts) = (raw.send(request), ghosts.into());
+        let receipt =
+            Receipt { id: id(1, &ghosts), hosts, timestamp: Timestamp(1), secret: SECRET };
+        raw.send(Request::Release(receipt));
+        raw.send_as(asked, Request::Cancel);
+        assert_eq!(rounds(&mut raw), 0);
+    }
     raw.send(resolve(1, &ghosts));
     assert_eq!(rounds(&mut raw), 1);
     raw = attack(&rig);

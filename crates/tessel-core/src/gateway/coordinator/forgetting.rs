@@ -73,7 +73,7 @@ impl Coordinator {
     ) {
         // No request waits for a release, so nothing would ever end its round at an unknown host.
         let are_known = hosts.iter().all(|host| transport.map.hosts.contains_key(host));
-        if (!are_known || self.rounds.len() >= MAX_ROUNDS) && !self.has_round(id) {
+        if !are_known || self.rounds.len() >= MAX_ROUNDS && !self.has_round(id) {
             return;
         }
         if hosts.len() == 1 || !Rule::RememberForHosts.kept() {
