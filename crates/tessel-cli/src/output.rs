@@ -1,24 +1,46 @@
 //! Printing. Unlike `println!`, nothing here panics when its reader has gone.
+//!
+//! Workers choose much of what is printed, so nothing here sends a terminal a control character
+//! other than a newline or a tab.
 
 use std::fmt::Display;
 use std::io::{self, Write};
 
 use tabwriter::TabWriter;
 
+const LAYOUT: &[char] = &['\n', '\t'];
+
+/// A name that a worker chose, in a form that cannot pass for more cells or lines.
+pub fn one_line(name: &str) -> String {
+    escape(name, &[])
+}
+
+/// Writes each control character but those `kept` as JSON does, so that JSON keeps its meaning.
+fn escape(text: impl Display, kept: &[char]) -> String {
+    let mut escaped = String::new();
+    for character in text.to_string().chars() {
+        match character.is_control() && !kept.contains(&character) {
+            true => escaped += &format!("\\u{:04x}", u32::from(character)),
+            false => escaped.push(character),
+        }
+    }
+    escaped
+}
+
 /// Prints a line of the result.
 pub fn say(line: impl Display) -> io::Result<()> {
-    writeln!(io::stdout(), "{line}")
+    writeln!(io::stdout(), "{}", escape(line, LAYOUT))
 }
 
 /// Prints a line of progress to standard error, and ignores any failure.
 pub fn note(line: impl Display) {
-    _ = writeln!(io::stderr(), "{line}");
+    _ = writeln!(io::stderr(), "{}", escape(line, LAYOUT));
 }
 
 /// Prints rows of tab-separated cells, lined up.
 pub fn table(rows: impl IntoIterator<Item = String>) -> io::Result<()> {
     let mut table = TabWriter::new(io::stdout());
-    rows.into_iter().try_for_each(|row| writeln!(table, "{row}"))?;
+    rows.into_iter().try_for_each(|row| writeln!(table, "{}", escape(row, LAYOUT)))?;
     table.flush()
 }
 

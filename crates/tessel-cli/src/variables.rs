@@ -240,7 +240,9 @@ impl Names {
         let prefix = self.prefix.as_deref().unwrap_or_default();
         let names = self.client.transact(async |_, tx| tx.names(prefix).await)?;
         if !self.client.json {
-            let row = |(name, handle): &(String, AnyHandle)| format!("{name}\t{}", handle.id());
+            let row = |(name, handle): &(String, AnyHandle)| {
+                format!("{}\t{}", crate::output::one_line(name), handle.id())
+            };
             return Ok(table(names.iter().map(row))?);
         }
         let names = names.iter().map(|(name, handle)| {

@@ -147,7 +147,7 @@ impl Findings {
 }
 
 fn describe(Holder { process, node, .. }: &Holder) -> String {
-    format!("pid {} on {}, through node {node}", process.pid, process.machine)
+    format!("pid {} on {}, through node {node}", process.pid, process.machine.escape_debug())
 }
 
 pub fn holder_json(Holder { session, node, process, .. }: &Holder) -> Value {

@@ -84,7 +84,7 @@ fn unheard(survey: &Survey) -> Vec<String> {
     let mut machines = BTreeMap::<_, u64>::new();
     let progress = survey.reclaiming().unwrap_or_default();
     for holder in &progress.unheard {
-        *machines.entry(&holder.process.machine).or_default() += 1;
+        *machines.entry(crate::output::one_line(&holder.process.machine)).or_default() += 1;
     }
     let line = |(machine, count)| {
         format!(

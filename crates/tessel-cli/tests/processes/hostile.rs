@@ -337,3 +337,20 @@ fn callers_that_say_nothing_or_read_nothing_keep_no_one_out() {
     (0..50).for_each(|_| _ = deaf.send(query(vec![read(A, 1)])));
     is_unharmed(&mut rig);
 }
+
+#[test]
+fn a_name_sends_the_operators_terminal_no_control_characters() {
+    let (rig, name) = (Rig::new(1), "a\x1b[2J\u{9b}2J\nb");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(in_time(async {
+        let worker = rig.worker(0).await;
+        worker.register(name, &worker.var(name.to_owned()).await.unwrap()).await.unwrap();
+    }));
+    let path = serde_json::Value::from(name).to_string();
+    for args in [&["names"][..], &["names", "--json"], &["get", &path]] {
+        let printed = rig.tessel(args).ok();
+        assert!(printed.contains("2J") && !printed.contains(['\x1b', '\u{9b}']), "{printed:?}");
+    }
+    assert_eq!(rig.tessel(&["names"]).ok().lines().count(), 1);
+    assert_eq!(rig.tessel(&["names", "--json"]).json()["names"][0]["name"], name);
+}
