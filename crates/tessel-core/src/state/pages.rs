@@ -4,7 +4,8 @@
 //! to its cell. With one flat list of pages, that held up commits for milliseconds.
 //!
 //! A page holds only the cells that have been written. Writes are scattered, and to fill a whole
-//! page for each cost more than the rest of the commit.
+//! page for each cost more than the rest of the commit. The levels above are sparse too, so an
+//! array's memory depends on how many cells are written, and not on where they are.
 
 use std::iter::repeat_n;
 
@@ -19,11 +20,31 @@ use triomphe::Arc;
 pub const PAGE_CELLS: usize = u128::BITS as usize;
 const CHAPTER_PAGES: usize = 256;
 
-type Chapter = Arc<[Option<Page>]>;
+/// Entries in the order of their numbers, most of which may be missing.
+type Sparse<T> = Vec<(u32, T)>;
+type Chapter = Arc<Sparse<Page>>;
+
+/// Where the entry with `number` is, or else where it belongs. No search is needed if none is missing.
+fn find<T>(entries: &[(u32, T)], number: usize) -> Result<usize, usize> {
+    match entries.get(number) {
+        Some(entry) if entry.0 as usize == number => Ok(number),
+        _ => entries.binary_search_by_key(&number, |entry| entry.0 as usize),
+    }
+}
+
+fn find_or_insert<T>(entries: &mut Sparse<T>, number: usize, new: impl FnOnce() -> T) -> &mut T {
+    let place = find(entries, number).unwrap_or_else(|place| {
+        // A vector would otherwise begin with room for four.
+        entries.reserve_exact(usize::from(entries.is_empty()));
+        entries.insert(place, (number as u32, new()));
+        place
+    });
+    &mut entries[place].1
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
-    chapters: Vec<Option<Chapter>>,
+    chapters: Sparse<Chapter>,
     len: usize,
 }
 
@@ -42,33 +63,28 @@ impl Pages {
     }
 
     pub fn get(&self, number: usize) -> Option<&Page> {
-        self.chapter(number).get(number % CHAPTER_PAGES)?.as_ref()
+        let chapter = self.chapter(number);
+        Some(&chapter[find(chapter, number % CHAPTER_PAGES).ok()?].1)
     }
 
-    /// The slot for page `number` of `all`, after copying whatever a clone still shares on the way
-    /// to it.
-    pub fn make_mut(&mut self, number: usize, all: usize) -> &mut Option<Page> {
-        if self.len <= number {
-            self.len = number + 1;
-            self.chapters.resize(self.len.div_ceil(CHAPTER_PAGES), None);
-        }
-        let blank = || repeat_n(None, all.min(CHAPTER_PAGES)).collect();
-        let chapter = self.chapters[number / CHAPTER_PAGES].get_or_insert_with(blank);
-        &mut unshare(chapter)[number % CHAPTER_PAGES]
+    /// The page with this number, after copying whatever a clone still shares on the way to it.
+    pub fn make_mut(&mut self, number: usize, fill: &Cell) -> &mut Page {
+        self.len = self.len.max(number + 1);
+        let chapter = find_or_insert(&mut self.chapters, number / CHAPTER_PAGES, Chapter::default);
+        find_or_insert(Arc::make_mut(chapter), number % CHAPTER_PAGES, || Page::new(fill))
     }
 
     /// The written pages, each with its number. The iterator drops each page as it goes, so later
     /// writes there copy nothing.
     pub fn into_written(self) -> impl Iterator<Item = (usize, Page)> + Send {
-        let chapters = (0..).step_by(CHAPTER_PAGES).zip(self.chapters);
-        chapters
-            .filter_map(|(first, chapter)| Some((first..).zip(chapter?.to_vec())))
-            .flatten()
-            .filter_map(|(number, page)| Some((number, page?)))
+        self.chapters.into_iter().flat_map(|(number, chapter)| {
+            let (first, pages) = (number as usize * CHAPTER_PAGES, Arc::unwrap_or_clone(chapter));
+            pages.into_iter().map(move |(number, page)| (first + number as usize, page))
+        })
     }
 
-    fn chapter(&self, page: usize) -> &[Option<Page>] {
-        self.chapters.get(page / CHAPTER_PAGES).and_then(Option::as_deref).unwrap_or_default()
+    fn chapter(&self, page: usize) -> &[(u32, Page)] {
+        find(&self.chapters, page / CHAPTER_PAGES).map_or(&[], |place| &self.chapters[place].1)
     }
 }
 
@@ -121,7 +137,7 @@ impl Page {
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     let mut wanted = SmallVec::<[_; 64]>::new();
     for (pages, index) in elements {
-        prefetch_shared(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
+        prefetch_index(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
         wanted.push((pages, index));
     }
     for &(pages, index) in &wanted {
@@ -163,4 +179,24 @@ fn a_page_holds_what_was_written_in_any_order_and_its_clones_keep_what_they_had(
         let written = (0..).zip(&plain).filter_map(|(place, cell)| Some((place, cell.as_ref()?)));
         assert!(page.runs().flat_map(|(first, run)| (first..).zip(run)).eq(written));
     }
+}
+
+#[test]
+fn pages_take_room_for_what_is_written_wherever_that_is() {
+    use tessel_wire::{Content, Timestamp};
+    let cell = |number| Cell { version: Timestamp(number as u64), content: Content::Count(0) };
+    let (mut pages, last) = (Pages::default(), (1 << 21) - 1);
+    let numbers = [last, 300, 1, 0, 70_000, 256];
+    for number in numbers {
+        *pages.make_mut(number, &cell(0)).get_mut(5, &cell(0)) = cell(number);
+    }
+    let of_pages = pages.chapters.iter().map(|(_, chapter)| chapter.capacity());
+    assert!(pages.chapters.capacity() + of_pages.sum::<usize>() <= 4 * numbers.len());
+
+    let before = pages.clone();
+    pages.make_mut(2, &cell(0));
+    assert!(numbers.iter().all(|&number| pages.get(number).unwrap().get(5) == Some(&cell(number))));
+    assert!([2, 44, 257, 512, last - 1].iter().all(|&number| before.get(number).is_none()));
+    let written = Vec::from_iter(pages.into_written().map(|(number, _)| number));
+    assert_eq!(written, [0, 1, 2, 256, 300, 70_000, last]);
 }

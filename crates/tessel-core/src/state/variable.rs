@@ -332,9 +332,7 @@ impl Array {
     }
 
     fn get_mut(&mut self, index: usize) -> &mut Cell {
-        let page =
-            self.pages.make_mut(index / PAGE_CELLS, (self.len as usize).div_ceil(PAGE_CELLS));
-        page.get_or_insert_with(|| Page::new(&self.fill)).get_mut(index % PAGE_CELLS, &self.fill)
+        self.pages.make_mut(index / PAGE_CELLS, &self.fill).get_mut(index % PAGE_CELLS, &self.fill)
     }
 }
 
