@@ -7,6 +7,8 @@
 mod check;
 mod clock_limiter;
 mod holds;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

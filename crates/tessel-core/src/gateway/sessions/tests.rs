@@ -1,0 +1,89 @@
+//! What one connection can take from another, at a gateway whose host has a single lock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessel_wire::host::{self, FromHost, Reply, ToHost};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::{FromWorker, Request};
+use tessel_wire::*;
+
+use crate::Time;
+use crate::detector::Detector;
+use crate::gateway::Gateway;
+use crate::io::ConnId;
+
+const HOST: HostId = HostId(1);
+const HOG: ConnId = ConnId(1);
+const OTHER: ConnId = ConnId(2);
+
+fn send(gateway: &mut Gateway, conn: ConnId, id: u64, request: Request, now: Time) {
+    gateway.handle_worker(conn, FromWorker { id: RequestId(id), request }, now);
+}
+
+fn say_as_host(gateway: &mut Gateway, id: RequestId, reply: Reply, now: Time) {
+    let message = FromHost { host: HOST, id, term: Term(1), clock: Timestamp(1), reply };
+    gateway.handle_host(NodeId(1), message, now);
+}
+
+/// Whether another worker gets the lock within 20 s, behind `calls` calls that never let it go.
+fn gets_the_lock_behind(calls: u64) -> bool {
+    let map = ClusterMap { hosts: [(HOST, vec![NodeId(1)])].into(), ..ClusterMap::default() };
+    let mut gateway = Gateway::new(NodeId(2), map.into(), 0);
+    for (conn, ids) in [(HOG, 1..=calls), (OTHER, calls + 1..=calls + 1)] {
+        gateway.handle_joined(conn, Role::Worker, Time(0));
+        send(&mut gateway, conn, 0, Request::Identify(Secret(conn.0)), Time(0));
+        for id in ids {
+            let key = VarId::root(HOST).head();
+            let asks = vec![Ask { key, want: Want::Exact, lock: Lock::Exclusive }];
+            let queries = vec![(HOST, Query::Read { asks, at: Timestamp::NEVER })];
+            let priority = Priority { drawn: Timestamp(id), session: Secret(conn.0).session() };
+            send(&mut gateway, conn, id, Request::Query { priority, attempt: 2, queries }, Time(0));
+        }
+    }
+    let (mut waiting, mut holder) = (BTreeMap::new(), None);
+    for now in (0..4000).map(|tick| Time(0) + Duration::from_millis(5) * tick) {
+        [HOG, OTHER].into_iter().for_each(|conn| send(&mut gateway, conn, 0, Request::Alive, now));
+        say_as_host(&mut gateway, RequestId(0), Reply::Serving, now);
+        gateway.poll(&mut Detector::default(), now);
+        let mut sent = Vec::new();
+        gateway.take_outgoing(now, &mut sent);
+        for outgoing in sent {
+            let PeerMessage::ToHost(ToHost { id, request, .. }) = outgoing.message else {
+                continue;
+            };
+            match request {
+                host::Request::Query(priority, _) => _ = waiting.insert(priority, id),
+                host::Request::Leave(priority) => {
+                    waiting.remove(&priority);
+                    holder.take_if(|it| *it == priority);
+                }
+                _ => {}
+            }
+        }
+        if holder.is_none()
+            && let Some((oldest, id)) = waiting.pop_first()
+        {
+            if oldest.session == Secret(OTHER.0).session() {
+                return true;
+            }
+            holder = Some(oldest);
+            let (found, version) = (Found::Value(Value::default()), Timestamp(1));
+            let seen = vec![Seen { found, version, since: version, durable: true }];
+            let answer = Answer::Read { seen, clock: version, term: Term(1) };
+            say_as_host(&mut gateway, id, Reply::Answer(answer), now);
+        }
+    }
+    false
+}
+
+#[test]
+fn a_few_calls_that_never_end_keep_no_one_from_a_variable() {
+    assert!(gets_the_lock_behind(3));
+}
+
+#[test]
+#[should_panic(expected = "one connection kept another from a variable")]
+fn known_issue_many_calls_that_never_end_keep_no_one_from_a_variable() {
+    assert!(gets_the_lock_behind(100), "one connection kept another from a variable");
+}
