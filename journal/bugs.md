@@ -20,6 +20,21 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Security and hostile callers
 
+- [A worker could act for another session](bug-forged-session.md) **(safety)**
+- [A made-up chain of certificates froze a node](bug-long-certificate-chain.md)
+- [One value made `/metrics` exhaust a node's memory](bug-metrics-exhaust-memory.md)
+- [Idle strangers failed a node's health checks](bug-strangers-fail-health-checks.md)
+- [Strangers on the HTTP port took the disk's files](bug-strangers-take-the-last-files.md)
+- [A host accepted an item that no answer could hold](bug-item-too-heavy-to-read.md)
+- [Enrolments at unknown hosts outlived their connection](bug-enrolments-at-unknown-hosts.md)
+- [Made-up sessions broke `/health` and `status`](bug-status-too-large.md)
+- [A flood of `Why` requests stalled a node](bug-flood-of-why.md)
+- [Woken parks ran a node out of memory](bug-prefetched-pages.md)
+- [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
+- [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
+- [A counter far into an array took 140 kB](bug-sparse-arrays.md)
+- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). **Open.**
+
 ### Starting, joining and removing nodes
 
 ### Calls that wait too long
