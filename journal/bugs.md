@@ -34,6 +34,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
 - [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). **Open.**
+- [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
 
 ### Starting, joining and removing nodes
 

@@ -208,3 +208,20 @@ fn under_overload_a_lost_reply_costs_only_a_few_periods() {
     }
     assert!(matches!(exchange.take(), Some((_, _, None))));
 }
+
+#[test]
+#[should_panic(expected = "one turn is to look at every enrolled worker")]
+fn known_issue_a_collection_asks_about_only_so_many_workers_at_once() {
+    use tessel_wire::reclaim::Holder;
+
+    let (process, node) = (std::sync::Arc::default(), NodeId(1));
+    let first = Holder { session: Default::default(), connection: 1, node, process };
+    let holders =
+        Vec::from_iter((0..130_000).map(|it| Holder { session: it.into(), ..first.clone() }));
+    let mut exchange = Exchange::default();
+    super::roots::RootSet::default().ask(holders.iter(), None, &mut exchange);
+    for (_, request) in &exchange.waiting {
+        let Request::Roots(asked, _) = request else { continue };
+        assert!(asked.len() < holders.len(), "one turn is to look at every enrolled worker");
+    }
+}
