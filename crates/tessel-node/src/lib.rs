@@ -34,6 +34,7 @@ mod succession;
 mod system;
 mod unjoined;
 
+pub use acceptor::is_reserved;
 pub use call::{CallError, fetch_map, in_parallel, with_advice};
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};

@@ -84,6 +84,9 @@ pub enum Request {
     /// An operator's order that this node stop waiting to hear from this seed address. The response
     /// is `Status`.
     OverrideSeed(String),
+    /// Proves which session this connection belongs to, for as long as it lasts. It comes before
+    /// any request that [acts for](Request::acts_only_for) that session.
+    Identify(Secret),
     /// A joining node's order that this node give its blank replica of the joiner's new host the
     /// first, empty state. The response is `Status`.
     Found(HostId),

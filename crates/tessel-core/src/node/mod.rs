@@ -10,6 +10,7 @@ mod delays;
 mod fencing;
 mod heat;
 mod hosted;
+mod inquiries;
 mod membership;
 mod outbox;
 mod retirement;
@@ -32,6 +33,7 @@ use self::controller::PlacementController;
 use self::delays::DelayMeter;
 pub use self::fencing::Fence;
 pub(crate) use self::hosted::HostedReplica;
+use self::inquiries::{Inquiries, Inquiry};
 use self::outbox::Outbox;
 use self::retirement::Retirement;
 use crate::detector::Detector;
@@ -60,6 +62,7 @@ pub struct Node {
     /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
     unmapped: Stored,
     reclaimer: Reclaimer,
+    inquiries: Inquiries,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
@@ -114,6 +117,7 @@ impl Node {
             replicas,
             unmapped: Stored::new(),
             reclaimer,
+            inquiries: Inquiries::default(),
             discarding: BTreeSet::new(),
             controller: None,
             retirement: Retirement::NotBegun,
@@ -157,6 +161,7 @@ impl Node {
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
+                self.inquiries.drop_those_of(conn);
                 self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
             }
             Input::PeerLinked(peer) => {
@@ -205,6 +210,7 @@ impl Node {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
         self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
+        self.answer_one_inquiry(now);
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
@@ -248,6 +254,7 @@ impl Node {
     pub fn next_timer(&self) -> Time {
         let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
             self.reclaimer.next_timer(),
+            self.inquiries.next_timer(),
             self.controller_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
@@ -348,7 +355,7 @@ impl Node {
             return self.gateway.respond(conn, message.id, complaint, now);
         }
         let response = match message.request {
-            Request::Status => self.status_response(now),
+            Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)
@@ -371,7 +378,7 @@ impl Node {
                 Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
                 None => backup::Report::Lapsed,
             }),
-            Request::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
+            Request::Why(var) => return self.inquire(conn, message.id, Inquiry::Why(var), now),
             Request::Residences(vars) => {
                 let mut site = self.site(now);
                 Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())

@@ -63,6 +63,8 @@ pub struct Session {
     refuses_calls: bool,
 
     link: Link,
+    /// Whether this connection has been shown the session's secret.
+    is_identified: bool,
     /// When the last welcomed connection ended.
     lost: Time,
     health: Health,
@@ -104,6 +106,7 @@ impl Session {
             closed: false,
             refuses_calls: false,
             link: Link::Down,
+            is_identified: false,
             lost: now,
             credits: Credits::new(),
             open: BTreeMap::new(),
@@ -254,7 +257,7 @@ impl Session {
 impl Session {
     pub fn connected(&mut self, watched: bool, now: Time) {
         self.disconnected(now);
-        self.link = Link::Greeting;
+        (self.link, self.is_identified) = (Link::Greeting, false);
         self.health.connected(watched, now);
     }
 
