@@ -141,7 +141,7 @@ impl Sessions {
         state.last_heard = now;
         match verdict {
             Ok(bytes) => {
-                if bytes > check::SMALL_BYTES && !is_release {
+                if bytes > check::SMALL_BYTES && stays_open(&message.request) {
                     state.large.insert(message.id, bytes);
                     state.large_bytes += bytes;
                 }
@@ -216,4 +216,11 @@ impl Sessions {
     pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
         self.responses.drain(..)
     }
+}
+
+/// Whether a request is open until it is answered. No other is ever closed, and so no other would
+/// give its bytes back.
+fn stays_open(request: &Request) -> bool {
+    use Request::{Commit, Park, Query, Resolve};
+    matches!(request, Query { .. } | Commit { .. } | Resolve { .. } | Park(_))
 }

@@ -234,6 +234,43 @@ fn a_light_session_goes_ahead_of_a_flood_at_a_node_that_has_fallen_behind() {
     assert!(rig.sent()[..2].iter().any(|commit| born(commit).0 == LIGHT.0));
 }
 
+/// Eight hosts catch up after a stall. The light session needs only another host.
+#[test]
+#[should_panic(expected = "the light session waited behind the flood")]
+fn known_issue_a_light_session_does_not_wait_for_the_backlogs_of_other_nodes() {
+    let (mut rig, mut sent) = (Rig::new(), Vec::new());
+    (0..4000).for_each(|nth| _ = rig.commit(FLOOD, &[HostId(3 + nth % 8)]));
+    for _ in 0..60 {
+        rig.now = rig.now + timing::MIN_TIMEOUT;
+        sent.extend(rig.sent());
+    }
+    // Meanwhile, the light session is served as usual.
+    for _ in 0..1000 {
+        rig.commit(LIGHT, &[A]);
+        rig.sent().iter().for_each(|commit| rig.answer(commit));
+    }
+    rig.commit(LIGHT, &[A]);
+    let mut passed_by = 0;
+    while passed_by < 1000 && !sent.iter().any(|commit| born(commit).0 == LIGHT.0) {
+        sent.iter().for_each(|commit| rig.answer(commit));
+        sent = rig.sent();
+        assert!(!sent.is_empty());
+        passed_by += sent.len();
+    }
+    assert!(passed_by < 1000, "the light session waited behind the flood");
+}
+
+#[test]
+fn enrolments_use_up_none_of_a_connections_bytes() {
+    let (mut rig, adopted) = (Rig::new(), vec![VarId::root(A); limits::BATCH]);
+    for _ in 0..40 {
+        rig.send(LIGHT, Request::Enrol(A, adopted.clone(), None));
+    }
+    let value = Value::from(&[0; 4000][..]);
+    rig.write(LIGHT, &[A], |key| Write::Set(key, value.clone()));
+    assert_eq!(rig.sent().len(), 1);
+}
+
 #[test]
 fn large_commits_that_are_cancelled_still_count_against_their_link() {
     let (mut rig, value) = (Rig::new(), Value::from(&vec![0; limits::VALUE_BYTES][..]));
