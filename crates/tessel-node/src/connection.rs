@@ -173,6 +173,11 @@ impl Connection {
         self.hung_up
     }
 
+    /// How many bytes have arrived of a frame that is not yet whole.
+    pub fn unfinished(&self) -> usize {
+        self.partial.len()
+    }
+
     pub fn can_receive(&self) -> bool {
         self.readable
     }

@@ -155,6 +155,12 @@ impl Worker {
         self.drive(|session, now| session.connected(watched, now));
     }
 
+    /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be
+    /// behind it, so that shows as well that the node is running.
+    pub fn receiving(&self) {
+        self.drive(Session::receiving);
+    }
+
     /// A watched node has stopped running, after all the messages so far. Poll afterwards.
     pub fn stalled(&self) {
         self.session().stalled();

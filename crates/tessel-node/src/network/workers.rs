@@ -4,6 +4,8 @@
 //!   turn can end with some still waiting.
 //! - The node does not read from a worker that is not reading its responses, so that worker cannot
 //!   ask for more.
+//! - A worker's pings wait behind its other requests. So while those are slow to arrive, their bytes
+//!   count as pings.
 //! - Each `WorkerJoined` is followed by exactly one `WorkerLeft`.
 
 use std::collections::VecDeque;
@@ -13,8 +15,9 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use tessel_core::node::{ConnId, Input};
+use tessel_core::timing::PING_TICK;
 use tessel_wire::handshake::Greeting;
-use tessel_wire::worker::{Response, ToWorker};
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{RequestId, Timestamp, frame, limits};
 
 use super::bulk;
@@ -41,6 +44,24 @@ struct Worker {
     seat: Option<usize>,
     in_readers: bool,
     in_writers: bool,
+    /// Since when every read has ended in the middle of a request, or when that last counted as a ping.
+    arriving_since: Option<Instant>,
+}
+
+impl Worker {
+    /// Whether the read that has just been made counts as a ping. Before it, this many bytes of a
+    /// request were `unfinished`.
+    fn is_still_sending(&mut self, unfinished: usize) -> bool {
+        if self.connection.unfinished() == 0 {
+            self.arriving_since = None;
+        } else if self.connection.unfinished() != unfinished {
+            let now = Instant::now();
+            let is_due = self.arriving_since.take_if(|since| now - *since >= PING_TICK).is_some();
+            self.arriving_since.get_or_insert(now);
+            return is_due;
+        }
+        false
+    }
 }
 
 /// The workers that are waiting to be read from and written to, in order.
@@ -111,7 +132,8 @@ impl Workers {
             Some(shm) => connection.set_shm(shm),
             None => connection.queue_opening(&Greeting::Worker { socket }),
         }
-        let mut worker = Worker { connection, seat, in_readers: false, in_writers: false };
+        let mut worker =
+            Worker { connection, seat, in_readers: false, in_writers: false, arriving_since: None };
         self.round_robin.enter(id, &mut worker);
         self.workers.insert(id, worker);
         inputs.push(Input::WorkerJoined(id, role));
@@ -155,7 +177,11 @@ impl Workers {
         let Some(id) = self.round_robin.readers.pop_front() else { return };
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_readers = false;
+        let unfinished = worker.connection.unfinished();
         let received = receive(id, worker, &mut self.buffer, inputs);
+        if worker.is_still_sending(unfinished) {
+            inputs.push(Input::Worker(id, FromWorker { id: RequestId(0), request: Request::Ping }));
+        }
         self.shm_channels.ring_soon(worker.connection.take_alert());
         match received {
             Ok(()) => self.round_robin.enter(id, worker),

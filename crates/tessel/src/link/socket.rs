@@ -147,6 +147,11 @@ impl Connection {
         self.decode(frame::take)
     }
 
+    /// How many bytes have been read and not decoded.
+    pub(super) fn undecoded(&self) -> usize {
+        self.filled - self.taken
+    }
+
     /// Waits for more bytes, or for other news of a shared-memory channel. It is safe to drop.
     pub(super) async fn read(&mut self) -> io::Result<Heard> {
         self.make_room();

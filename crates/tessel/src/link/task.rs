@@ -202,8 +202,11 @@ async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallibl
             }
             io::Result::Ok(())
         })?;
-        if connection.read().await? == Heard::Stall {
-            link.worker.stalled();
+        let is_mid_message = connection.undecoded() > 0;
+        match connection.read().await? {
+            Heard::Stall => link.worker.stalled(),
+            Heard::Bytes if is_mid_message => link.worker.receiving(),
+            Heard::Bytes => {}
         }
         tokio::task::consume_budget().await;
     }

@@ -41,6 +41,28 @@ async fn a_commit_whose_request_or_answer_is_lost_applies_once() {
     }
 }
 
+/// The worker's pings wait behind the value for longer than it allows a node to answer them. There is
+/// no other node for it to move to.
+#[tokio::test]
+async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+    let node =
+        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
+    let cable = Cable::to(port[0].address()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let (flag, var) = (node.var(false).await.unwrap(), node.var(String::new()).await.unwrap());
+    let wait = behind.atomically(async |tx| tx.check(flag.read(tx).await?));
+    let transfer = async {
+        parked(&node, 1).await;
+        cable.allow(Flow::Slow);
+        let value = "x".repeat(1_000_000);
+        set(&behind, &var, value.clone()).await;
+        assert!(get(&behind, &var).await == value);
+        set(&node, &flag, true).await;
+    };
+    in_time(async { join!(wait, transfer) }).await.0.unwrap();
+}
+
 #[tokio::test]
 async fn a_doubt_is_resolved_truly_by_anyone_and_any_number_of_times() {
     let cluster = Cluster::start();

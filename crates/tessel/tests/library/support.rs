@@ -125,6 +125,8 @@ pub async fn set<T: Serialize>(tessel: &Tessel, var: &TVar<T>, value: T) {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Flow {
     Both,
+    /// Both, at under a megabyte a second.
+    Slow,
     RequestsOnly,
     Nothing,
 }
@@ -178,13 +180,13 @@ async fn carry(
         from_node.read_exact(&mut greeting).await?;
         greeting.clear();
         handshake::put(&Greeting::Worker { socket: None }, &mut greeting);
-        if *flow.borrow() == Flow::Both {
+        if matches!(*flow.borrow(), Flow::Both | Flow::Slow) {
             to_worker.write_all(&greeting).await?;
         }
-        pump(from_node, to_worker, || *flow.borrow() == Flow::Both).await
+        pump(from_node, to_worker, &flow, |it| matches!(it, Flow::Both | Flow::Slow)).await
     };
     tokio::select! {
-        ended = pump(from_worker, to_node, || *flow.borrow() != Flow::Nothing) => ended,
+        ended = pump(from_worker, to_node, &flow, |it| it != Flow::Nothing) => ended,
         ended = responses => ended,
     }
 }
@@ -192,14 +194,18 @@ async fn carry(
 async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
-    is_open: impl Fn() -> bool,
+    flow: &watch::Receiver<Flow>,
+    is_open: impl Fn(Flow) -> bool,
 ) -> std::io::Result<()> {
     let mut bytes = vec![0; 4096];
     loop {
         match from.read(&mut bytes).await? {
             0 => return Ok(()),
-            count if is_open() => to.write_all(&bytes[..count]).await?,
+            count if is_open(*flow.borrow()) => to.write_all(&bytes[..count]).await?,
             _ => {}
+        }
+        if *flow.borrow() == Flow::Slow {
+            sleep(Duration::from_millis(5)).await;
         }
     }
 }

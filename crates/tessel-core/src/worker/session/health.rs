@@ -4,6 +4,9 @@
 //! for the answer is counted in ticks, so a pause of the worker itself counts as only one tick
 //! against the node.
 //!
+//! A ping or its answer may wait for seconds behind a large message. So any part of a response
+//! counts as an answer, and a node answers unasked while a long request is arriving.
+//!
 //! A **watched** node is one whose stalls the driver reports. Its silence means little, so its
 //! workers keep no short timers. After a stall it is treated like any other node until it answers a
 //! ping.

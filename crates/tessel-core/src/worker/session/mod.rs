@@ -250,6 +250,12 @@ impl Session {
         self.health.connected(watched, now);
     }
 
+    pub fn receiving(&mut self, now: Time) {
+        if self.link == Link::Up {
+            self.health.heard(now);
+        }
+    }
+
     pub fn stalled(&mut self) {
         self.health.stalled();
         self.notify(Request::Ping);
