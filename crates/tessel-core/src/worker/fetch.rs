@@ -194,6 +194,7 @@ impl Tx {
         self.with(|state| {
             let mut fetched = Fetched::default();
             state.rounds_done += 1;
+            state.locks.was_answered |= state.locks.may_hold && !answers.is_empty();
             let Asks { by_host, is_confirmed } = asks;
             for (asks, answer) in by_host.into_values().zip(answers) {
                 state.receive(asks, answer, is_confirmed, &mut fetched)?;
@@ -219,13 +220,13 @@ impl Tx {
     }
 
     async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
-        let (priority, attempt) = self.with(|state| {
+        let call = self.with(|state| {
             state.rounds_open += 1;
             state.running = None;
-            Ok((state.locks.priority, state.locks.attempt))
+            Ok((state.locks.priority, state.locks.attempt, state.locks.was_answered))
         })?;
         let _waiting = Waiting(self);
-        let answers = self.worker().query(priority, attempt, queries, Vec::new()).await?;
+        let answers = self.worker().read(call, queries).await?;
         self.with(|state| {
             state.is_in_batch |= answers.iter().any(is_speculative);
             Ok(answers)

@@ -29,6 +29,8 @@ pub struct Locks {
     pub attempt: u32,
     /// Whether some host may have a lock or a reservation for this priority.
     pub may_hold: bool,
+    /// Whether a round has been answered since the call first asked for one of those.
+    pub was_answered: bool,
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,
     /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
@@ -47,6 +49,7 @@ impl Locks {
             priority,
             attempt: 1,
             may_hold: false,
+            was_answered: false,
             changed,
             saw_the_end: false,
             pops_lost,

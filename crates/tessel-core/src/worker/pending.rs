@@ -30,8 +30,17 @@ impl Worker {
         request: Request,
         enrolled_at: Vec<HostId>,
     ) -> Result<Pending, Error> {
+        self.enqueue(request, enrolled_at, false)
+    }
+
+    fn enqueue(
+        &self,
+        request: Request,
+        enrolled_at: Vec<HostId>,
+        has_locks: bool,
+    ) -> Result<Pending, Error> {
         check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
-        let id = self.update(|session, _| session.submit(request, enrolled_at))?;
+        let id = self.update(|session, _| session.submit(request, enrolled_at, has_locks))?;
         Ok(Pending { worker: self.clone(), id: Some(id) })
     }
 
@@ -63,14 +72,31 @@ impl Worker {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        match self.submit(Request::Query { priority, attempt, queries }, enrolled_at)?.await? {
-            Response::Answers(answers) => Ok(answers),
-            _ => unreachable!("the session passes on only a response that suits"),
+        self.submit(Request::Query { priority, attempt, queries }, enrolled_at)?.answers().await
+    }
+
+    /// A round that may ask for locks. `has_locks` is whether its call may hold some already.
+    pub(super) async fn read(
+        &self,
+        (priority, attempt, has_locks): (Priority, u32, bool),
+        queries: Vec<(HostId, Query)>,
+    ) -> Result<Vec<Answer>, Error> {
+        if queries.is_empty() {
+            return Ok(Vec::new());
         }
+        let request = Request::Query { priority, attempt, queries };
+        self.enqueue(request, Vec::new(), has_locks)?.answers().await
     }
 }
 
 impl Pending {
+    async fn answers(self) -> Result<Vec<Answer>, Error> {
+        match self.await? {
+            Response::Answers(answers) => Ok(answers),
+            _ => unreachable!("the session passes on only a response that suits"),
+        }
+    }
+
     /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
     pub fn give_up(mut self) -> Option<InDoubt> {
         let id = self.id.take()?;

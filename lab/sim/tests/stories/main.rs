@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod batches;
+mod crowds;
 mod faults;
 mod large;
 mod locks;

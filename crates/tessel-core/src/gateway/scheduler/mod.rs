@@ -267,7 +267,8 @@ impl Scheduler {
     }
 }
 
-fn wants_lock(ask: &Ask) -> bool {
+/// Whether an ask takes a lock or reserves an item, and so may have to wait for another call.
+pub fn wants_lock(ask: &Ask) -> bool {
     ask.lock != Lock::None
         || matches!(ask.want, Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_))
 }

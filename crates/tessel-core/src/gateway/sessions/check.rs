@@ -201,6 +201,12 @@ impl Sessions {
     }
 }
 
+/// How much of [`limits::CONNECTION_BYTES`] a request uses while it is open.
+pub fn charged_bytes(request: &Request) -> usize {
+    let bytes = Demand::of(request).map_or(0, |demand| demand.total_bytes());
+    if bytes > SMALL_BYTES { bytes } else { 0 }
+}
+
 fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     match message.request {
         Request::Park(_) => at_most(conn.parked + 1, limits::PARKS, "parks on one connection")?,

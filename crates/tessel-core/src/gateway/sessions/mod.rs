@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, TxId};
 
+pub(crate) use self::check::charged_bytes;
 use self::clock_limiter::ClockLimiter;
 use super::ids::{Caller, ParkId};
 use super::transport::Transport;

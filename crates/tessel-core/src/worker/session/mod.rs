@@ -14,6 +14,7 @@ mod keeper;
 mod names;
 mod open;
 mod releases;
+mod room;
 mod sending;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,6 +38,7 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
+use self::room::Room;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
 use crate::Time;
@@ -71,6 +73,7 @@ pub struct Session {
     unsent: VecDeque<RequestId>,
     /// Requests that are also unsent, but may not be sent yet.
     deferred: DeferredReads,
+    room: Room,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
     awaited: usize,
@@ -107,6 +110,7 @@ impl Session {
             last_id: NO_ID,
             unsent: VecDeque::new(),
             deferred: DeferredReads::default(),
+            room: Room::default(),
             parks: 0,
             awaited: 0,
             notices: Vec::new(),
@@ -140,17 +144,19 @@ impl Session {
         self.credits.leave(place);
     }
 
+    /// `has_locks` is whether the request's call may hold locks already.
     pub fn submit(
         &mut self,
         request: Request,
         enrolled_at: Vec<HostId>,
+        has_locks: bool,
     ) -> Result<RequestId, Error> {
         if self.closed {
             return Err(Error::Closed);
         }
         self.credits.end_reservation();
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request, enrolled_at));
+        self.open.insert(self.last_id, Open::new(request, enrolled_at, has_locks));
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }
@@ -212,8 +218,12 @@ impl Session {
         let open = self.open.remove(&id)?;
         self.deferred.cancel(id);
         match open.stage {
-            Stage::Unsent => self.unsent.retain(|&unsent| unsent != id),
+            Stage::Unsent => {
+                self.unsent.retain(|&unsent| unsent != id);
+                open.need.inspect(|&need| self.room.withdraw(id, need));
+            }
             Stage::Sent => {
+                open.need.inspect(|&need| self.room.give_back(need));
                 *self.tally(open.is_park()) -= 1;
                 self.notices.push(FromWorker { id, request: Request::Cancel });
             }
@@ -234,7 +244,7 @@ impl Session {
 
     /// The requests that count against the session's credits.
     fn outstanding(&self) -> usize {
-        self.unsent.len() + self.deferred.len() + self.awaited
+        self.unsent.len() + self.deferred.len() + self.room.backlog() + self.awaited
     }
 
     fn tally(&mut self, park: bool) -> &mut usize {
@@ -270,7 +280,7 @@ impl Session {
         (self.lost, self.parks, self.awaited) = (now, 0, 0);
         self.notices.clear();
         self.unsent.clear();
-        self.deferred = DeferredReads::default();
+        (self.deferred, self.room) = Default::default();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
@@ -327,6 +337,7 @@ impl Session {
         if open.leads_to_another(&response) {
             self.credits.reserve(now);
         }
+        open.need.inspect(|&need| self.room.give_back(need));
         let park = open.is_park();
         *self.tally(park) -= 1;
         if let Response::Committed(timestamp) = response {

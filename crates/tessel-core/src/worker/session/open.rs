@@ -8,6 +8,7 @@ use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
 
 use super::Use;
 use super::holds::Holds;
+use super::room::Need;
 use crate::rules::Rule;
 use crate::worker::Error;
 
@@ -18,6 +19,8 @@ pub struct Open {
     /// The hosts at which it gets or stores references, and where its connection must be enrolled.
     enrolled_at: Vec<HostId>,
     pub stage: Stage,
+    /// The room that it takes while it is sent. A commit keeps this when it becomes a `Resolve`.
+    pub need: Option<Need>,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Vec<HostId>)>,
     /// Whether it was sent on an earlier connection.
@@ -34,8 +37,9 @@ pub enum Stage {
 }
 
 impl Open {
-    pub fn new(request: Request, enrolled_at: Vec<HostId>) -> Self {
+    pub fn new(request: Request, enrolled_at: Vec<HostId>, has_locks: bool) -> Self {
         Self {
+            need: Need::of(&request, has_locks),
             request,
             enrolled_at,
             stage: Stage::Unsent,

@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use tessel_wire::limits;
+use tessel_wire::RequestId;
 use tessel_wire::worker::{FromWorker, Request};
 
 use super::health::{Expecting, Verdict};
@@ -67,7 +67,17 @@ impl Session {
     }
 
     fn can_send(&self) -> bool {
-        !self.closed && !self.unsent.is_empty() && self.awaited < limits::OPEN_REQUESTS
+        !self.closed && (!self.unsent.is_empty() || self.room.next_ready().is_some())
+    }
+
+    /// Takes the next request that there is room for. Those that have waited for room go first.
+    fn next_to_send(&mut self) -> Option<RequestId> {
+        if let Some(id) = self.room.next_ready() {
+            self.open[&id].need.inspect(|&need| self.room.withdraw(id, need));
+            return Some(id);
+        }
+        let mut unsent = std::iter::from_fn(|| self.unsent.pop_front());
+        unsent.find(|&id| self.open[&id].need.is_none_or(|need| self.room.admit(id, need)))
     }
 
     fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
@@ -77,14 +87,16 @@ impl Session {
             self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
         }
         self.health.limit_silence(self.holds.max_silence());
-        while self.can_send() {
-            let id = self.unsent.pop_front().expect("there is one to send");
+        while !self.closed
+            && let Some(id) = self.next_to_send()
+        {
             let open = self.open.get_mut(&id).expect("an unsent request is open");
             if let Some(conflict) = open.unenrolled(&self.holds) {
                 // The request was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;
             }
+            open.need.inspect(|&need| self.room.take(need));
             let (request, park) = (open.send(), open.is_park());
             *self.tally(park) += 1;
             self.health.sent(matches!(request, Request::Query { .. }));

@@ -1,0 +1,35 @@
+//! More calls at once than a connection or a link has room for.
+
+use tessel_sim::Hardware;
+use tessel_wire::limits;
+
+use super::*;
+
+fn count_done(world: &World, calls: &[usize]) -> usize {
+    let history = world.history();
+    calls.iter().filter(|&&call| matches!(history.calls[call].end, Some((_, End::Done)))).count()
+}
+
+/// One write wakes them all, and so they do not wait for credits.
+#[test]
+fn a_lock_holder_commits_though_more_calls_wait_for_it_than_its_connection_has_requests() {
+    let mut world = World::ready(3, 3, 0).unwrap();
+    let body = [AwaitChange(C), Rewrite(A), Set(A)];
+    let calls = Vec::from_iter((0..12_000).map(|_| world.call(0, body.clone())));
+    world.run_for(ms(2000));
+    world.complete(1, [Set(C)]).unwrap();
+    world.run_for(ms(3000));
+    assert_eq!(count_done(&world, &calls), calls.len());
+}
+
+#[test]
+fn large_commits_wait_for_room_on_their_connection() {
+    let mut world =
+        World::ready_on(Hardware { encodes: false, ..Hardware::plain(3, 3) }, 0).unwrap();
+    let count = limits::CONNECTION_BYTES / limits::VALUE_BYTES / 7 + 2;
+    let fill = Vec::from_iter((0..7).map(|at| Fill(A.var.at(at), limits::VALUE_BYTES)));
+    let body = [vec![Sleep(ms(100))], fill].concat();
+    let calls = Vec::from_iter((0..count).map(|_| world.call(1, body.clone())));
+    world.run_for(ms(3000));
+    assert_eq!(count_done(&world, &calls), count);
+}
