@@ -9,8 +9,9 @@
 //! - A small append joins its stream if that is not empty, so appends keep their order.
 //! - A waiting message is not yet encoded, so it shares its values with the host's state.
 //! - No message is lost while the link lasts. A repeat of a message that is still waiting is sent
-//!   once, and a stream that is too long is [reported](Overrun). Frames are numbered, so the receiver
-//!   notices if something between the nodes drops one.
+//!   once. A stream that is too long hands requests and reads back to their gateway, and
+//!   [reports](Overrun) anything else. Frames are numbered, so the receiver notices if something
+//!   between the nodes drops one.
 //!
 //! ```text
 //! message          length:4  number:1  an encoded PeerMessage
@@ -28,7 +29,7 @@ use std::num::Wrapping;
 use std::ops::Bound;
 
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::host::{FromHost, Reply};
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 
 use self::stream::{Stream, StreamId};
@@ -83,6 +84,11 @@ impl Pieces {
                 Err(Overrun),
                 PeerMessage::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }),
             ) => self.send(&PeerMessage::FromHost(FromHost { reply: Reply::Busy, ..*it }), out),
+            // Any request but a commit is safe to repeat too. A probe goes in its place, and the
+            // answer to that hands it back. A broken link would have them all sent again at once.
+            (Err(Overrun), PeerMessage::ToHost(it)) if it.id != Default::default() => {
+                self.send(&PeerMessage::ToHost(ToHost { request: Request::Probe, ..*it }), out)
+            }
             (pushed, _) => pushed,
         }
     }

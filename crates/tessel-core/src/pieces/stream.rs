@@ -47,6 +47,12 @@ pub fn keeps_order(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Replica(_, Message::Linked { body: Body::Append { .. }, .. }))
 }
 
+/// A commit cannot be handed back safely, and its gateway limits how many it sends. So a stream takes
+/// one however many other requests are waiting.
+fn is_commit(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::ToHost(ToHost { request: Request::Commit(_), .. }))
+}
+
 /// What makes two messages the same for their receiver, for the kinds that a sender may repeat.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Identity {
@@ -97,7 +103,7 @@ impl Stream {
         if identity.is_some_and(|identity| self.identities.contains(&identity)) {
             return Ok(());
         }
-        if self.bytes >= id.limit() {
+        if self.bytes >= id.limit() && !is_commit(message) {
             return Err(Overrun);
         }
         let bytes = frame::encoded_len(message);

@@ -163,3 +163,14 @@ fn a_full_stream_drops_nothing_in_silence() {
     let map = PeerMessage::Map(Arc::new(tessel_wire::ClusterMap { hosts, ..Default::default() }));
     assert_eq!((0..100).position(|_| end.send(&map, &mut out).is_err()), Some(64));
 }
+
+#[test]
+fn requests_that_overflow_their_stream_are_handed_back_and_the_link_lasts() {
+    let (mut end, mut out) = (Pieces::default(), Vec::new());
+    let tx = TxId::new(Timestamp(1), tessel_wire::SessionId(1), [HostId(1)]);
+    let large = |id| request(id, Request::Forget(vec![tx; limits::BATCH]));
+    let fitting = (64_usize << 20).div_ceil(frame::encoded_len(&large(1))) as u64;
+    (1..=fitting + 1).for_each(|id| end.send(&large(id), &mut out).unwrap());
+    let told = frame::take::<(u8, PeerMessage)>(&mut &out[..], SMALL_BYTES).unwrap().unwrap().1;
+    assert_eq!(told, request(fitting + 1, Request::Probe));
+}

@@ -386,7 +386,13 @@ impl Transport {
             }
             Reply::Holding(priorities) => Event::Holding(host, priorities),
             Reply::Undecided(id, hosts) => Event::Undecided(id, hosts),
+            Reply::Stuck => match self.pending.get(&id) {
+                Some(&Pending { purpose: Purpose::Query(fetch), .. }) => Event::Stuck(fetch, host),
+                _ => return,
+            },
             Reply::NotLeader | Reply::Busy => return self.take_back(id, from, false, now),
+            // A probe has the id of a request that its link had no room for, and never a commit's.
+            Reply::Serving => return self.take_back(id, from, false, now),
             Reply::Unknown | Reply::Dropped => return self.take_back(id, from, true, now),
             // A watch ends with its leader, so one that an earlier leader set must be set again.
             Reply::Versions(_) if !is_current => return self.take_back(id, from, false, now),

@@ -43,6 +43,16 @@ fn a_watch_that_a_deposed_leader_answers_is_still_set_at_the_next() {
 }
 
 #[test]
+fn a_request_that_its_link_had_no_room_for_is_sent_again_after_a_pause() {
+    let mut transport = transport();
+    let id = transport.ask(HOST, Request::Watch(Vec::new()), Purpose::Watch, Time(0));
+    hear(&mut transport, HOME, 2, id, Reply::Serving);
+    assert_eq!(sent(&mut transport), [(HOME, id)]);
+    transport.poll(&mut Detector::default(), Time(0) + timing::SWEEP_INTERVAL);
+    assert_eq!(sent(&mut transport), [(HOME, id)]);
+}
+
+#[test]
 fn large_commits_that_a_broken_link_lost_do_not_hold_back_later_ones() {
     let mut transport = transport();
     let commit = |transport: &mut Transport| {
