@@ -356,6 +356,25 @@ impl Admission {
             let tag = self.accounts.next_tag(waiting.caller.conn);
             self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
+        self.uncount_large(2 * timeout, transport, now);
+    }
+
+    /// Stops counting the large commits that their hosts have voted on, once they have been out for
+    /// longer than `patience`. They wait only for other hosts, which may be down.
+    fn uncount_large(&mut self, patience: Duration, transport: &Transport, now: Time) {
+        let mut oldest_votes = None;
+        for entry in self.entries.values_mut() {
+            let State::Started(Started { at, large, .. }) = &mut entry.state else { continue };
+            let has_voted = |large: &mut Large| {
+                let votes = oldest_votes.get_or_insert_with(|| transport.oldest_votes());
+                votes.get(&large.host).is_none_or(|since| since > at)
+            };
+            if now - *at > patience
+                && let Some(Large { host, bytes }) = large.take_if(has_voted)
+            {
+                *self.large_bytes.entry(host).or_default() -= bytes;
+            }
+        }
     }
 
     pub fn next_timer(&self) -> Time {
