@@ -125,6 +125,9 @@ pub enum Reply {
     /// The request was overtaken by its transaction's decision, or by a `Leave`, and gets no other
     /// answer. A gateway that still wants one treats this like `Unknown`.
     Dropped,
+    /// The query waits for a transaction that has long been undecided, so its call should hold no
+    /// locks at other hosts. This may be repeated, and the query is still answered in the end.
+    Stuck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

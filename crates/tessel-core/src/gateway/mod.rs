@@ -541,6 +541,12 @@ impl Gateway {
                 transport::Event::Unreachable(id, host) => {
                     self.reads.on_answer(id, Err(host), &mut self.transport)
                 }
+                transport::Event::Stuck(id, host) => {
+                    for (caller, priority) in self.reads.waiting_for(id) {
+                        self.scheduler.on_stuck(priority, host, &mut self.transport, now);
+                        self.scheduler.admission.on_stuck(caller);
+                    }
+                }
             }
             self.drain_reads(now);
             self.drain_coordinator(now);

@@ -142,7 +142,7 @@ impl Leader {
             self.on_resolved(aborted, step);
         }
         self.retry_deferred(step);
-        self.scheduler.expire(detector, step.now);
+        self.scheduler.expire(detector, self.participant.view(step));
         while let Some(pending) = self.scheduler.next_due(step.now) {
             self.attempt(pending, step);
         }
@@ -359,7 +359,7 @@ impl Leader {
             self.scheduler.lift_barrier(asker);
             self.reply(asker, Reply::Busy);
         }
-        self.scheduler.on_attempted(pending, wait, step.now);
+        self.scheduler.on_attempted(pending, wait, self.participant.view(step));
     }
 
     fn query(

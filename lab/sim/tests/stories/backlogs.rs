@@ -12,12 +12,6 @@ fn on_nodes(nodes: usize, story: impl Fn(&mut World) -> Verdict) {
     }
 }
 
-fn ends_within(world: &mut World, span: Duration, worker: usize, steps: &[Step]) -> bool {
-    let call = world.call(worker, steps);
-    world.run_for(span);
-    the_call(world, call).end.as_ref().is_some_and(|(_, end)| *end == End::Done)
-}
-
 fn array(world: &mut World, worker: usize, host: HostId) -> Verdict<VarId> {
     let shape = Shape::Array { len: 1000, fill: Content::Count(0) };
     Ok(world.create(worker, [Create(host, shape)])?[0])

@@ -7,6 +7,7 @@ mod crowds;
 mod faults;
 mod large;
 mod locks;
+mod outages;
 mod slow_machines;
 mod wait_queues;
 
@@ -43,6 +44,12 @@ fn tell(story: impl Fn(&mut World) -> Verdict) {
 
 fn the_call(world: &World, call: usize) -> Call {
     world.history().calls[call].clone()
+}
+
+fn ends_within(world: &mut World, span: Duration, worker: usize, steps: &[Step]) -> bool {
+    let call = world.call(worker, steps);
+    world.run_for(span);
+    the_call(world, call).end.as_ref().is_some_and(|(_, end)| *end == End::Done)
 }
 
 /// Every worker runs `load` flat out for `span`, and `steps` must commit before that is over.

@@ -146,6 +146,12 @@ impl Reads {
         }
     }
 
+    /// The requests that wait for a fetch, and their calls.
+    pub fn waiting_for(&self, id: FetchId) -> impl Iterator<Item = (Caller, Priority)> {
+        let slots = self.fetches.get(&id).into_iter().flat_map(|fetch| &fetch.slots);
+        slots.filter_map(|&(caller, _)| Some((caller, self.gathers.get(&caller)?.priority)))
+    }
+
     /// Drops a request, and those of its fetches that are not shared.
     pub fn cancel(&mut self, caller: Caller, transport: &mut Transport) {
         for id in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.fetches) {

@@ -10,6 +10,9 @@
 //! - The call may work with locks for its **hold limit**. After that the call loses its locks and
 //!   gets a new, young priority, and the limit quadruples. So any body that ends can commit, and
 //!   other calls go first meanwhile.
+//!
+//! A call that is stuck behind an undecided transaction yields its locks at other hosts. That
+//! transaction may only be slow, so each time the call waits twice as long before it yields again.
 
 use std::time::Duration;
 
@@ -32,6 +35,8 @@ pub struct Call {
     hold_limit: Duration,
     /// How much of the hold limit it has used.
     held: Duration,
+    /// How long it may be stuck before it yields its locks.
+    patience: Duration,
     /// Whether a batch has had to commit without it.
     pub is_too_slow_to_batch: bool,
     pub locks: Locks,
@@ -51,6 +56,8 @@ pub struct Locks {
     pub last_answered: Time,
     /// Whether it was given a younger priority than it claims, and has had no answer since.
     pub is_age_capped: bool,
+    /// Since when it has been stuck, with no answer, and without yielding.
+    stuck_since: Option<Time>,
 }
 
 impl Locks {
@@ -69,6 +76,7 @@ impl Call {
             idle_timeout: timing::INITIAL_IDLE_TIMEOUT,
             hold_limit: timing::INITIAL_HOLD_LIMIT,
             held: Duration::ZERO,
+            patience: Duration::ZERO,
             is_too_slow_to_batch: false,
             locks: Locks::new(now),
         }
@@ -104,7 +112,17 @@ impl Call {
     pub fn receive(&mut self, now: Time) {
         let locks = &mut self.locks;
         (locks.open_requests, locks.last_answered) = (locks.open_requests.saturating_sub(1), now);
-        locks.is_age_capped = false;
+        (locks.is_age_capped, locks.stuck_since) = (false, None);
+    }
+
+    /// Notes that the call is stuck, and returns whether it is to yield its locks now.
+    pub fn yields(&mut self, now: Time) -> bool {
+        let is_due = now - *self.locks.stuck_since.get_or_insert(now) >= self.patience;
+        if is_due {
+            self.locks.stuck_since = Some(now);
+            self.patience = (self.patience * 2).max(timing::STUCK_AFTER);
+        }
+        is_due
     }
 
     /// Counts time in which the call has worked with its locks. Returns whether it is over its

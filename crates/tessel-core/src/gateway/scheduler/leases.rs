@@ -6,7 +6,8 @@
 //!
 //! A host asks the gateway about any lock that has been held for a long time. The gateway releases
 //! that lock in two cases: its call is gone, so an earlier release must have been lost, or its call
-//! is waiting for a host that is down.
+//! is waiting for a host that is down. A host also says when a query is stuck behind an undecided
+//! transaction, and the gateway then releases the call's locks at other hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -142,6 +143,22 @@ impl Scheduler {
             });
             if !is_wanted {
                 transport.tell(host, Request::Leave(priority));
+            }
+        }
+    }
+
+    /// Releases a call's locks at every host but the one at which it is stuck.
+    pub fn on_stuck(
+        &mut self,
+        claimed: Priority,
+        at: HostId,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let Some(call) = self.calls.get_mut(&claimed) else { return };
+        if call.locks.hosts.iter().any(|&host| host != at) && call.yields(now) {
+            for &host in call.locks.hosts.iter().filter(|&&host| host != at) {
+                transport.tell(host, Request::Leave(call.priority));
             }
         }
     }

@@ -78,6 +78,8 @@ pub enum Event {
     /// gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
+    /// The fetch is waiting at this host for a transaction that has long been undecided.
+    Stuck(FetchId, HostId),
 }
 
 /// A gateway's message for a node, which may be its own.

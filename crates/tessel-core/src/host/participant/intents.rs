@@ -61,6 +61,13 @@ impl Intents {
         self.on(key).any(|intent| intent.access.conflicts_with(access))
     }
 
+    /// When this leader learned of the oldest intent on `key` that conflicts with `access`.
+    pub fn oldest_conflict(&self, key: Key, access: Access) -> Option<Time> {
+        let mut intents = self.by_key.get(&key)?.iter();
+        let (id, _) = intents.find(|(_, intent)| intent.access.conflicts_with(access))?;
+        Some(self.prepared[id].recovery.since)
+    }
+
     /// The undecided transactions that would change `key`.
     pub fn writers(&self, key: Key) -> impl Iterator<Item = &Prepared> {
         (self.by_key.get(&key).into_iter().flatten())

@@ -19,7 +19,8 @@ use crate::{Time, timing};
 pub struct Recovery {
     /// The node that sent the prepare, unless it is unknown or has been suspected.
     coordinator: Option<NodeId>,
-    since: Time,
+    /// When this leader prepared or inherited the transaction.
+    pub(super) since: Time,
     asked_at: Option<Time>,
 }
 

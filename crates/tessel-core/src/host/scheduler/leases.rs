@@ -62,6 +62,11 @@ impl Leases {
         lease.locks.extract_if(.., |(held, _)| *held == key).collect()
     }
 
+    pub fn remove_other_locks(&mut self, priority: Priority, kept: Key) -> Vec<(Key, Access)> {
+        let Some(lease) = self.leases.get_mut(&priority) else { return Vec::new() };
+        lease.locks.extract_if(.., |(held, _)| *held != kept).collect()
+    }
+
     pub fn remove(&mut self, priority: Priority) -> Option<Lease> {
         self.leases.remove(&priority)
     }

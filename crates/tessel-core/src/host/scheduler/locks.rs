@@ -87,6 +87,14 @@ impl Locks {
         })
     }
 
+    /// The accesses of the older queued requests that conflict with this one.
+    pub fn queued_ahead(&self, key: Key, access: Access, priority: Priority) -> Access {
+        let fronts = self.keys.get(&key).into_iter().flat_map(|entry| entry.queue.fronts());
+        let ahead =
+            fronts.filter(|&(it, oldest, _)| oldest < priority && it.conflicts_with(access));
+        ahead.map(|(it, ..)| it).collect()
+    }
+
     /// Whether the lock could be granted without waiting and without wounding anyone.
     pub fn is_free(&self, key: Key, access: Access, priority: Priority) -> bool {
         let conflicts = |(other, holder, _)| holder != priority && access.conflicts_with(other);

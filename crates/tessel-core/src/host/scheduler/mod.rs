@@ -25,6 +25,7 @@ mod queue;
 #[cfg(feature = "sabotage")]
 pub mod random;
 mod read;
+mod stuck;
 
 use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Priority, VarId};

@@ -13,6 +13,7 @@ use super::Scheduler;
 use super::items::Patience;
 use super::leases::Sweep;
 use super::locks::Tidied;
+use super::stuck::WaitingQuery;
 use crate::detector::Detector;
 use crate::host::participant::View;
 use crate::host::request::{Asker, Wait, Work};
@@ -73,17 +74,17 @@ impl Waiters {
         self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
     }
 
-    /// The queries that have been blocked for too long. No lease covers these.
-    fn timed_out(&mut self, now: Time) -> Vec<Asker> {
+    /// Every query that is waiting, if a sweep is due.
+    fn sweep(&mut self, now: Time) -> Vec<WaitingQuery> {
         if now < self.next_sweep() {
             return Vec::new();
         }
         self.swept_at = now;
-        let is_old = |waiter: &Waiter| {
-            matches!((&waiter.work, waiter.wait), (Work::Query(..), Wait::Blocked(_)))
-                && now - waiter.arrived >= timing::BLOCKED_QUERY_TIMEOUT
+        let as_query = |(&asker, &Waiter { ref work, wait, arrived, .. })| match *work {
+            Work::Query(priority, _) => Some(WaitingQuery { asker, priority, wait, arrived }),
+            _ => None,
         };
-        self.by_asker.iter().filter(|(_, it)| is_old(it)).map(|(&asker, _)| asker).collect()
+        self.by_asker.iter().filter_map(as_query).collect()
     }
 }
 
@@ -126,11 +127,14 @@ impl Scheduler {
     }
 
     /// Records that a request has been answered, or else makes it wait at `wait`.
-    pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, now: Time) {
+    pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, view: View) {
         let Pending { asker, work, arrived, waited } = pending;
-        let priority = priority_of(&work);
+        let (priority, now) = (priority_of(&work), view.now);
         if let Work::Query(..) = work {
             self.leases.on_query(priority, asker, matches!(wait, Some(Wait::Queued(..))), now);
+            if let Some(wait) = wait {
+                self.yield_if_stuck(WaitingQuery { asker, priority, wait, arrived }, view);
+            }
         }
         if let Some(wait) = wait {
             self.locks.add_waiter(wait, priority, asker);
@@ -220,11 +224,19 @@ impl Scheduler {
 
     /// Ends the leases and the waits that have expired. If a gateway still wants a dropped request
     /// it sends it again, and the request's priority restores its position.
-    pub fn expire(&mut self, detector: &mut Detector, now: Time) {
+    pub fn expire(&mut self, detector: &mut Detector, view: View) {
+        let now = view.now;
         if std::mem::take(&mut self.waiters.has_waited_long) {
             detector.note_contention(now);
         }
-        self.waiters.timed_out(now).into_iter().for_each(|asker| self.cancel(asker));
+        for query in self.waiters.sweep(now) {
+            self.yield_if_stuck(query, view);
+            // No lease covers a blocked query.
+            let is_old = now - query.arrived >= timing::BLOCKED_QUERY_TIMEOUT;
+            if is_old && matches!(query.wait, Wait::Blocked(_)) {
+                self.cancel(query.asker);
+            }
+        }
         let Sweep { expired, reminders } = self.leases.sweep(detector, now);
         expired.into_iter().for_each(|priority| self.release(priority));
         for (node, priorities) in reminders {

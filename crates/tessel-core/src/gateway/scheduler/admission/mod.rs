@@ -241,6 +241,14 @@ impl Admission {
         self.record(caller, State::Started(started), Use::Stuck);
     }
 
+    /// Notes that a request is waiting for a transaction that has long been undecided. If its queue
+    /// has not moved either, a host is taken to be down, though this gateway may know of none.
+    pub fn on_stuck(&mut self, caller: Caller) {
+        if let Some(Entry { state, usage: Use::Stalled }) = self.entries.get(&caller) {
+            self.record(caller, state.clone(), Use::Stuck);
+        }
+    }
+
     /// Notes that a request has been answered or cancelled.
     pub fn on_closed(&mut self, caller: Caller, now: Time) {
         let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
@@ -345,17 +353,6 @@ impl Admission {
             self.uncount(&mut started, is_owed, now);
             self.record(caller, State::Started(started), usage);
         }
-    }
-
-    /// Moves the requests whose host has a leader again to the back of their sessions' queues. With
-    /// their old places they would all go before any other session's.
-    fn rejoin_after_outage(&mut self, transport: &mut Transport, now: Time) {
-        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
-        let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
-        for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
-            let tag = self.accounts.next_tag(waiting.caller.conn);
-            self.enqueue(Gate::Budget, (tag, arrival), waiting);
-        }
         self.uncount_large(2 * timeout, transport, now);
     }
 
@@ -374,6 +371,17 @@ impl Admission {
             {
                 *self.large_bytes.entry(host).or_default() -= bytes;
             }
+        }
+    }
+
+    /// Moves the requests whose host has a leader again to the back of their sessions' queues. With
+    /// their old places they would all go before any other session's.
+    fn rejoin_after_outage(&mut self, transport: &mut Transport, now: Time) {
+        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
+        let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
+        for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
+            let tag = self.accounts.next_tag(waiting.caller.conn);
+            self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
     }
 

@@ -1,0 +1,53 @@
+//! Queries that wait for a transaction which has long been undecided.
+//!
+//! Such a transaction probably needs a host that is down. A query that is **stuck** behind it keeps
+//! its place at that key, and gives up its call's other locks, so the outage holds up no other key.
+//! The query's gateway is told, and does the same at other hosts.
+//!
+//! The transaction may only be slow. So an intent that came after the query must have lasted as long
+//! as the query had waited by then, and no stream of slow commits can starve it.
+
+use tessel_wire::host::Reply;
+use tessel_wire::{Access, Priority};
+
+use super::Scheduler;
+use crate::host::participant::View;
+use crate::host::request::{Asker, Wait};
+use crate::{Time, timing};
+
+/// A query that is waiting.
+#[derive(Clone, Copy)]
+pub struct WaitingQuery {
+    pub asker: Asker,
+    pub priority: Priority,
+    pub wait: Wait,
+    pub arrived: Time,
+}
+
+impl Scheduler {
+    /// If the query is stuck, releases its call's locks on every other key, and tells its gateway.
+    pub(super) fn yield_if_stuck(&mut self, query: WaitingQuery, view: View) {
+        if !self.is_stuck(query, view) {
+            return;
+        }
+        let WaitingQuery { asker, priority, wait, .. } = query;
+        self.messages.push((asker, Reply::Stuck));
+        // Two stuck queries could otherwise keep waking each other, within one turn.
+        if self.leases.try_yield(priority, view.now) {
+            for (key, access) in self.leases.remove_other_locks(priority, wait.key()) {
+                self.unlock(priority, key, access);
+            }
+        }
+    }
+
+    /// Whether an old intent is in the way of the query, or of one that it is queued behind.
+    fn is_stuck(&self, query: WaitingQuery, view: View) -> bool {
+        let WaitingQuery { priority, wait, arrived, .. } = query;
+        let access = match wait {
+            Wait::Queued(key, access) => access | self.locks.queued_ahead(key, access, priority),
+            Wait::Blocked(_) => Access::READ,
+        };
+        let since = view.intents.oldest_conflict(wait.key(), access);
+        since.is_some_and(|since| view.now - since >= timing::STUCK_AFTER.max(since - arrived))
+    }
+}

@@ -1,0 +1,114 @@
+//! An outage of one host stops only the calls that need that host, or a key of an undecided commit.
+
+use tessel_wire::limits;
+
+use super::*;
+
+/// A cluster in which host 4 has lost its majority, while hosts 1 and 7 have theirs.
+struct Outage {
+    /// A worker on node 1, whose commit is undecided.
+    writer: usize,
+    /// Two workers on node 7, whose gateway knows nothing of the outage.
+    workers: [usize; 2],
+}
+
+const LOST: Key = VarId::root(HostId(4)).at(0);
+const ELSEWHERE: Key = VarId::root(HostId(7)).at(0);
+const BESIDE_A: Key = A.var.at(100);
+
+/// Leaves a commit of `steps` undecided, by having it write to the lost host too.
+fn during_outage(steps: &[Step], story: impl Fn(&mut World, Outage) -> Verdict) {
+    let verdict = World::ready(7, 0, 0).and_then(|mut world| {
+        let [writer, workers @ ..] = [1, 7, 7].map(|node| world.start_worker(NodeId(node)));
+        for worker in [writer, workers[0], workers[1]].repeat(2) {
+            world.complete(worker, [Set(A), Set(ELSEWHERE), Set(LOST)])?;
+        }
+        world.run_for(ms(100));
+        let hosts = world.map().hosts.clone();
+        let is_needed = |node| [A, ELSEWHERE].iter().any(|key| hosts[&key.host()].contains(node));
+        let lost = hosts[&LOST.host()].iter().filter(|node| !is_needed(node));
+        lost.take(2).for_each(|&node| world.inflict(Fault::Pause(node)));
+        let undecided = world.call(writer, [steps, &[Set(LOST)]].concat());
+        world.run_for(ms(20));
+        story(&mut world, Outage { writer, workers })?;
+        assert!(the_call(&world, undecided).end.is_none(), "the commit was decided");
+        world.judge(Fences::MustGo)
+    });
+    verdict.unwrap_or_else(|violation| panic!("{:.2000}", violation.to_string()));
+}
+
+#[test]
+fn an_undecided_large_commit_holds_up_no_other_to_a_healthy_host() {
+    let large = Vec::from_iter((1..=5).map(|at| Fill(A.var.at(at), limits::VALUE_BYTES)));
+    during_outage(&large, |world, Outage { writer, .. }| {
+        world.run_for(ms(1000));
+        assert!(ends_within(world, ms(100), writer, &[Fill(BESIDE_A, 40_000)]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rerun_that_waits_for_an_undecided_commit_keeps_no_other_lock() {
+    // The rerun's first read takes the lock on `other`, on the same host or on another.
+    for other in [BESIDE_A, ELSEWHERE] {
+        during_outage(&[Set(A.var.at(200))], |world, Outage { workers, .. }| {
+            let waiting = world.call(workers[0], [Append(other), Set(A.var.at(200))]);
+            world.run_for(ms(3000));
+            assert!(ends_within(world, ms(100), workers[1], &[Append(other)]), "{other:?}");
+            assert!(the_call(world, waiting).end.is_none());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_later_read_that_waits_for_an_undecided_commit_keeps_no_other_lock() {
+    for other in [BESIDE_A, ELSEWHERE] {
+        during_outage(&[Set(A)], |world, Outage { workers, .. }| {
+            // The first attempt loses `other` before it gets as far as `A`.
+            let both = [Append(other), Sleep(ms(20)), Read(B), Append(A)];
+            let waiting = world.call(workers[0], both);
+            world.run_for(ms(10));
+            world.complete(workers[1], [Set(other), Set(B)])?;
+            world.run_for(ms(3000));
+            assert_eq!(the_call(world, waiting).attempts.len(), 2);
+            assert!(ends_within(world, ms(100), workers[1], &[Append(other)]), "{other:?}");
+            Ok(())
+        });
+    }
+}
+
+/// The undecided commit only read `A`, so the last call waits for the writer and not for an intent.
+#[test]
+fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_other_lock() {
+    during_outage(&[Read(A)], |world, Outage { workers, .. }| {
+        world.call(workers[0], [Set(A)]);
+        world.run_for(ms(500));
+        let waiting = world.call(workers[0], [Append(ELSEWHERE), Read(A)]);
+        world.run_for(ms(3000));
+        assert!(ends_within(world, ms(100), workers[1], &[Append(ELSEWHERE)]));
+        assert!(the_call(world, waiting).end.is_none());
+        Ok(())
+    });
+}
+
+fn another_call_starts_beside_blocked_ones(blocked: usize) {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, _], .. }| {
+        (0..blocked).for_each(|_| _ = world.call(worker, [Read(A)]));
+        world.run_for(ms(12_000));
+        let has_ended = ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]);
+        assert!(has_ended, "the blocked calls kept another from starting");
+        Ok(())
+    });
+}
+
+#[test]
+fn calls_that_wait_for_an_undecided_commit_use_no_credits() {
+    another_call_starts_beside_blocked_ones(2000);
+}
+
+#[test]
+#[should_panic(expected = "the blocked calls kept another from starting")]
+fn known_issue_more_blocked_calls_than_a_connection_has_requests_stop_no_other() {
+    another_call_starts_beside_blocked_ones(limits::OPEN_REQUESTS + 1);
+}
