@@ -24,6 +24,20 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Calls that wait too long
 
+- [Enrolments used up a connection's bytes, until every request over 2 KiB failed](bug-enrolments-use-up-a-connection.md).
+- [Calls that waited for a lock filled their connection, so its holder could not commit](bug-waiting-requests-fill-a-connection.md).
+- [Many large commits at once failed, where they should have waited](bug-large-commits-fail-under-overload.md).
+- [A large call on a slow link never ended while another call was parked](bug-large-call-on-a-slow-link.md).
+- [Large reads broke a link between nodes, again and again](bug-large-reads-break-a-link.md).
+- [An undecided large commit held up every large commit to a healthy host](bug-undecided-large-commit.md).
+- [A rerun that waited behind an undecided commit kept its other locks](bug-stuck-rerun-keeps-its-locks.md).
+- [Thousands of calls that wait for an undecided commit keep their connection from starting any other](bug-blocked-calls-stop-their-process.md). **Open.**
+- [After an outage, a light worker waits for seconds behind a flood](bug-light-worker-behind-a-flood.md). **Open.**
+- [On starved cores, large commits crawl through shared memory](bug-large-commits-on-starved-cores.md). **Open.**
+- [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
+- [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
+- [On a slow link, a large call loses to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md). **Open.**
+
 ### Wakeups
 
 ### Reclaiming

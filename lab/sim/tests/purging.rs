@@ -235,3 +235,20 @@ fn a_reader_that_is_slower_than_purging_still_finishes() {
     });
     verdict.unwrap();
 }
+
+/// Another slot is filled, emptied and purged between a call's read and the logging of its pin.
+#[test]
+#[should_panic(expected = "a call reran for nothing")]
+fn known_issue_a_call_whose_pin_is_held_up_does_not_rerun() {
+    let verdict = tell(0, |world, [awaited, other]| {
+        world.hold(|packet| matches!(packet.request(), Some(Request::Pin(_))));
+        let call = world.call(2, [AwaitChange(awaited)]);
+        world.run_for(ms(200));
+        fill_and_empty(world, other)?;
+        world.run_for(PURGED);
+        world.release();
+        world.run_for(PURGED);
+        has_not_rerun(world, call)
+    });
+    verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}

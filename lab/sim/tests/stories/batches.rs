@@ -162,3 +162,23 @@ fn a_batch_of_one_busy_key_among_several_does_not_wait_for_the_others() {
         Ok(())
     });
 }
+
+/// Host 4 loses its majority just as a batch, of which one member writes to it, is sent.
+#[test]
+#[should_panic(expected = "a member waited for a host that it does not need")]
+fn known_issue_a_member_of_a_batch_waits_only_for_its_own_hosts() {
+    let (mut world, far) = (World::ready(7, 3, 0).unwrap(), VarId::root(HostId(4)).at(0));
+    let is_for_far = move |packet: &Packet| {
+        matches!(&packet.message, PeerMessage::ToHost(it) if it.host == far.host())
+            && matches!(packet.request(), Some(Request::Commit(_)))
+    };
+    world.hold(is_for_far);
+    let bodies = [vec![Append(A)], vec![Append(A)], vec![Append(A), Append(far)]];
+    let calls = line_up(&mut world, &bodies).unwrap();
+    world.run_until("the batch", |world| world.history().members.len() == 3).unwrap();
+    let lost = world.map().hosts[&far.host()].clone();
+    lost.into_iter().filter(|node| node.0 > 3).for_each(|node| world.inflict(Fault::Pause(node)));
+    world.run_for(ms(10_000));
+    let has_ended = the_call(&world, calls[0]).end.is_some();
+    assert!(has_ended, "a member waited for a host that it does not need");
+}
