@@ -1,18 +1,22 @@
-# On a slow link, a large call loses to younger ones
+# On a slow link, a large call lost to younger ones for ever
 
-**How it shows.** A transaction of 7 MiB also increments a variable that another worker increments 20 times a second,
-over links of 10 Mbit/s. It is by far the oldest call, but it had not committed after 27 attempts and 150 s.
+**How it showed.** A transaction of 7 MiB also incremented a variable that another worker incremented 20 times a second,
+over links of 10 Mbit/s. It was by far the oldest call, but it had not committed after 27 attempts and 150 s.
 
-**The likely cause.** Its commit takes six seconds to reach the host, and its lock must last all that time. A host ends
-a lease as soon as it suspects the call's gateway, which takes 100 to 400 ms of silence (`host/scheduler/leases.rs`). A
-full link drops packets, and TCP then stands still for about that long. The gateway's own limits on a call grow with each
-lost attempt, but the host's does not.
+**The causes.** Its commit takes six seconds to reach its node and six more to reach the host, and its lock must last
+all that time. The gateway's limits on a call grow with each lost attempt. But its worker
+[hung up in mid-transfer](bug-large-call-on-a-slow-link.md), which probably began them afresh. With that fixed, the same
+run commits at its sixth attempt, after 81 s.
 
-In the simulator the call commits at once over a steady link of that speed, and starves if the link stands still for
-450 ms every few seconds. The run of real processes has not been traced, so it may have another cause too.
+The simulator showed a second cause. A host ended a lease as soon as it suspected the call's gateway, and that limit
+never grew. So the call still starved if its machine was silent for half a second every few seconds.
 
-**What a fix needs.** A lease should outlast a longer silence each time that its call has lost one, which the host can
-know only if queries say so. The price is that a dead gateway's locks would last longer too. No fix was tried.
+**The fix.** A call that loses its locks to a suspicion gets a *grace* of 400 ms for its next lease at that host, and
+twice as long each further time, up to 5 s (`host/scheduler/leases.rs`). Also, a gateway no longer gives up a lock
+because it suspects the very host that is asking about it (`gateway/scheduler/leases.rs`).
 
-**The test.** `known_issue_the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive`, in
-`lab/sim/tests/stories/large.rs`, is expected to fail.
+**The cost.** If the gateway of such a call then really dies, the call's locks last longer by its grace. The call still
+spends several attempts on lengthening its limits. A link that *breaks* during every transfer still starves it.
+
+**The tests.** `the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive`, in `lab/sim/tests/stories/large.rs`,
+and `a_host_that_asks_about_a_lock_is_not_taken_to_be_down`, in `gateway/scheduler/admission/tests.rs`.

@@ -36,7 +36,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [On starved cores, large commits crawl through shared memory](bug-large-commits-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
-- [On a slow link, a large call loses to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md). **Open.**
+- [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md). **Open.**
 - [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
 

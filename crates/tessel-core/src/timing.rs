@@ -104,6 +104,10 @@ pub const CUT_OFF_CHECK_INTERVAL: Duration = times(LOST_AFTER, 2);
 pub const INITIAL_IDLE_TIMEOUT: Duration = part(KEEPALIVE, 13, 4);
 /// A call may at first hold locks for this long before its priority is reset.
 pub const INITIAL_HOLD_LIMIT: Duration = WAKE_DEADLINE;
+/// Locks outlast a suspicion of their gateway by this long, once their call has lost some to one.
+pub const FIRST_GRACE: Duration = MAX_BACKOFF;
+/// How long a host remembers that a call has lost its locks so.
+pub const GRACE_MEMORY: Duration = times(WAKE_DEADLINE, 60);
 /// How old a priority may be when a gateway first sees it.
 pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
 /// For this long after a failover, while workers move, a priority of any age is accepted.

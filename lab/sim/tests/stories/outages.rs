@@ -78,15 +78,16 @@ fn a_later_read_that_waits_for_an_undecided_commit_keeps_no_other_lock() {
     }
 }
 
-/// The undecided commit only read `A`, so the last call waits for the writer and not for an intent.
+/// The undecided commit only read its key, so the last call waits for a writer and not for an intent.
 #[test]
 fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_other_lock() {
-    during_outage(&[Read(A)], |world, Outage { workers, .. }| {
-        world.call(workers[0], [Set(A)]);
+    let undecided = A.var.at(200);
+    during_outage(&[Read(undecided)], |world, Outage { workers, .. }| {
+        world.call(workers[0], [Set(undecided)]);
         world.run_for(ms(500));
-        let waiting = world.call(workers[0], [Append(ELSEWHERE), Read(A)]);
+        let waiting = world.call(workers[0], [Append(BESIDE_A), Read(undecided), Set(A)]);
         world.run_for(ms(3000));
-        assert!(ends_within(world, ms(100), workers[1], &[Append(ELSEWHERE)]));
+        assert!(ends_within(world, ms(100), workers[1], &[Append(BESIDE_A)]));
         assert!(the_call(world, waiting).end.is_none());
         Ok(())
     });

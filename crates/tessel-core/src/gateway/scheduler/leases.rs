@@ -138,7 +138,8 @@ impl Scheduler {
         for priority in priorities {
             let call = self.claims.get(&priority).and_then(|claimed| self.calls.get(claimed));
             let is_wanted = call.is_some_and(|Call { locks, .. }| {
-                let mut hosts = locks.contacted.iter();
+                // The host that asks is not down, however slow its link has just been.
+                let mut hosts = locks.contacted.iter().filter(|&&it| it != host);
                 locks.open_requests == 0 || hosts.all(|&it| transport.is_sound(it, now))
             });
             if !is_wanted {

@@ -3,8 +3,13 @@
 //! A lease needs no renewal. It lasts until its transaction commits or its gateway releases it, or
 //! until the failure detector suspects that gateway. In case a release was lost, the gateway is
 //! reminded of each lock that is kept for long.
+//!
+//! A suspicion may be wrong, since a full link can stand still for a moment. A transaction that needs
+//! its locks for longer than the gaps between such moments would never commit. So each time that it
+//! loses them to a suspicion, its next lease gets a longer **grace**, for which it outlasts one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Key, NodeId, Priority};
@@ -28,6 +33,8 @@ pub struct Lease {
     pub queued: Vec<Asker>,
     /// When the transaction last [yielded](super::batch_locks) its locks.
     yielded_at: Option<Time>,
+    /// Since when its gateway has been suspected, while it has had locks.
+    suspected_at: Option<Time>,
 }
 
 /// What a sweep has found.
@@ -42,6 +49,8 @@ pub struct Sweep {
 #[derive(Clone, Debug, Default)]
 pub struct Leases {
     leases: FxHashMap<Priority, Lease>,
+    /// The grace of each transaction that has lately lost locks to a suspicion, and when it did.
+    graces: FxHashMap<Priority, (Duration, Time)>,
     swept_at: Time,
 }
 
@@ -91,7 +100,7 @@ impl Leases {
     }
 
     /// All the leases of a suspected gateway expire together, so that it delays each queue once,
-    /// and not once for each of its transactions.
+    /// and not once for each of its transactions. Only a lease with a grace may last longer.
     pub fn sweep(&mut self, detector: &mut Detector, now: Time) -> Sweep {
         let mut sweep = Sweep::default();
         if now < self.next_timer() {
@@ -101,6 +110,7 @@ impl Leases {
         self.leases.retain(|_, lease| !lease.locks.is_empty() || !lease.queued.is_empty());
         let (mut suspects, pause) = (BTreeSet::new(), 2 * detector.timeout(now));
         for (&priority, lease) in &mut self.leases {
+            let suspected_at = lease.suspected_at.take();
             if lease.locks.is_empty() || now - lease.since < timing::MIN_TIMEOUT {
                 continue;
             }
@@ -108,13 +118,24 @@ impl Leases {
                 timing::back_off(lease.since, pause, lease.reminded_at.unwrap_or(lease.since));
             if detector.suspects(lease.gateway, lease.since, now) {
                 suspects.insert(lease.gateway);
+                lease.suspected_at = suspected_at.or(Some(now));
             } else if due <= now {
                 lease.reminded_at = Some(now);
                 sweep.reminders.entry(lease.gateway).or_default().push(priority);
             }
         }
-        let expired = self.leases.iter().filter(|(_, lease)| suspects.contains(&lease.gateway));
-        sweep.expired.extend(expired.map(|(&priority, _)| priority));
+        self.graces.retain(|_, &mut (_, at)| now - at < timing::GRACE_MEMORY);
+        for (&priority, lease) in self.leases.iter().filter(|it| suspects.contains(&it.1.gateway)) {
+            if let Some(since) = lease.suspected_at {
+                let grace = self.graces.get(&priority).map_or(Duration::ZERO, |&(grace, _)| grace);
+                if now - since < grace {
+                    continue;
+                }
+                let longer = (2 * grace).clamp(timing::FIRST_GRACE, timing::UNREACHABLE_AFTER);
+                self.graces.insert(priority, (longer, now));
+            }
+            sweep.expired.push(priority);
+        }
         sweep
     }
 

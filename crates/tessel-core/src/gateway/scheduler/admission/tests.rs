@@ -261,6 +261,23 @@ fn known_issue_a_light_session_does_not_wait_for_the_backlogs_of_other_nodes() {
 }
 
 #[test]
+fn a_host_that_asks_about_a_lock_is_not_taken_to_be_down() {
+    let (mut rig, mut detector, mut out) = (Rig::new(), Detector::default(), Vec::new());
+    rig.reply(A, RequestId::default(), Reply::Serving);
+    rig.read(LIGHT, Lock::Exclusive);
+    while rig.gateway.transport.is_sound(A, rig.now) {
+        rig.now = rig.now + 10 * MS;
+        rig.gateway.poll(&mut detector, rig.now);
+    }
+    let priority = Priority { drawn: Timestamp(rig.last), session: SessionId(LIGHT.0) };
+    rig.reply(A, RequestId::default(), Reply::Holding(vec![priority]));
+    rig.gateway.take_outgoing(rig.now, &mut out);
+    let leave = host::Request::Leave(priority);
+    let is_leave = |message| matches!(message, PeerMessage::ToHost(it) if it.request == leave);
+    assert!(!out.into_iter().any(|outgoing| is_leave(outgoing.message)));
+}
+
+#[test]
 fn enrolments_use_up_none_of_a_connections_bytes() {
     let (mut rig, adopted) = (Rig::new(), vec![VarId::root(A); limits::BATCH]);
     for _ in 0..40 {
