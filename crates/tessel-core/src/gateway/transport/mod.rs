@@ -325,8 +325,10 @@ impl Transport {
         let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
         let is_current = !is_denial && route.believes(term, now);
         // An unprompted message does not show that the leader gets this gateway's requests.
-        let is_prompted =
-            !matches!(reply, Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..));
+        let is_prompted = !matches!(
+            reply,
+            Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..) | Reply::Stuck
+        );
         let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
         if is_found && route.is_searching() {
             // If the fault was the network's, the other searches will now succeed too.
