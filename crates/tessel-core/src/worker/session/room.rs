@@ -26,7 +26,7 @@ const BYTES: usize = limits::CONNECTION_BYTES / 8 * 3;
 /// What a request may have to wait for. The requests that wait here leave in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
-    NoLocks,
+    Lockless,
     MoreLocks,
     FirstLocks,
 }
@@ -52,7 +52,7 @@ impl Need {
                     Class::FirstLocks
                 }
             }
-            _ => Class::NoLocks,
+            _ => Class::Lockless,
         };
         Some(Self { class, bytes: charged_bytes(request) })
     }
@@ -132,7 +132,7 @@ impl Room {
 
     fn change(&mut self, need: Need, change: impl Fn(Load) -> Load) {
         self.all = change(self.all);
-        if need.class != Class::NoLocks {
+        if need.class != Class::Lockless {
             self.locking = change(self.locking);
         }
     }
@@ -140,7 +140,7 @@ impl Room {
     /// Whether there is room for a request, if those for locks may use this many `quarters`.
     fn fits(&self, Lane { class, is_large }: Lane, quarters: usize) -> bool {
         self.all.has_room(4, is_large)
-            && (class == Class::NoLocks || self.locking.has_room(quarters, is_large))
+            && (class == Class::Lockless || self.locking.has_room(quarters, is_large))
     }
 }
 
@@ -160,6 +160,6 @@ fn a_lock_holder_finds_room_however_many_requests_wait_for_its_lock() {
         // One of them is granted its lock. It asks for another, and then commits.
         room.give_back(need(Class::MoreLocks));
         assert_eq!(room.next_ready(), None);
-        assert!(send(&mut room, Class::MoreLocks) && send(&mut room, Class::NoLocks));
+        assert!(send(&mut room, Class::MoreLocks) && send(&mut room, Class::Lockless));
     }
 }
