@@ -43,7 +43,9 @@ use self::coordinator::{Commit, Coordinator, Outcome};
 use self::ids::Caller;
 use self::parking::{Ending, Parking, Rerun};
 use self::reads::{Gathered, Reads};
+pub(crate) use self::scheduler::wants_lock;
 use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
+pub(crate) use self::sessions::charged_bytes;
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Purpose, Transport};
@@ -546,6 +548,12 @@ impl Gateway {
                 }
                 transport::Event::Unreachable(id, host) => {
                     self.reads.on_answer(id, Err(host), &mut self.transport)
+                }
+                transport::Event::Stuck(id, host) => {
+                    for (caller, priority) in self.reads.waiting_for(id) {
+                        self.scheduler.on_stuck(priority, host, &mut self.transport, now);
+                        self.scheduler.admission.on_stuck(caller);
+                    }
                 }
             }
             self.drain_reads(now);

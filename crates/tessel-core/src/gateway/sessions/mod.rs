@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Role, SessionId, TxId};
 
+pub(crate) use self::check::charged_bytes;
 use self::clock_limiter::ClockLimiter;
 use super::ids::{Caller, ParkId};
 use super::transport::Transport;
@@ -150,7 +151,7 @@ impl Sessions {
         state.last_heard = now;
         match verdict {
             Ok(bytes) => {
-                if bytes > check::SMALL_BYTES && !is_release {
+                if bytes > check::SMALL_BYTES && stays_open(&message.request) {
                     state.large.insert(message.id, bytes);
                     state.large_bytes += bytes;
                 }
@@ -225,4 +226,11 @@ impl Sessions {
     pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
         self.responses.drain(..)
     }
+}
+
+/// Whether a request is open until it is answered. No other is ever closed, and so no other would
+/// give its bytes back.
+fn stays_open(request: &Request) -> bool {
+    use Request::{Commit, Park, Query, Resolve};
+    matches!(request, Query { .. } | Commit { .. } | Resolve { .. } | Park(_))
 }

@@ -78,6 +78,8 @@ pub enum Event {
     /// gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
+    /// The fetch is waiting at this host for a transaction that has long been undecided.
+    Stuck(FetchId, HostId),
 }
 
 /// A gateway's message for a node, which may be its own.
@@ -323,8 +325,10 @@ impl Transport {
         let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
         let is_current = !is_denial && route.believes(term, now);
         // An unprompted message does not show that the leader gets this gateway's requests.
-        let is_prompted =
-            !matches!(reply, Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..));
+        let is_prompted = !matches!(
+            reply,
+            Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..) | Reply::Stuck
+        );
         let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
         if is_found && route.is_searching() {
             // If the fault was the network's, the other searches will now succeed too.
@@ -386,7 +390,13 @@ impl Transport {
             }
             Reply::Holding(priorities) => Event::Holding(host, priorities),
             Reply::Undecided(id, hosts) => Event::Undecided(id, hosts),
+            Reply::Stuck => match self.pending.get(&id) {
+                Some(&Pending { purpose: Purpose::Query(fetch), .. }) => Event::Stuck(fetch, host),
+                _ => return,
+            },
             Reply::NotLeader | Reply::Busy => return self.take_back(id, from, false, now),
+            // A probe has the id of a request that its link had no room for, and never a commit's.
+            Reply::Serving => return self.take_back(id, from, false, now),
             Reply::Unknown | Reply::Dropped => return self.take_back(id, from, true, now),
             // A watch ends with its leader, so one that an earlier leader set must be set again.
             Reply::Versions(_) if !is_current => return self.take_back(id, from, false, now),

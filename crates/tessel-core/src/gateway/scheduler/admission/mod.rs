@@ -241,6 +241,14 @@ impl Admission {
         self.record(caller, State::Started(started), Use::Stuck);
     }
 
+    /// Notes that a request is waiting for a transaction that has long been undecided. If its queue
+    /// has not moved either, a host is taken to be down, though this gateway may know of none.
+    pub fn on_stuck(&mut self, caller: Caller) {
+        if let Some(Entry { state, usage: Use::Stalled }) = self.entries.get(&caller) {
+            self.record(caller, state.clone(), Use::Stuck);
+        }
+    }
+
     /// Notes that a request has been answered or cancelled.
     pub fn on_closed(&mut self, caller: Caller, now: Time) {
         let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
@@ -344,6 +352,25 @@ impl Admission {
                 |host| is_commit && oldest_votes.get(&host).is_some_and(|&since| since <= at);
             self.uncount(&mut started, is_owed, now);
             self.record(caller, State::Started(started), usage);
+        }
+        self.uncount_large(2 * timeout, transport, now);
+    }
+
+    /// Stops counting the large commits that their hosts have voted on, once they have been out for
+    /// longer than `patience`. They wait only for other hosts, which may be down.
+    fn uncount_large(&mut self, patience: Duration, transport: &Transport, now: Time) {
+        let mut oldest_votes = None;
+        for entry in self.entries.values_mut() {
+            let State::Started(Started { at, large, .. }) = &mut entry.state else { continue };
+            let has_voted = |large: &mut Large| {
+                let votes = oldest_votes.get_or_insert_with(|| transport.oldest_votes());
+                votes.get(&large.host).is_none_or(|since| since > at)
+            };
+            if now - *at > patience
+                && let Some(Large { host, bytes }) = large.take_if(has_voted)
+            {
+                *self.large_bytes.entry(host).or_default() -= bytes;
+            }
         }
     }
 
