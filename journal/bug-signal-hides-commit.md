@@ -11,8 +11,8 @@ all.
 **Fix.** `tessel_ffi::Call` remembers how it ended. Python asks it after any exception, up to the
 moment that `atomically` returns.
 
-**Cost.** A `SystemExit` in a commit is now also an `InDoubt`, so `except Exception` catches it, as
-it does an interrupted commit.
+**Cost.** A `SystemExit` in a commit is now also an `InDoubt`, so `except InDoubt` catches it, as
+it does an interrupted commit. [`except Exception` does not](bug-swallowed-exit.md).
 
 **Test.** `test_a_signal_that_comes_with_the_reply_to_a_commit_leaves_a_doubt` in
 `python/tests/test_attempts.py`.

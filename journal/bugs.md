@@ -23,6 +23,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A forgotten `await` committed half a transfer](bug-forgotten-await.md).
 - [A coroutine that is stored out of sight and never awaited goes unnoticed](bug-stored-coroutine.md). **Open.**
 - [A signal raised a plain exception, though the commit had applied](bug-signal-hides-commit.md).
+- [A worker's loop swallowed the signal that should have stopped it](bug-swallowed-exit.md).
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).
 - [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._errors import Closed, Error, InDoubt, Misuse
+from ._errors import Closed, Error, InDoubt, Misuse, Stopped
 from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
@@ -166,9 +166,9 @@ def give_up(call: _native.Call, stop: BaseException) -> None:
     # A coroutine that is being closed may raise nothing else, and has no caller to tell.
     if id is None or isinstance(stop, GeneratorExit) or getattr(stop, "id", None) == id:
         return
-    # Each subclass of `InDoubt` is also one kind of interruption.
+    # Each subclass of `InDoubt` that has a second base is also that kind of interruption.
     kinds = (kind for kind in InDoubt.__subclasses__() if isinstance(stop, kind.__bases__[1:]))
-    doubt = next(kinds, InDoubt)(id)
+    doubt = next(kinds, InDoubt if isinstance(stop, Exception) else Stopped)(id)
     if isinstance(doubt, SystemExit) and isinstance(stop, SystemExit):
         doubt.code = stop.code
     raise doubt from stop

@@ -63,12 +63,23 @@ class InDoubt(Exception):
         return f"the transaction may or may not have committed; resolve {self.id} to find out"
 
 
-class Interrupted(InDoubt, KeyboardInterrupt):
+class Interruption(type):
+    """Makes a kind of `InDoubt` that `except Exception` lets pass, so it still stops a loop."""
+
+    def mro(cls) -> list[type]:
+        return [base for base in super().mro() if base is not Exception]
+
+
+class Interrupted(InDoubt, KeyboardInterrupt, metaclass=Interruption):
     """Ctrl-C came while a commit was on the way. A handler for either base catches it."""
 
 
-class Exited(InDoubt, SystemExit):
+class Exited(InDoubt, SystemExit, metaclass=Interruption):
     """A signal's handler called `sys.exit` while a commit was on the way, or an action did."""
+
+
+class Stopped(InDoubt, metaclass=Interruption):
+    """Something else that is not an `Exception` cut a commit short. It is the `__cause__`."""
 
 
 class Forgotten(Exception):

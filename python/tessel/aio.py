@@ -30,7 +30,7 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
-from ._errors import InDoubt
+from ._errors import InDoubt, Interruption
 from ._forgotten import on_dropped_coroutine, other_tasks, reachable
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
@@ -47,7 +47,7 @@ Later = Coroutine[Any, Any, T]
 Branch = Callable[["Tx"], Awaitable[T] | T]
 
 
-class Cancelled(InDoubt, asyncio.CancelledError):
+class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
     """The task was cancelled while a commit was on the way. A handler for either catches it."""
 
 

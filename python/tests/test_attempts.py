@@ -105,6 +105,26 @@ def test_a_signal_that_comes_with_the_reply_to_a_commit_leaves_a_doubt(t, stop, 
     assert t.resolve(raised.value.id) and t.atomically(paid.get) == 1
 
 
+class Shutdown(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("stop", [KeyboardInterrupt, SystemExit, asyncio.CancelledError, Shutdown])
+def test_a_doubt_stops_a_loop_that_its_interruption_would_have_stopped(t, stop):
+    def interrupt():
+        raise stop
+
+    def nested():
+        t.atomically(lambda tx: tx.after_commit(interrupt))
+
+    for action in (interrupt, nested):
+        with pytest.raises(tessel.InDoubt):
+            try:
+                t.atomically(lambda tx, action=action: tx.after_commit(action))
+            except Exception:
+                pytest.fail("a worker's loop would have gone on")
+
+
 def test_an_exit_from_an_action_leaves_a_doubt_and_keeps_its_code(t):
     done = []
 
