@@ -12,8 +12,7 @@ from a failed branch, even one whose writes were kept.
 refused has been undone.
 
 **Cost.** Such bodies now end in `Misuse`. The ABI has one more request. A thread that first uses a
-`tx` after the body has returned is refused too late to stop the commit, so a body must still wait
-for its threads.
+`tx` after the body has returned is [refused too late](bug-late-thread.md) to stop the commit.
 
 **Test.** "an operation that is refused on another thread fails the attempt" in
 `clients/conformance/cases/attempts.yaml`,

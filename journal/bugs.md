@@ -25,6 +25,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A signal raised a plain exception, though the commit had applied](bug-signal-hides-commit.md).
 - [A worker's loop swallowed the signal that should have stopped it](bug-swallowed-exit.md).
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
+- [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
+- [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md). **Open.**
+- [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).
 - [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).
 - [Java and Node.js crashed once the thread that loaded the library had ended](bug-first-thread-exit.md).

@@ -36,6 +36,7 @@ from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
 from ._scope import Scope, Scopes
+from ._timeouts import show_doubts
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -242,7 +243,7 @@ class Tessel(Client):
         """See `tessel.Tessel.atomically`. Actions for after the commit may be async too.
 
         If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
-        `asyncio.wait_for` hides that, so prefer `timeout=`.
+        `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
         call = self._call(body, timeout)
         try:
@@ -359,6 +360,7 @@ def _count_dropped(coroutine: Any, is_collected: bool) -> None:
 
 
 on_dropped_coroutine(_count_dropped)
+show_doubts()
 
 
 def __getattr__(name: str) -> Any:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -151,3 +152,76 @@ async def test_cancelling_an_action_leaves_a_doubt_and_runs_the_others(t, cluste
         await t.atomically(pay)
     assert isinstance(raised.value, tessel.InDoubt)
     assert (await t.resolve(raised.value.id), done) == (True, ["next"])
+
+
+async def hanging_after_commit(t):
+    """A task whose call has committed, and ends only when it is cancelled."""
+    committed = asyncio.Event()
+
+    def body(tx):
+        tx.after_commit(committed.set)
+        tx.after_commit(asyncio.Event().wait)
+
+    task = asyncio.create_task(t.atomically(body))
+    await committed.wait()
+    return task
+
+
+async def within_timeout(work, seconds):
+    async with asyncio.timeout(seconds):
+        await work
+
+
+async def wait_for_indirectly(work, seconds):
+    async def finish():
+        await work
+
+    task = asyncio.create_task(finish())
+    await asyncio.sleep(0)
+    await asyncio.wait_for(task, seconds)
+
+
+LIMITS = [asyncio.wait_for, wait_for_indirectly, *[within_timeout] * hasattr(asyncio, "timeout")]
+
+
+@pytest.mark.parametrize("limit", LIMITS)
+@asynchronous
+async def test_an_asyncio_timeout_does_not_hide_a_doubt(t, limit, cluster):
+    with pytest.raises(tessel.InDoubt) as raised:
+        await limit(await hanging_after_commit(t), 0.01)
+    assert type(raised.value) is tessel.InDoubt and await t.resolve(raised.value.id)
+
+    empty = await t.counter(0)
+    with pytest.raises(asyncio.TimeoutError):
+        await limit(t.atomically(empty.take), 0.01)
+
+    # A cancellation from outside stays one.
+    waiter = asyncio.create_task(limit(await hanging_after_commit(t), PATIENCE))
+    for _ in range(3):
+        await asyncio.sleep(0)
+    waiter.cancel()
+    await asyncio.wait([waiter])
+    assert waiter.cancelled()
+
+
+@pytest.mark.xfail(strict=True, raises=asyncio.TimeoutError)
+@asynchronous
+async def test_known_issue_a_cancelled_gather_does_not_hide_a_doubt(t, cluster):
+    call = await hanging_after_commit(t)
+    with pytest.raises(tessel.InDoubt):
+        await asyncio.wait_for(asyncio.gather(asyncio.Future(), call), 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
+    source, target, returned = t.counter(5), t.counter(0), threading.Event()
+
+    def move(tx):
+        pool.submit(lambda: returned.wait() and source.take(tx, 5))
+        target.add(tx, 5)
+
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
+        try:
+            t.atomically(move)
+        finally:
+            returned.set()
