@@ -10,7 +10,9 @@ import gc
 import warnings
 from collections.abc import Callable, Iterator
 from contextvars import Context
-from types import FunctionType, ModuleType
+from itertools import chain, compress, repeat
+from operator import is_
+from types import CoroutineType, FunctionType, ModuleType
 from typing import Any
 
 #: How many objects a search looks at, so that its cost does not grow with the program's data.
@@ -35,6 +37,30 @@ def reachable(*roots: object) -> Iterator[Any]:
 
 def _captured(function: Any) -> list[object]:
     return [function.__closure__, function.__defaults__, function.__kwdefaults__]
+
+
+def recent_coroutines() -> list[Any]:
+    """The coroutines among the few thousand objects that the garbage collector has not yet aged."""
+    if not (gc.isenabled() and gc.get_threshold()[0]):
+        return []  # Nothing ages, so this would search the whole heap.
+    return _coroutines_in(0) + _coroutines_in(1)
+
+
+def _coroutines_in(generation: int) -> list[Any]:
+    # A thread that is building a tuple fails if a list refers to that. So the list is filled,
+    # searched and cleared by built-in iterators in one call, during which no other thread runs.
+    objects: list[Any] = []
+    fill = map(objects.extend, map(gc.get_objects, [generation]))
+    search = compress(objects, map(is_, map(type, objects), repeat(CoroutineType)))
+    return list(filter(None, chain(fill, search, map(list.clear, [objects]))))
+
+
+def arguments(coroutine: Any) -> Iterator[Any]:
+    """What an unstarted coroutine was called with, including its `*args` and `**kwargs`."""
+    frame = coroutine.cr_frame  # Another thread may have run it to its end.
+    for it in list(frame.f_locals.values()) if frame else ():
+        more = it if type(it) is tuple else list(it.values()) if type(it) is dict else ()
+        yield from (it, *more[:_SEARCH_LIMIT])
 
 
 def other_tasks() -> Iterator[tuple[Any, Context]]:

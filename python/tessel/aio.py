@@ -31,7 +31,7 @@ from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
 from ._errors import InDoubt, Interruption
-from ._forgotten import on_dropped_coroutine, other_tasks, reachable
+from ._forgotten import arguments, on_dropped_coroutine, other_tasks, reachable, recent_coroutines
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
@@ -321,12 +321,7 @@ async def _run(
         result = await _settle(body(lent, *args, **kwargs))
         del lent
         if leaked() is not None:
-            for kept in reachable(result, body, args, kwargs):
-                if _is_unstarted(kept) and _is_helper(kept) and _has(kept, tx):
-                    tx._scopes.start(f"`{kept.__qualname__}`")
-            for coroutine, context in other_tasks():
-                if context.get(running) is tx and _is_helper(coroutine) and _has(coroutine, tx):
-                    tx._scopes.start(f"`{coroutine.__qualname__}`", context)
+            _count_kept(tx, result, body, args, kwargs)
         tx._scopes.require_finished()
         return result, None
     except Exception as error:
@@ -334,6 +329,22 @@ async def _run(
     finally:
         tx._ended = True
         running.reset(token)
+
+
+def _count_kept(tx: Tx, *roots: object) -> None:
+    """Counts each task and unstarted coroutine that still has `tx` as an unfinished operation."""
+    kept = [it for it in reachable(*roots) if _is_unstarted(it) and _has(it, tx)]
+    # There is no telling which branch a recent coroutine is from. It may also be another body's,
+    # and share an object with this one, so only its own arguments count.
+    if not tx._scopes.has_abandoned:
+        for it in filter(_is_unstarted, recent_coroutines()):
+            if any(_is_twin(argument, tx) for argument in arguments(it)):
+                kept.append(it)
+    for coroutine in filter(_is_helper, kept):
+        tx._scopes.start(f"`{coroutine.__qualname__}`")
+    for coroutine, context in other_tasks():
+        if context.get(running) is tx and _is_helper(coroutine) and _has(coroutine, tx):
+            tx._scopes.start(f"`{coroutine.__qualname__}`", context)
 
 
 def _is_unstarted(it: object) -> bool:
@@ -346,7 +357,11 @@ def _is_helper(coroutine: Any) -> bool:
 
 
 def _has(coroutine: Any, tx: Tx) -> bool:
-    return any(type(it) is Tx and it._native is tx._native for it in reachable(coroutine))
+    return any(_is_twin(it, tx) for it in reachable(coroutine))
+
+
+def _is_twin(it: object, tx: Tx) -> bool:
+    return type(it) is Tx and it._native is tx._native
 
 
 def _count_dropped(coroutine: Any, is_collected: bool) -> None:

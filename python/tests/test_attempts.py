@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 import sys
 import threading
@@ -10,10 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import PATIENCE
 from test_aio import asynchronous
-from test_mistakes import take_later
+from test_mistakes import Picker, decorated, take_later
 
 import tessel
-from tessel import _blocking
+from tessel import _blocking, _forgotten
 
 USES = {
     "write": lambda tx, counter: counter.add(tx),
@@ -68,13 +69,46 @@ async def test_a_branch_that_awaits_a_read_from_outside_it_does_not_hang(t, time
 FORGOTTEN = []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def keep_in_a_cycle(coroutine):
+    cycle = [coroutine]
+    cycle.append(cycle)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("keep", [lambda it: FORGOTTEN.append(it), keep_in_a_cycle])
+@pytest.mark.parametrize("helper", [take_later, decorated])
 @asynchronous
-async def test_known_issue_a_forgotten_coroutine_in_a_global_applies_nothing(t, cluster):
+async def test_a_forgotten_coroutine_out_of_sight_applies_nothing(t, keep, helper, cluster):
     source, target = await t.counter(10), await t.counter(0)
 
     def move(tx):
-        FORGOTTEN.append(take_later(tx, source))
+        gc.collect()  # The next collection is then far off.
+        keep(helper(tx, source))
+        target.add(tx, 10)
+
+    with pytest.raises(tessel.Misuse, match="await each"):
+        try:
+            await t.atomically(move)
+        finally:
+            FORGOTTEN.clear()
+            gc.collect()
+
+
+def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
+    with ThreadPoolExecutor() as pool:
+        building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
+        while not building.done():
+            _forgotten.recent_coroutines()
+        building.result()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_forgotten_method_in_a_global_applies_nothing(t, cluster):
+    source, target = await t.counter(10), await t.counter(0)
+
+    def move(tx):
+        FORGOTTEN.append(Picker(tx).take(source))
         target.add(tx, 10)
 
     with pytest.raises(tessel.Misuse):
