@@ -8,12 +8,13 @@ before either write was made. A plain write could be lost in the same gap.
 
 **Fix.** TypeScript reads only to fetch the value. It then rereads, changes and writes without
 yielding, by the new request `var.reread`. Go holds a lock for each variable across `Modify`, and
-`Write` takes it too. A change that would wait for such a lock could deadlock, so it fails the
+`Write` takes it too. A change that would wait for a `Modify` could deadlock, so it fails the
 attempt. A compare-and-set below the ABI was rejected, because it would run a change twice in one
 attempt.
 
 **Cost.** TypeScript decodes the value twice, and each Go write takes a lock. Neither was measured.
-A Go change that writes a variable that is being modified is now `ErrMisuse`.
+A Go change that writes a variable that is being modified is now `ErrMisuse`. One that waits for
+another goroutine to write its variable waits until the call's context ends.
 
 **Test.** "changes to one variable that run together are all applied" in
 `clients/conformance/cases/attempts.yaml`, and a test of a concurrent write in each of the two

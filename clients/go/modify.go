@@ -5,22 +5,50 @@ import (
 	"sync"
 )
 
-// alone runs write while no other goroutine of the attempt writes v.
-func (tx *Tx) alone(v Handle, write func() error) error {
-	if tx == nil || tx.attempt == nil || v.ref == nil {
-		return write() // It reports the mistake.
+// A variableLock orders one attempt's writes to one variable. It is never held during a change.
+type variableLock struct {
+	sync.Mutex
+	modifying chan struct{} // Closed when the running Modify ends. It is nil if none is running.
+}
+
+// lock waits until no Modify of v is running, and returns v's lock, held.
+func (tx *Tx) lock(v Handle) (*variableLock, error) {
+	lock := new(variableLock)
+	// If either is missing, the operation itself reports the mistake.
+	if tx != nil && tx.attempt != nil && v.ref != nil {
+		entry, _ := tx.locks.LoadOrStore(v.ref.packed, lock)
+		lock = entry.(*variableLock)
 	}
-	entry, _ := tx.locks.LoadOrStore(v.ref.packed, new(sync.Mutex))
-	lock := entry.(*sync.Mutex)
-	if !lock.TryLock() {
-		// A goroutine that has a lock must not wait for one, which may be its own.
-		if isInChange() {
-			return tx.do(nil, "refuse", "the change of a Modify wrote a variable that was being modified")
-		}
+	for {
 		lock.Lock()
+		modifying := lock.modifying
+		if modifying == nil {
+			return lock, nil
+		}
+		lock.Unlock()
+		// A change must not wait for a Modify, which may be its own.
+		if isInChange() {
+			return nil, tx.do(nil, "refuse", "the change of a Modify wrote a variable that was being modified")
+		}
+		select {
+		case <-modifying:
+		case <-tx.ctx.Done():
+			return nil, tx.ctx.Err() // No attempt commits once its context has ended.
+		}
 	}
-	defer lock.Unlock()
-	return write()
+}
+
+// beginModify releases the lock, but keeps other writers waiting until endModify.
+func (l *variableLock) beginModify() {
+	defer l.Unlock()
+	l.modifying = make(chan struct{})
+}
+
+func (l *variableLock) endModify() {
+	l.Lock()
+	defer l.Unlock()
+	close(l.modifying)
+	l.modifying = nil
 }
 
 // runChange marks the stack of a goroutine that is in the change of a Modify.
