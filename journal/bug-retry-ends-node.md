@@ -10,8 +10,8 @@ of the second helper is the program's own, and had no handler yet.
 and for no others (`unwinding.ts`). To leave dropped operations unsettled was not enough: the second
 helper may be the one that retries, and its `finally` blocks would never run.
 
-**Cost.** The package wraps `process.emit`. With `--unhandled-rejections=strict`, Node.js raises
-before it emits, so such a body must still use `Promise.all`.
+**Cost.** The package wraps `process.emit`. With `--unhandled-rejections=strict`, Node.js first
+reports the same error as an uncaught exception, so that event is hidden too.
 
 **Test.** "a helper that is stopped before it is awaited does not end the process" in
 `clients/typescript/test/client.test.ts`.

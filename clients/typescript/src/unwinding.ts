@@ -7,6 +7,8 @@
 
 import { Retry } from "./errors.js";
 
+const UNCAUGHT = ["uncaughtException", "uncaughtExceptionMonitor"];
+
 const unwinding = new WeakSet<object>();
 const hidden = new WeakSet<object>();
 
@@ -15,12 +17,20 @@ export function noteUnwinding(error: unknown): void {
   if (error instanceof Error) unwinding.add(error);
 }
 
+function isUnwinding(error: any): boolean {
+  return error instanceof Retry || unwinding.has(error);
+}
+
 const emit: (...args: any[]) => unknown = process.emit;
 
 process.emit = function (this: unknown, ...args: any[]) {
-  const [event, first, promise] = args;
-  if (event === "unhandledRejection" && (first instanceof Retry || unwinding.has(first))) {
-    hidden.add(promise);
+  const [event, first, second] = args;
+  if (event === "unhandledRejection" && isUnwinding(first)) {
+    hidden.add(second);
+    return true;
+  }
+  // With `--unhandled-rejections=strict`, Node.js first raises it as an uncaught exception.
+  if (UNCAUGHT.includes(event) && second === "unhandledRejection" && isUnwinding(first)) {
     return true;
   }
   return (event === "rejectionHandled" && hidden.has(first)) || emit.apply(this, args);
