@@ -7,7 +7,7 @@
 fail while it formatted the error, and the call then never ended.
 
 **Fix.** Every client logs whatever an action raises, runs the other actions, and returns the
-result.
+result. That holds even if the error throws when it is printed.
 
 **Cost.** A panic in an action no longer stops the program, so an assertion there does not fail a
 test.

@@ -14,7 +14,8 @@ to abandon it fails the attempt (`worker/branch.rs`). A joined read of what the 
 written still works.
 
 A map's listing takes several rounds, so in any language it could miss an entry that a joined future
-renamed meanwhile. It now reads again if the attempt has written since it began.
+renamed meanwhile. It now reads again if the attempt has written since it began. Two joined
+calls of `register` could both find a name free, so the second now fails the attempt.
 
 **Cost.** Each use of an attempt takes one more uncontended lock, and notes which of its own changes
 it looked at. This was not measured. Tasks that each abandon branches on different threads may be

@@ -29,6 +29,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md). **Open.**
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).
+- [An action outlived its abandoned branch, or was dropped from one that stood](bug-action-in-wrong-branch.md).
 - [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).
 - [Java and Node.js crashed once the thread that loaded the library had ended](bug-first-thread-exit.md).
 - [Java's calls hung while every carrier of virtual threads was taken](bug-busy-carriers.md).

@@ -9,6 +9,7 @@ import (
 	"math"
 	"reflect"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 )
@@ -270,4 +271,58 @@ func TestAnOperationThatIsRefusedAfterItsBranchFailedCannotCommit(t *testing.T) 
 		return nil
 	}), ErrMisuse)
 	expectUnchanged(t, c, counter)
+}
+
+func TestAChangeThatWaitsForAWriteOfItsVariableEndsWithItsContext(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	expectError(t, c.Atomically(ctx, func(tx *Tx) error {
+		v, written := must(NewVar(tx, 0)), make(chan error)
+		_ = counter.Add(tx, 1)
+		_ = v.Modify(tx, func(n int) int {
+			go func() { written <- v.Write(tx, 10) }()
+			cancel()
+			<-written
+			return n + 1
+		})
+		return nil
+	}), context.Canceled)
+	expectUnchanged(t, c, counter)
+}
+
+func TestChangesMayWriteAVariableThatNoOneModifies(t *testing.T) {
+	c := connect(t)
+	err := c.Atomically(t.Context(), func(tx *Tx) error {
+		shared := must(NewVar(tx, 0))
+		var group sync.WaitGroup
+		for range 20 {
+			own := must(NewVar(tx, 0))
+			group.Go(func() {
+				for range 100 {
+					_ = own.Modify(tx, func(n int) int { _ = shared.Write(tx, n); return n + 1 })
+				}
+			})
+		}
+		group.Wait()
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnActionThatIsLeftWithTheWrongBranchsTxCannotCommit(t *testing.T) {
+	c := connect(t)
+	succeed := func(*Tx) error { return nil }
+	expectError(t, c.Atomically(t.Context(), func(outer *Tx) error {
+		return outer.OrElse(func(tx *Tx) error { outer.AfterCommit(func() {}); return tx.Retry() }, succeed)
+	}), ErrMisuse)
+	expectError(t, c.Atomically(t.Context(), func(outer *Tx) error {
+		var ended *Tx
+		err := outer.OrElse(func(tx *Tx) error { ended = tx; return nil }, succeed)
+		ended.AfterCommit(func() {})
+		return err
+	}), ErrMisuse)
 }

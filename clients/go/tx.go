@@ -32,7 +32,7 @@ type attempt struct {
 	number int
 	reason string
 	ended  atomic.Bool
-	locks  sync.Map // From a variable's packed handle to the *sync.Mutex that orders its writes.
+	locks  sync.Map // From a variable's packed handle to its *variableLock.
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.
@@ -102,7 +102,10 @@ func (tx *Tx) Check(condition bool) error {
 // AfterCommit has action run once, after the commit and before Atomically returns. Like a write, it
 // is dropped with an attempt or branch that is abandoned. It does not run if the call ends in doubt.
 // If it panics, that is only logged.
-func (tx *Tx) AfterCommit(action func()) { tx.actions.add(action) }
+func (tx *Tx) AfterCommit(action func()) {
+	_ = tx.do(nil, "admit") // If this is the wrong branch's tx, the attempt fails.
+	tx.actions.add(action)
+}
 
 // OrElse runs first, and if that retries, undoes its writes and runs the next, and so on. If all
 // retry, a change to what any of them read wakes the transaction. A branch must use its own tx.

@@ -65,8 +65,17 @@ async function runActions(actions: (() => unknown)[]): Promise<void> {
     try {
       await action();
     } catch (error) {
-      const message = `an action failed after its transaction committed: ${inspect(error)}`;
+      const message = `an action failed after its transaction committed: ${describe(error)}`;
       process.emitWarning(message, "Tessel");
     }
+  }
+}
+
+/** An error's own code may throw when it is printed. */
+function describe(error: unknown): string {
+  try {
+    return inspect(error);
+  } catch {
+    return "its error cannot be printed";
   }
 }

@@ -91,6 +91,7 @@ export class Tx {
    * applied.
    */
   afterCommit(action: () => unknown): void {
+    this.scope.now("admit");
     this.scope.actions.push(action);
   }
 

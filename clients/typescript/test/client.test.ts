@@ -90,8 +90,8 @@ test("modify sees a write that is made while it waits, and runs its change once"
 });
 
 /** Runs a module in a process of its own, and returns what it printed. */
-function run(program: string): string {
-  const words = ["--input-type=module", "-e", program];
+function run(program: string, ...options: string[]): string {
+  const words = [...options, "--input-type=module", "-e", program];
   return execFileSync(process.execPath, words, { stdio: "pipe" }).toString();
 }
 
@@ -113,8 +113,36 @@ test("a helper that is stopped before it is awaited does not end the process", (
       };
       console.log(await t.atomically((tx) => tx.orElse(both, () => "waits")));
     }`;
-  assert.equal(run(program), "waits\nwaits\nwaits\n");
-  assert.throws(() => run(`${connecting} Promise.reject(new Error("its own"))`), /its own/);
+  const own = `${connecting} Promise.reject(new Error("its own"))`;
+  for (const mode of ["--unhandled-rejections=throw", "--unhandled-rejections=strict"]) {
+    assert.equal(run(program, mode), "waits\nwaits\nwaits\n");
+    assert.throws(() => run(own, mode), /its own/);
+  }
+});
+
+test("an action that is left with the wrong branch's tx fails the attempt", async () => {
+  const outer = tessel.atomically((tx) =>
+    tx.orElse(
+      (branch) => (tx.afterCommit(() => {}), branch.retry()),
+      () => {},
+    ),
+  );
+  await assert.rejects(outer, { code: "Misuse" });
+  const ended = tessel.atomically(async (tx) => {
+    const branch = await tx.orElse(
+      (branch) => branch,
+      (branch) => branch,
+    );
+    branch.afterCommit(() => {});
+  });
+  await assert.rejects(ended, { code: "Misuse" });
+});
+
+test("an action's error that cannot be printed does not fail the call", () => {
+  const program = `${connecting}
+    const error = { [Symbol.for("nodejs.util.inspect.custom")]: () => null.text };
+    console.log(await t.atomically((tx) => (tx.afterCommit(() => Promise.reject(error)), "done")));`;
+  assert.equal(run(program), "done\n");
 });
 
 test("the process outlives the thread that loaded the library", () => {

@@ -184,7 +184,10 @@ impl Tx {
     /// # Ok(()) }
     /// ```
     pub fn after_commit(&self, action: impl FnOnce() + Send + 'static) {
-        self.notes.lock().actions.push(Box::new(action));
+        self.core.alone(|| {
+            self.core.note_action();
+            self.notes.lock().actions.push(Box::new(action));
+        });
     }
 
     /// Reads many variables, or many counters, in one round, whichever hosts they are on.

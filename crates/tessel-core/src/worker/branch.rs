@@ -44,6 +44,7 @@ struct Pause {
     looks: u64,
     retried: bool,
     retries: u64,
+    actions: u64,
     next_operation: OperationId,
     /// Whether a task that the branch may have started was running.
     has_task: bool,
@@ -59,6 +60,7 @@ impl Branch {
             looks: changes.looks(),
             retried: retried(state),
             retries: state.retries,
+            actions: state.actions,
             next_operation: state.operations.next_id(),
             has_task: self.has_task(state),
         });
@@ -79,6 +81,9 @@ impl Branch {
         if changes.mutations() != then.mutations {
             let wrote_nothing = self.start == Some(then.savepoint) && !then.has_task;
             self.start = wrote_nothing.then_some(changes.savepoint());
+        }
+        if then.has_task && state.actions != then.actions {
+            self.start = None;
         }
         if !retried(state) {
             self.outer_retry = false;

@@ -48,6 +48,8 @@ pub(super) struct State {
     pub noted: Option<Stop>,
     /// How many times the body has retried, in all its branches.
     pub retries: u64,
+    /// How many actions it has left for after the commit, in all its branches.
+    pub actions: u64,
     /// The thread that last did something that matters to a branch, and how often that has been
     /// another thread than the time before.
     thread: ThreadId,
@@ -92,9 +94,10 @@ impl State {
         self.thread_changes += u64::from(last != self.thread);
     }
 
-    /// A count of all that matters to a branch: writes, looks at them, and retries.
+    /// A count of all that matters to a branch: writes, looks at them, retries and actions.
     fn activity(&self) -> u64 {
-        self.attempt.changes.mutations() + self.attempt.changes.looks() + self.retries
+        let changes = &self.attempt.changes;
+        changes.mutations() + changes.looks() + self.retries + self.actions
     }
 }
 
@@ -135,6 +138,14 @@ impl Tx {
             Ok(())
         });
         error.into()
+    }
+
+    /// Records that the body has left an action, which a branch must undo as it does a write.
+    pub fn note_action(&self) {
+        _ = self.with(|state| {
+            state.actions += 1;
+            Ok(())
+        });
     }
 
     /// Runs `steps` while no other thread can use the attempt, so that they count as one step.
@@ -273,6 +284,7 @@ impl Tx {
             locks,
             noted: None,
             retries: 0,
+            actions: 0,
             thread: thread::current().id(),
             thread_changes: 0,
             operations: Operations::default(),

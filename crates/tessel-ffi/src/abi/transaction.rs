@@ -114,6 +114,7 @@ impl Transaction {
                 self.body()?.branches.push((scope, Branch::open(&tx)));
                 Step::Done(scope.into())
             }
+            "admit" => Step::Done(Dynamic::Nil),
             "retry" => Step::Done(tx.retry()?),
             "is_over" => Step::Done(process::delay(args.number()?).is_over(&tx).into()),
             "new" => {
@@ -227,7 +228,7 @@ impl Transaction {
 
 /// Whether a request with this verb may have to wait. Any other is always answered at once.
 pub fn may_wait(verb: &str) -> bool {
-    !(["branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
+    !(["admit", "branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
         || operations::NEVER_WAIT.contains(&verb))
 }
 

@@ -139,3 +139,55 @@ async fn abandoning_a_branch_never_clears_the_retry_of_a_joined_future() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_task_of_an_abandoned_branch_leaves_no_action() {
+    let (tessel, _folder) = alone().await;
+    let var = tessel.var(0).await.unwrap();
+    let branch = async |tx: &Tx| {
+        let lent = tx.on(tx.home());
+        tokio::spawn(async move { lent.after_commit(|| ()) }).await?;
+        tx.retry::<()>()
+    };
+    is_refused(&tessel, &var, async |tx| tx.optional(branch).await.map(drop)).await;
+}
+
+#[tokio::test]
+async fn abandoning_a_branch_never_drops_the_action_of_another_thread() {
+    let (tessel, _folder) = alone().await;
+    let var = tessel.var(0).await.unwrap();
+    is_refused(&tessel, &var, async |outer| {
+        let branch = async |tx: &Tx| {
+            thread::scope(|threads| threads.spawn(|| outer.after_commit(|| ())).join().unwrap());
+            tx.retry::<()>()
+        };
+        outer.optional(branch).await.map(drop)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_joined_registrations_of_one_name_never_both_succeed() {
+    let (tessel, _folder) = alone().await;
+    let (first, second) = (tessel.var(0u8).await.unwrap(), tessel.var(0u8).await.unwrap());
+    // An attempt's 1,024th read yields. These counts put it at each step of a registration.
+    for reads in 1010..1030 {
+        let name = format!("after {reads} reads");
+        let body = async |tx: &Tx| {
+            _ = tx.lookup::<TVar<u8>>(&name).await;
+            for _ in 0..reads {
+                first.read(tx).await?;
+            }
+            let both = tokio::join!(tx.register(&name, &first), tx.register(&name, &second));
+            Ok((both.0.is_ok(), both.1.is_ok()))
+        };
+        match tessel.atomically(body).await {
+            Ok((is_first, is_second)) => {
+                assert_ne!(is_first, is_second, "{name}");
+                let holder: TVar<u8> = tessel.lookup(&name).await.unwrap();
+                assert_eq!(holder == first, is_first, "{name}");
+            }
+            Err(error) => assert!(matches!(error, Error::Misuse(_)), "{error}"),
+        }
+    }
+}

@@ -74,7 +74,7 @@ final class Attempt {
   }
 
   void afterCommit(Runnable action) {
-    refuseOtherThreads();
+    ask(Object.class, "admit");
     actions.add(action);
   }
 
@@ -87,9 +87,17 @@ final class Attempt {
       try {
         action.run();
       } catch (Throwable e) {
-        System.getLogger("tessel")
-            .log(System.Logger.Level.ERROR, "an action failed after its transaction committed", e);
+        report(e);
       }
+    }
+  }
+
+  private static void report(Throwable failure) {
+    try {
+      String message = "an action failed after its transaction committed";
+      System.getLogger("tessel").log(System.Logger.Level.ERROR, message, failure);
+    } catch (Throwable unprintable) {
+      // The failure's own code, or the logger's, has thrown. The call must succeed even so.
     }
   }
 

@@ -181,6 +181,25 @@ class TesselTest {
   }
 
   @Test
+  void anActionThatLeavesAnotherDoesNotFailTheCall() {
+    tessel.run(tx -> tx.afterCommit(() -> tx.afterCommit(() -> {})));
+  }
+
+  @Test
+  void anActionsErrorThatCannotBePrintedDoesNotFailTheCall() {
+    Runnable action =
+        () -> {
+          throw new Error() {
+            @Override
+            public String toString() {
+              throw new StackOverflowError();
+            }
+          };
+        };
+    tessel.run(tx -> tx.afterCommit(action));
+  }
+
+  @Test
   void aTxBelongsToItsThread() {
     Throwable[] failure = {null};
     Body<Throwable, RuntimeException> swallow =
