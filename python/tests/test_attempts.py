@@ -2,17 +2,19 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import PATIENCE
 from test_aio import asynchronous
-from test_mistakes import take_later
+from test_mistakes import Picker, decorated, take_later
 
 import tessel
-from tessel import _blocking
+from tessel import _blocking, _forgotten
 
 USES = {
     "write": lambda tx, counter: counter.add(tx),
@@ -67,13 +69,46 @@ async def test_a_branch_that_awaits_a_read_from_outside_it_does_not_hang(t, time
 FORGOTTEN = []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def keep_in_a_cycle(coroutine):
+    cycle = [coroutine]
+    cycle.append(cycle)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("keep", [lambda it: FORGOTTEN.append(it), keep_in_a_cycle])
+@pytest.mark.parametrize("helper", [take_later, decorated])
 @asynchronous
-async def test_known_issue_a_forgotten_coroutine_in_a_global_applies_nothing(t, cluster):
+async def test_a_forgotten_coroutine_out_of_sight_applies_nothing(t, keep, helper, cluster):
     source, target = await t.counter(10), await t.counter(0)
 
     def move(tx):
-        FORGOTTEN.append(take_later(tx, source))
+        gc.collect()  # The next collection is then far off.
+        keep(helper(tx, source))
+        target.add(tx, 10)
+
+    with pytest.raises(tessel.Misuse, match="await each"):
+        try:
+            await t.atomically(move)
+        finally:
+            FORGOTTEN.clear()
+            gc.collect()
+
+
+def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
+    with ThreadPoolExecutor() as pool:
+        building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
+        while not building.done():
+            _forgotten.recent_coroutines()
+        building.result()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_forgotten_method_in_a_global_applies_nothing(t, cluster):
+    source, target = await t.counter(10), await t.counter(0)
+
+    def move(tx):
+        FORGOTTEN.append(Picker(tx).take(source))
         target.add(tx, 10)
 
     with pytest.raises(tessel.Misuse):
@@ -105,6 +140,26 @@ def test_a_signal_that_comes_with_the_reply_to_a_commit_leaves_a_doubt(t, stop, 
     assert t.resolve(raised.value.id) and t.atomically(paid.get) == 1
 
 
+class Shutdown(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("stop", [KeyboardInterrupt, SystemExit, asyncio.CancelledError, Shutdown])
+def test_a_doubt_stops_a_loop_that_its_interruption_would_have_stopped(t, stop):
+    def interrupt():
+        raise stop
+
+    def nested():
+        t.atomically(lambda tx: tx.after_commit(interrupt))
+
+    for action in (interrupt, nested):
+        with pytest.raises(tessel.InDoubt):
+            try:
+                t.atomically(lambda tx, action=action: tx.after_commit(action))
+            except Exception:
+                pytest.fail("a worker's loop would have gone on")
+
+
 def test_an_exit_from_an_action_leaves_a_doubt_and_keeps_its_code(t):
     done = []
 
@@ -131,3 +186,76 @@ async def test_cancelling_an_action_leaves_a_doubt_and_runs_the_others(t, cluste
         await t.atomically(pay)
     assert isinstance(raised.value, tessel.InDoubt)
     assert (await t.resolve(raised.value.id), done) == (True, ["next"])
+
+
+async def hanging_after_commit(t):
+    """A task whose call has committed, and ends only when it is cancelled."""
+    committed = asyncio.Event()
+
+    def body(tx):
+        tx.after_commit(committed.set)
+        tx.after_commit(asyncio.Event().wait)
+
+    task = asyncio.create_task(t.atomically(body))
+    await committed.wait()
+    return task
+
+
+async def within_timeout(work, seconds):
+    async with asyncio.timeout(seconds):
+        await work
+
+
+async def wait_for_indirectly(work, seconds):
+    async def finish():
+        await work
+
+    task = asyncio.create_task(finish())
+    await asyncio.sleep(0)
+    await asyncio.wait_for(task, seconds)
+
+
+LIMITS = [asyncio.wait_for, wait_for_indirectly, *[within_timeout] * hasattr(asyncio, "timeout")]
+
+
+@pytest.mark.parametrize("limit", LIMITS)
+@asynchronous
+async def test_an_asyncio_timeout_does_not_hide_a_doubt(t, limit, cluster):
+    with pytest.raises(tessel.InDoubt) as raised:
+        await limit(await hanging_after_commit(t), 0.01)
+    assert type(raised.value) is tessel.InDoubt and await t.resolve(raised.value.id)
+
+    empty = await t.counter(0)
+    with pytest.raises(asyncio.TimeoutError):
+        await limit(t.atomically(empty.take), 0.01)
+
+    # A cancellation from outside stays one.
+    waiter = asyncio.create_task(limit(await hanging_after_commit(t), PATIENCE))
+    for _ in range(3):
+        await asyncio.sleep(0)
+    waiter.cancel()
+    await asyncio.wait([waiter])
+    assert waiter.cancelled()
+
+
+@pytest.mark.xfail(strict=True, raises=asyncio.TimeoutError)
+@asynchronous
+async def test_known_issue_a_cancelled_gather_does_not_hide_a_doubt(t, cluster):
+    call = await hanging_after_commit(t)
+    with pytest.raises(tessel.InDoubt):
+        await asyncio.wait_for(asyncio.gather(asyncio.Future(), call), 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
+    source, target, returned = t.counter(5), t.counter(0), threading.Event()
+
+    def move(tx):
+        pool.submit(lambda: returned.wait() and source.take(tx, 5))
+        target.add(tx, 5)
+
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
+        try:
+            t.atomically(move)
+        finally:
+            returned.set()
