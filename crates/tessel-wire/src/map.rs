@@ -51,6 +51,9 @@ pub struct AddressClaim {
 /// One run of a node, from a start to the next stop. Of two runs, only the greater counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Run {
+    /// The generation of the node's [`AddressClaim`]. A run at an address that the node has left is
+    /// about to be shut out, so it must not displace the run at the new address.
+    pub claim: u64,
     pub generation: u64,
     /// Drawn at random, since two copies of a folder may reach the same generation.
     pub nonce: u64,

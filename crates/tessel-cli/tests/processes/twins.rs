@@ -4,13 +4,15 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::Signal;
+use tessel::status::Role;
 use tessel::{HostId, NodeId, Tessel};
 use tessel_launch::{Claim, Probe, Survey};
 
 use crate::ledger::Ledger;
-use crate::rig::{PATIENCE, Rig, eventually, freeze, tessel, text};
+use crate::rig::{PATIENCE, Rig, eventually, freeze, signal, tessel, text};
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -117,4 +119,40 @@ async fn an_old_folder_can_take_a_new_address_before_its_peers_are_up() {
     rig.start().unwrap();
     crate::addresses::await_record(&rig, NodeId(1), &addresses[0]);
     ledger.audit(&rig.worker(0).await).await;
+}
+
+/// The original starts last, and at first reaches only a node that has not heard of the move.
+#[test]
+fn an_original_that_restarts_at_its_old_address_does_not_stop_the_node_that_has_moved() {
+    let mut rig = Rig::new(3);
+    let (folder, port) = (rig.dir.path().join("moved"), Claim::any(1).unwrap().remove(0));
+    let (addresses, new, cluster) = (rig.addresses(), port.address(), rig.settle().map.cluster);
+    rig.kill_all();
+    copy(rig.node(0).dir(), &folder);
+    let peers = addresses[1..].join(",");
+    let mut moved = tessel(&["node", "--dir", text(&folder), "--listen", &new, "--peers", &peers]);
+    eventually("it has moved", || tessel_node::fetch_map(&new, PATIENCE).ok());
+    freeze(moved.pid());
+
+    [0, 2].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());
+    eventually("the original has answered node 3", || {
+        let probe = Probe { address: &addresses[2], cluster, node: NodeId(3), timeout: PATIENCE };
+        let waits_for_node_2 = Role::Waiting(vec![NodeId(2)]);
+        probe
+            .status()
+            .ok()?
+            .copies
+            .iter()
+            .all(|it| it.replica.role == waits_for_node_2)
+            .then_some(())
+    });
+    signal(moved.pid(), Signal::CONT);
+    rig.node_mut(1).restart().unwrap();
+    eventually("the original stops", || rig.node_mut(0).exit_status());
+    eventually("the moved node leads", || {
+        assert!(moved.is_running(), "the moved node has stopped too");
+        let probe = Probe { address: &new, cluster, node: NodeId(1), timeout: PATIENCE };
+        let status = probe.status().ok()?;
+        status.copies.iter().any(|it| it.replica.role == Role::Leader).then_some(())
+    });
 }

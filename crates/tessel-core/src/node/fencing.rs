@@ -30,12 +30,15 @@
 //! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
 //! has already taken part has been **superseded**, and must stop. So has one whose rival, by the
 //! rival's generation, started while this run was waiting for its peers.
+//!
+//! Before all that, runs are ordered by their address claims. Otherwise a moved node's original
+//! could restart, supersede the moved process, and then exit because of its address.
 
 use std::collections::BTreeMap;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{HostId, NodeId, Run, Runs};
+use tessel_wire::{ClusterMap, HostId, NodeId, Run, Runs};
 
 use super::{Effect, Node};
 use crate::rules::Rule;
@@ -62,7 +65,7 @@ impl Fence {
     pub fn new(me: NodeId, saved: Runs, began: WallClock, nonce: u64) -> Self {
         let next = saved.get(&me).map_or(1, |last| last.generation.saturating_add(1));
         let mut known = saved.clone();
-        known.insert(me, Run { generation: next.max(began.reading.0), nonce });
+        known.insert(me, Run { claim: 0, generation: next.max(began.reading.0), nonce });
         Self {
             known,
             saved,
@@ -73,6 +76,12 @@ impl Fence {
             has_taken_part: false,
             is_superseded: false,
         }
+    }
+
+    /// Puts this run at the address that `map` has for the node `me`.
+    pub(super) fn place(&mut self, me: NodeId, map: &ClusterMap) {
+        let claim = map.claim(me).unwrap_or_default().generation;
+        self.known.entry(me).and_modify(|own| own.claim = claim);
     }
 
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
@@ -117,12 +126,19 @@ impl Node {
 
     fn meet_rival(&mut self, rival: Run, now: Time) {
         self.note_taking_part();
-        let started_since = rival.generation <= self.fence.began.read(now).0;
+        let (own, map) = (self.fence.known[&self.id], self.map().clone());
+        let started_since =
+            (own.generation..=self.fence.began.read(now).0).contains(&rival.generation);
         if self.fence.has_taken_part || started_since {
             return self.fence.is_superseded = true;
         }
+        if map.claim(self.id).is_some_and(|claim| claim.generation < rival.claim) {
+            // The map that has the rival's claim will show whether the node is still at this address.
+            return;
+        }
         tracing::info!("the peers know of a later start of this node than its folder does");
-        let generation = rival.generation.saturating_add(1);
+        self.fence.place(self.id, &map);
+        let generation = rival.generation.saturating_add(1).max(own.generation);
         self.fence.known.entry(self.id).and_modify(|own| own.generation = generation);
         self.fence.is_acknowledged = false;
         for hosted in self.replicas.values_mut() {

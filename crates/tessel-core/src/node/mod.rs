@@ -90,12 +90,13 @@ impl Node {
         id: NodeId,
         map: Arc<ClusterMap>,
         stored: Stored,
-        fence: Fence,
+        mut fence: Fence,
         seeds: Seeds,
         seed: u64,
         now: Time,
     ) -> Self {
         let saved_epoch = map.epoch;
+        fence.place(id, &map);
         let mut gateway = Gateway::new(id, map, seed);
         if stored.is_empty() || !stored.values().all(StoredReplica::is_newly_founded) {
             gateway.expect_movers(now);
