@@ -19,6 +19,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A copy of a host's only replica served beside its original](bug-copy-of-an-only-replica.md).
 - [A once-lone replica could lead alone with an old disk](bug-lone-replica-misses-an-order.md).
 - [An old folder at a new address was locked out](bug-old-folder-at-a-new-address.md).
+- [An old folder of a whole `--nodes` machine served old data](bug-old-folder-of-a-whole-machine.md).
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
 
 ### Handles

@@ -140,8 +140,10 @@ fn run(
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
     let mailbox = reactor.mailbox.clone();
-    let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
     let mut witnesses = Seeds::unheard(seeds.clone());
+    let shared = listener.iter().flat_map(|listener| &listener.shared);
+    witnesses.siblings.extend(shared.flat_map(|port| port.siblings.clone()));
+    let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(system::machine_identity);

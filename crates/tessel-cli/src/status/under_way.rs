@@ -42,7 +42,7 @@ pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
     let others = map.members.iter().filter(|(other, it)| **other != node && it.permanent);
     let addresses: Vec<_> = others.map(|(_, it)| it.address.as_str()).collect();
     format!(
-        "Node {node}'s hosts keep one replica until it is restarted with `--peers {}` (a program gives \
+        "Node {node}'s hosts stay on one disk until it is restarted with `--peers {}` (a program gives \
          them to `join`). Keep that setting: without it, an old copy of its folder would serve old data.",
         addresses.join(",")
     )
@@ -61,7 +61,7 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
             "it waits for its node to be restarted with --peers".to_owned()
         }
         (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
-            "it has one replica, so it waits for {} to hear of this, or else for `tessel override`",
+            "it is on one disk, so it waits for {} to hear of this, or else for `tessel override`",
             listed("node", behind)
         ),
         (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),

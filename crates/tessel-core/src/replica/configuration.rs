@@ -82,11 +82,12 @@ impl Assignment {
 impl Replica {
     /// Uses a newer map from now on.
     pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
-        if self.is_alone() {
-            self.rejoin.suspect(&assignment.visited);
-        }
-        self.rejoin.hear_of((&assignment.settled).into());
         self.assignment = assignment;
+        if self.has_one_disk() {
+            let visited = self.assignment.visited.iter().copied();
+            self.rejoin.suspect(&Vec::from_iter(visited.filter(|&node| self.is_outsider(node))));
+        }
+        self.rejoin.hear_of((&self.assignment.settled).into());
         self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         self.try_to_join();
     }

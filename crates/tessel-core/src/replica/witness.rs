@@ -12,6 +12,10 @@
 //! on this node, the permanent nodes are witnesses too. But a disk may be older than all of those
 //! nodes, and then the knowledge must come from outside the disk. So the node's [`Seeds`] (its
 //! `--peers`) are also witnesses, and nothing moves until one of them is a member.
+//!
+//! The nodes of `--nodes` are **siblings**. They share a folder, so all their disks may be old at
+//! once. Replicas that are all on siblings are therefore treated as one replica, and a sibling is
+//! not enough of a witness for a move to another machine.
 
 use std::collections::BTreeSet;
 
@@ -28,13 +32,15 @@ pub struct Seeds {
     pub named: BTreeSet<String>,
     /// The addresses that have not shown a map yet, and that no operator has given up on.
     pub unheard: BTreeSet<String>,
+    /// The addresses of this node and its siblings, if it is one of several in a folder.
+    pub siblings: BTreeSet<String>,
 }
 
 impl Seeds {
     /// The seeds of a node whose disk may be old. None has been heard from yet.
     pub fn unheard(named: impl IntoIterator<Item = String>) -> Self {
         let named: BTreeSet<_> = named.into_iter().collect();
-        Self { unheard: named.clone(), named }
+        Self { unheard: named.clone(), named, siblings: BTreeSet::new() }
     }
 }
 
@@ -49,6 +55,8 @@ pub struct Witnesses {
     told: BTreeSet<NodeId>,
     /// The members that are seeds, if a move needs at least one such member.
     anchors: Option<BTreeSet<NodeId>>,
+    /// This node and its siblings.
+    on_this_disk: BTreeSet<NodeId>,
 }
 
 impl Witnesses {
@@ -60,19 +68,47 @@ impl Witnesses {
         let named: BTreeSet<_> = named.map(|(&node, _)| node).collect();
         let permanent = others().filter(|(_, it)| it.permanent).map(|(&node, _)| node);
         let mut told: BTreeSet<_> = permanent.chain(keepers.iter().copied()).collect();
-        if map.hosts.get(&HostId::DIRECTORY).is_none_or(|replicas| *replicas != [me]) {
-            return Self { asked: keepers, strangers: Vec::new(), told, anchors: None };
-        }
+        // Siblings are known by their machine, since an old map may have their old addresses.
+        let machine = map.members.get(&me).filter(|_| !seeds.siblings.is_empty());
+        let siblings =
+            others().filter(|(_, it)| machine.is_some_and(|my| my.machine == it.machine));
+        let on_this_disk: BTreeSet<_> = siblings.map(|(&node, _)| node).chain([me]).collect();
+        let is_elsewhere = |node: &NodeId| !on_this_disk.contains(node);
+        let directory = map.hosts.get(&HostId::DIRECTORY);
+        let Some(directory) = directory.filter(|replicas| !replicas.iter().any(is_elsewhere))
+        else {
+            let strangers = Vec::new();
+            return Self { asked: keepers, strangers, told, anchors: None, on_this_disk };
+        };
+        let is_one_machine = !told.iter().any(is_elsewhere);
         told.extend(&named);
-        let is_stranger = |seed: &&String| map.members.values().all(|it| it.address != **seed);
+        let anchors = named.into_iter().filter(|it| is_one_machine || is_elsewhere(it)).collect();
+        // Only the directory's only replica needs a sibling to tell it that its map is old.
+        let is_stranger = |seed: &&String| {
+            map.members.values().all(|it| it.address != **seed)
+                && (*directory == [me] || !seeds.siblings.contains(*seed))
+        };
         let strangers = seeds.unheard.iter().filter(is_stranger).cloned().collect();
-        Self { asked: told.clone(), strangers, told, anchors: Some(named) }
+        Self { asked: told.clone(), strangers, told, anchors: Some(anchors), on_this_disk }
     }
 }
 
 impl Replica {
     pub(super) fn is_alone(&self) -> bool {
         self.configuration().voters == [self.me]
+    }
+
+    /// Whether the voters are this replica and at most its siblings', so that no other disk would
+    /// know if theirs were old.
+    pub(super) fn has_one_disk(&self) -> bool {
+        let (voters, here) =
+            (&self.configuration().voters, &self.assignment.witnesses.on_this_disk);
+        voters.contains(&self.me) && voters.iter().all(|node| here.contains(node))
+    }
+
+    /// Whether `node` could know more than this replica's fellow voters, which it asks anyway.
+    pub(super) fn is_outsider(&self, node: NodeId) -> bool {
+        self.is_alone() || !self.assignment.witnesses.on_this_disk.contains(&node)
     }
 
     /// Notes that `node` has the map of `epoch` on its disk.
@@ -88,7 +124,8 @@ impl Replica {
                 self.witness_epochs.get(node).is_some_and(|&it| it <= self.assignment.epoch);
             self.needs_witnesses() && !is_heard && !self.rejoin.is_waived(*node)
         };
-        self.assignment.witnesses.asked.iter().copied().filter(is_unheard)
+        let asked = self.assignment.witnesses.asked.iter().copied();
+        asked.filter(is_unheard).filter(|&node| self.is_outsider(node))
     }
 
     /// The unheard witnesses that are known only by a seed's address.
@@ -97,12 +134,13 @@ impl Replica {
     }
 
     fn needs_witnesses(&self) -> bool {
-        self.rejoin.is_asking() && self.is_alone() && Rule::LoneReplicaAsksWitnesses.kept()
+        self.rejoin.is_asking() && self.has_one_disk() && Rule::LoneReplicaAsksWitnesses.kept()
     }
 
-    /// What keeps this replica from starting on the map's order, if it is the only one.
+    /// What keeps this replica from starting on the map's order, if its host has only one disk.
     pub(super) fn hindrance(&self) -> Option<Hindrance> {
-        let would_grow = self.is_alone() && self.assignment.replicas != [self.me];
+        let is_new_disk = |&node: &NodeId| node != self.me && self.is_outsider(node);
+        let would_grow = self.has_one_disk() && self.assignment.replicas.iter().any(is_new_disk);
         let order = self
             .assignment
             .order
