@@ -135,6 +135,25 @@ impl Node {
         }
     }
 
+    /// A second process for this node, not yet started, with its own folder and port. It shares
+    /// this one's log and its other flags, so it advertises what this one does.
+    pub fn twin(&self, dir: &Path, listen: &str) -> Self {
+        let mut twin = Self {
+            id: self.id,
+            address: String::new(),
+            dir: dir.to_owned(),
+            log: self.log.clone(),
+            command: self.command.clone(),
+            launcher: self.launcher(),
+            child: None,
+            ended: None,
+            earlier_cpu_time: Duration::ZERO,
+        };
+        twin.set_flag("--dir", &dir.to_string_lossy());
+        twin.set_flag("--listen", listen);
+        twin
+    }
+
     /// The process id. It is `None` before the node is started, and once it is known to have ended.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)

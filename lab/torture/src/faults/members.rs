@@ -76,7 +76,7 @@ impl NodeFaults<'_> {
     }
 }
 
-fn wait_until(failure: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+pub(super) fn wait_until(failure: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
     let deadline = Instant::now() + HEALED_TIMEOUT;
     while !is_done()? {
         ensure!(Instant::now() < deadline, "{failure}");

@@ -10,6 +10,7 @@ mod nodes;
 pub mod proxy;
 mod schedule;
 pub mod shim;
+mod twins;
 mod workers;
 
 pub use self::nodes::NodeFaults;

@@ -29,7 +29,7 @@ use Fault::*;
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// These faults need followers. In a cluster of fewer than three nodes, a host has only one
 /// replica.
-const WITH_FOLLOWERS: [Fault; 21] = [
+const WITH_FOLLOWERS: [Fault; 22] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -48,6 +48,7 @@ const WITH_FOLLOWERS: [Fault; 21] = [
     StopNode,
     StopWithOneDead,
     StopAndOldDisk,
+    TwinNode,
     DrainNode,
     AddNode,
     ReplaceNode,
@@ -85,7 +86,7 @@ impl NodeFaults<'_> {
             KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
             Partition => nodes.len() / 2,
             CutLink => 2,
-            StopWithOneDead | StopAndOldDisk => {
+            StopWithOneDead | StopAndOldDisk | TwinNode => {
                 nodes = self.replicas(nodes[0])?;
                 nodes.shuffle(rng);
                 nodes.len()
@@ -151,6 +152,7 @@ impl NodeFaults<'_> {
             StopNode => self.cluster.node_mut(first).stop(),
             StopWithOneDead => self.stop_with_one_dead(victims, rng)?,
             StopAndOldDisk => self.stop_and_swap_disk(victims, rng)?,
+            TwinNode => return self.run_twins(victims, rng).map(|()| true),
             DrainNode => return self.drain(first, rng).map(|()| true),
             AddNode | ReplaceNode => {
                 return self.add_temporary_node(first, fault == ReplaceNode, rng).map(|()| true);
@@ -304,12 +306,12 @@ impl NodeFaults<'_> {
         self.injector.network.change(|conditions| conditions.cuts.extend(pairs));
     }
 
-    fn sever(&self, side: &[usize], other_side: &[usize]) {
+    pub(super) fn sever(&self, side: &[usize], other_side: &[usize]) {
         self.cut(side, other_side);
         self.cut(other_side, side);
     }
 
-    fn mend_network(&self) {
+    pub(super) fn mend_network(&self) {
         self.injector.network.change(|conditions| {
             conditions.cuts.retain(|cut| !matches!(cut, (End::Node(_), End::Node(_))));
             (conditions.loss, conditions.mbit_per_second) = (0.0, None);
@@ -348,7 +350,7 @@ impl NodeFaults<'_> {
     }
 
     /// Keeps a copy of a running node's folder, to restore later as an old disk.
-    fn back_up(&self, node: usize) -> Result<()> {
+    pub(super) fn back_up(&self, node: usize) -> Result<()> {
         // Files may be created or deleted during the copy, in which case it is repeated.
         let copy = || disks::copy(self.cluster.node(node).dir(), &self.backup(node));
         if !(0..20).any(|_| copy().is_ok()) {
@@ -364,7 +366,7 @@ impl NodeFaults<'_> {
         Ok(replicas.iter().map(|node| node.0 as usize - 1).collect())
     }
 
-    fn backup(&self, node: usize) -> PathBuf {
+    pub(super) fn backup(&self, node: usize) -> PathBuf {
         self.cluster.node(node).dir().with_extension("old")
     }
 
@@ -377,7 +379,7 @@ impl NodeFaults<'_> {
         }
     }
 
-    fn blame(&self, node: usize, status: ExitStatus) {
+    pub(super) fn blame(&self, node: usize, status: ExitStatus) {
         let log = fs::read_to_string(self.cluster.node(node).log()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");

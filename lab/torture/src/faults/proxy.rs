@@ -6,7 +6,7 @@
 //! Data that was sent during a cut arrives when the cut heals, even if its sender has closed the
 //! connection.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub struct Conditions {
     /// Workers whose next message, in either direction, is dropped. TCP never skips data, so the
     /// connection breaks too.
     pub losing: BTreeSet<End>,
+    /// The nodes whose new connections go to another process, and where that process listens.
+    pub detours: BTreeMap<usize, String>,
 }
 
 #[derive(Clone, Default)]
@@ -88,7 +90,8 @@ impl Network {
         };
         let far = End::Node(proxy.node);
         self.passage(near, far).await;
-        let mut node = TcpStream::connect(&proxy.target).await?;
+        let detour = self.conditions.borrow().detours.get(&proxy.node).cloned();
+        let mut node = TcpStream::connect(detour.as_ref().unwrap_or(&proxy.target)).await?;
         caller.set_nodelay(true).and(node.set_nodelay(true))?;
         open(&mut node, &hello).await?;
 

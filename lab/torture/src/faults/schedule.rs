@@ -55,6 +55,8 @@ pub enum Fault {
     StopWithOneDead,
     /// A node is stopped cleanly twice, and the second time gets back its folder from the first.
     StopAndOldDisk,
+    /// A paused node is started again on another folder, and then wakes as a peer restarts.
+    TwinNode,
     DrainNode,
     /// A node joins, is given replicas, and is removed.
     AddNode,
