@@ -2,7 +2,7 @@
 
 **How it showed.** It was suspected from reading, and real processes then showed it. A machine with `--nodes 2` was backed up, two more
 machines joined, and every host moved to three machines. With the others down, the first got its old folder back. It called itself
-healthy, and served the old values. With `--peers` the directory waited, but the second node still served its host.
+healthy, and served the old values. With `--peers` the directory waited, but the second node still served its host. With `--nodes 4`, every host was served even so.
 
 **The cause.** The nodes of one folder were taken for separate disks. A sibling counted as the witness that lets a lone replica grow, and as
 the witness that it asks after a restart. Three siblings that were a host's replicas asked only each other. Yet all were old at once.

@@ -22,9 +22,10 @@
 //! A1. The run of B that answered A2 refuses A1, and so does any later run that has its disk. So B
 //! has lost its disk, and therefore C has not. C answered both A2 and B's new run. If it answered A2
 //! first, it told B of A2. Otherwise it told A2 of B's new run, and A2 waited for that run's answer.
-//! Either way B knows of A2, which is a contradiction.
+//! Either way B knows of A2, which is a contradiction. (In the second case B lost its disk while A2
+//! was still asking, which the promise does not cover. It holds if B's new run is the greater.)
 //!
-//! Nothing above depends on which of two runs is the greater. A run starts above the last one on its
+//! Nothing else depends on which of two runs is the greater. A run starts above the last one on its
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
 //! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
 //! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
