@@ -15,12 +15,13 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A replica was ignored after a crash before its map was saved](bug-replica-ignored-after-a-crash.md).
 - [Two processes counted as one node](bug-two-processes-as-one-node.md).
 - [A paused original answered for its copy](bug-original-answers-for-its-copy.md).
-- [A paused original handed back a stop note that was out of date](bug-spent-stop-note.md).
+- [A paused original handed back a stop note that was out of date](bug-spent-stop-note.md). Its fix costs a restart beside a dead node, which is **open**.
 - [A copy of a host's only replica served beside its original](bug-copy-of-an-only-replica.md).
 - [A once-lone replica could lead alone with an old disk](bug-lone-replica-misses-an-order.md).
 - [An old folder at a new address was locked out](bug-old-folder-at-a-new-address.md).
 - [An old folder of a whole `--nodes` machine served old data](bug-old-folder-of-a-whole-machine.md).
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
+- [A node can be superseded by its own dead run](bug-superseded-by-a-dead-run.md). **Open.**
 
 ### Handles
 

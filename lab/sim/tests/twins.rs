@@ -180,6 +180,23 @@ fn a_node_with_an_empty_disk_and_a_clock_that_is_behind_outbids_its_earlier_run(
     verdict.unwrap();
 }
 
+/// By its clock, the dead run started while the new one was waiting for its peers.
+#[test]
+#[should_panic(expected = "a dead run superseded the node")]
+fn known_issue_a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run() {
+    let mut world = World::ready(3, 3, 1).unwrap();
+    restart(&mut world, ONE, Comeback::Intact);
+    world.run_for(ms(1000));
+    world.inflict(Fault::SetWallClock(ONE, -2000));
+    world.inflict(Fault::Isolate(ONE));
+    restart(&mut world, ONE, Comeback::Empty);
+    world.run_for(ms(2000));
+    world.take_trace();
+    world.inflict(Fault::Heal);
+    world.run_for(ms(500));
+    assert!(!world.take_trace().contains("SUPERSEDED"), "a dead run superseded the node");
+}
+
 /// Node 4 joins, and a write to its host is on the disks of both followers but not on its own. The
 /// followers have not saved the map that has the host when all three lose power.
 #[test]

@@ -78,6 +78,7 @@ impl World {
             self.bury_original(node);
         } else {
             self.probes.hit("process superseded by a dead one");
+            self.trace.note(self.now(), format_args!("SUPERSEDED by a dead run: node {node}"));
             self.crash(node, true);
             self.restart(node, Comeback::Intact);
             self.note_jolt(None);
