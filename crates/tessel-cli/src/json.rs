@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Number, Value, json};
 use tessel::{AnyHandle, Attempt, Dynamic, Id, Tessel, binding};
 
@@ -88,6 +88,25 @@ fn special(fields: &Map<String, Value>, handles: &mut Handles) -> Result<Dynamic
         }
         _ => bail!("`{}` has no meaning here; write such a key inside a `$map`", fields[0].0),
     })
+}
+
+/// Fails if JSON text has an integer that is too wide to store. The parser would round it to a float.
+pub fn check_integers(json: &str) -> Result<()> {
+    let (mut is_in_text, mut is_escaped) = (false, false);
+    let words = json.split(|it: char| {
+        is_in_text ^= it == '"' && !is_escaped;
+        is_escaped = it == '\\' && !is_escaped;
+        is_in_text || !(it.is_ascii_alphanumeric() || "+-.".contains(it))
+    });
+    for word in words {
+        let digits = word.strip_prefix('-').unwrap_or(word);
+        let is_integer = !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
+        ensure!(
+            !is_integer || word.parse::<i64>().is_ok() || word.parse::<u64>().is_ok(),
+            "the integer {word} does not fit in 64 bits; write it as text, or as the float {word}.0"
+        );
+    }
+    Ok(())
 }
 
 pub fn text(json: &Value) -> Result<&str> {

@@ -124,7 +124,9 @@ fn split_step(text: &str) -> Option<(Step, &str)> {
 
 fn split_json(text: &str) -> Option<(Value, &str)> {
     let mut values = serde_json::Deserializer::from_str(text).into_iter();
-    Some((values.next()?.ok()?, &text[values.byte_offset()..]))
+    let value = values.next()?.ok()?;
+    let (json, rest) = text.split_at(values.byte_offset());
+    crate::json::check_integers(json).is_ok().then_some((value, rest))
 }
 
 #[test]

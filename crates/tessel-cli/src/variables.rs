@@ -179,6 +179,7 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
 }
 
 fn parse_json(text: &str) -> Result<Value, String> {
+    crate::json::check_integers(text).map_err(|error| error.to_string())?;
     serde_json::from_str(text)
         .map_err(|error| format!("it is not JSON ({error}); text needs quotes, as in '\"text\"'"))
 }

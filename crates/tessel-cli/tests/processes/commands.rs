@@ -46,6 +46,17 @@ async fn setting_what_get_printed_changes_nothing() {
     assert_eq!(worker.atomically(async |tx| var.read(tx).await).await.unwrap(), value);
 }
 
+#[test]
+fn an_integer_that_is_too_wide_is_not_set_as_a_float() {
+    let rig = Rig::new(1);
+    for wide in ["18446744073709551616", "-9223372036854775809", r#"["\\",18446744073709551616]"#] {
+        rig.tessel(&["set", "wide", wide]).fails_with("does not fit in 64 bits");
+    }
+    let fits = r#"[18446744073709551615, -9223372036854775808, "\"18446744073709551616",
+        18446744073709551616.0, 0.18446744073709551616, 18446744073709551616e-1]"#;
+    rig.tessel(&["set", "wide", fits]).ok();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_but_a_map_can_be_written_to_the_directory() {
     let rig = Rig::new(1);

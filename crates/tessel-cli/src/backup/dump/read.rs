@@ -19,7 +19,7 @@ use tessel_wire::{
 
 use super::values::{Values, natural, variable};
 use super::{Line, TITLE, VERSION};
-use crate::json::text;
+use crate::json::{check_integers, text};
 use crate::output::counted;
 
 /// A part ends with the first line that takes it past this much text.
@@ -111,6 +111,7 @@ impl Reader {
             self.bytes_in_part += self.input.read_line(&mut text)?;
             ensure!(!text.is_empty(), "it is missing, so the dump is cut short");
             let mut line = serde_json::from_str(&text)?;
+            check_integers(&text)?;
             take(self, &mut line)?;
             line.keys().next().map_or(Ok(()), |key| bail!("`{key}` has no meaning there"))
         };
