@@ -7,7 +7,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -203,6 +202,8 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	switch kind := v.Kind(); {
 	case kind == reflect.Invalid:
 		return e.encoder.EncodeNil()
+	case kind == reflect.Pointer && v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil():
+		return fmt.Errorf("%w: a %v that points to nil would be read back as nil", ErrBadValue, v.Type())
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		return e.encodeValue(v.Elem(), depth+1)
 	case kind == reflect.Bool:
@@ -317,7 +318,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 // encodeMark starts a marked array, if the struct whose text will follow is a time or a decimal.
 func (e *exchange) encodeMark(v reflect.Value) {
 	mark := byte('t')
-	if strings.HasSuffix(v.Type().Name(), "Decimal") {
+	if v.Type().Name() == "Decimal" {
 		mark = 'd'
 	} else if _, isTime := v.Interface().(interface{ UTC() time.Time }); !isTime {
 		return

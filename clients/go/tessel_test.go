@@ -168,6 +168,26 @@ func TestARecordOfAnotherTypeIsNotReadAsZeros(t *testing.T) {
 	}
 }
 
+func TestAPointerToANilPointerIsNotStoredAsNil(t *testing.T) {
+	expectError(t, errorOf(readAs[**int](t, connect(t), new(*int))), ErrBadValue)
+}
+
+type deweyDecimal struct{ text string }
+
+func (d deweyDecimal) MarshalText() ([]byte, error) { return []byte(d.text), nil }
+
+func TestAKeyIsNotRespelledBecauseItsTypeHasANameLikeADecimals(t *testing.T) {
+	found := must(Atomically(t.Context(), connect(t), func(tx *Tx) (bool, error) {
+		shelves := must(NewMap[deweyDecimal, int](tx))
+		shelves.Insert(tx, deweyDecimal{"005.10"}, 1)
+		_, found, err := shelves.Get(tx, deweyDecimal{"5.1"})
+		return found, err
+	}))
+	if found {
+		t.Error("two keys were taken for one")
+	}
+}
+
 func TestAnEmbeddedFieldIsNeverDropped(t *testing.T) {
 	type Stamp time.Time
 	type Peer struct{ netip.Addr }

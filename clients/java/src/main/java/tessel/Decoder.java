@@ -123,6 +123,7 @@ final class Decoder {
       case Long whole when wanted == Byte.class && whole == whole.byteValue() -> whole.byteValue();
       case Long whole when wanted == BigInteger.class -> BigInteger.valueOf(whole);
       case Number _ when wanted == Double.class -> number.doubleValue();
+      case Double real when Double.isFinite(real) && Float.isInfinite(real.floatValue()) -> real;
       case Number _ when wanted == Float.class -> number.floatValue();
       default -> number;
     };

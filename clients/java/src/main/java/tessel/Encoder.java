@@ -67,6 +67,9 @@ final class Encoder {
           packer.unsigned(number.longValue());
       case byte[] bytes -> packer.binary(bytes);
       case Enum<?> constant -> string(constant.name());
+      case Optional<?> outer when outer.equals(Optional.of(Optional.empty())) ->
+          throw new TesselException(
+              BAD_VALUE, "an Optional of an empty one would be read back as empty");
       case Optional<?> optional -> value(optional.orElse(null), depth + 1);
       case Set<?> set when isInKey -> marked('s', sorted(set, item -> item, depth + 1), depth + 1);
       case Set<?> set -> items(sorted(set, item -> item, depth + 1), depth + 1);

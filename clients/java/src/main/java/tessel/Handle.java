@@ -8,6 +8,8 @@ import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A reference to a variable, which can be compared, shared among threads and stored inside values.
@@ -129,17 +131,28 @@ public abstract sealed class Handle implements AutoCloseable
 
   /** Returns {@code value}, unless this handle would read it back as another class. */
   Object checked(Object value) {
-    Class<?> held = Decoder.raw(content(0));
     if (value == null
-        || held.isInstance(value)
-        || held.isPrimitive()
-        || held == Decoder.Unknown.class) {
+        || fits(value instanceof Handle it ? it.type : value.getClass(), content(0))) {
       return value;
     }
     throw new TesselException(
         BAD_VALUE,
-        "this %s would be read back as a %s; give the handle its type with `as`"
-            .formatted(value.getClass().getSimpleName(), held.getSimpleName()));
+        "this %s would be read back as another type; give the handle its type with `as`"
+            .formatted(value.getClass().getSimpleName()));
+  }
+
+  /** Whether a {@code written} is a {@code held}, as far as both types are known. */
+  private static boolean fits(Type written, Type held) {
+    Class<?> from = Decoder.raw(written);
+    Class<?> to = Decoder.raw(held);
+    if (Stream.of(from, to).anyMatch(it -> it.isPrimitive() || it == Decoder.Unknown.class)) {
+      return true;
+    }
+    if (from != to) {
+      return from == Object.class || to.isAssignableFrom(from);
+    }
+    return IntStream.range(0, to.getTypeParameters().length)
+        .allMatch(i -> fits(Decoder.argument(written, i), Decoder.argument(held, i)));
   }
 
   /** An array's length, a capacity, a work queue's number of tries, or else 0. */

@@ -177,6 +177,23 @@ class TesselTest {
   }
 
   @Test
+  void anOptionalOfAnEmptyOneIsNotStoredAsEmpty() {
+    assertFails(BAD_VALUE, () -> tessel.atomically(tx -> tx.var(Optional.of(Optional.empty()))));
+  }
+
+  @Test
+  void aHandleIsNotWrittenWhereItsValuesWouldBeReadAsAnotherClass() {
+    TVar<TVar<Object>> outer = tessel.atomically(tx -> tx.var(tx.<Object>var(0.5)));
+    assertFails(BAD_VALUE, () -> tessel.run(tx -> outer.write(tx, tx.var(2L))));
+    tessel.run(tx -> outer.write(tx, tx.var(2.5)));
+  }
+
+  @Test
+  void aNumberThatIsTooLargeForAFloatIsAnError() {
+    assertFails(WRONG_TYPE, () -> readAs(1e300, new TypeOf<TVar<Float>>() {}));
+  }
+
+  @Test
   void aWildcardIsReadAsItsBound() {
     record Some<T>(List<? extends T> items, List<? extends Set<Integer>> sets) {}
     var some = new Some<>(List.of(1), List.of(Set.of(2)));
