@@ -9,7 +9,8 @@ replaced a type variable.
 
 **The fix.** Type variables are replaced, also through base classes and aliases. `TypedDict`,
 `Literal`, `Final`, `bytearray` and subclasses of the plain types are honoured. The default is
-reversed: a class that cannot be made, or a type that is only a name in quotes, is `WrongType`.
+reversed: a class that cannot be made, or a type that is only a name in quotes, is `WrongType`. A
+type that has no hash, such as `Annotated[X, []]`, raised `TypeError` in a cache, and now skips it.
 
 **The cost.** Programs that named such a class and relied on getting the stored form now get an
 error. A `defaultdict` comes back with no factory, since none is stored.

@@ -33,6 +33,19 @@ _NO_FIT = float("inf")
 _AMBIGUOUS = "as a stored value does not name its class"
 
 
+def _remembered(function: abc.Callable[..., Any]) -> abc.Callable[..., Any]:
+    """Caches a function of types. One such as `Annotated[int, []]` has no hash to be cached by."""
+    cached = functools.lru_cache(maxsize=1024)(function)
+
+    def call(*arguments: Any, **options: Any) -> Any:
+        try:
+            return cached(*arguments, **options)
+        except TypeError:
+            return function(*arguments, **options)
+
+    return call
+
+
 def simplify(value: Any) -> Any:
     """Converts a value that cannot be stored as it is, by one step towards one that can."""
     kind = class_of(value)
@@ -248,7 +261,7 @@ def _record_misfit(value: Any, kind: Any, parts: tuple[Any, ...]) -> float:
     return len(missing) + sum(min(it, 1) for it in misfits.values()) / (len(misfits) + 1)
 
 
-@functools.lru_cache(maxsize=1024)
+@_remembered
 def _has_choice(hint: Any, unions_only: bool = False) -> bool:
     """Whether reading as `hint` may choose a class: a union's member, a record or an enum."""
     pending, seen = [hint], []
@@ -267,7 +280,7 @@ def _has_choice(hint: Any, unions_only: bool = False) -> bool:
             pending.extend(_contents(kind, parts))
             if (_is_named(kind) and not _is_enum(kind)) or _is_typed_dict(kind):
                 with contextlib.suppress(WrongType):  # Reading it will say so.
-                    pending.extend(_hints(kind).values())  # type: ignore[arg-type]
+                    pending.extend(_hints(kind).values())
     return False
 
 
@@ -525,7 +538,7 @@ def _fields(kind: Any) -> dict[str, Any]:
     return {field.name: field for field in dataclasses.fields(kind)}
 
 
-@functools.lru_cache(maxsize=1024)
+@_remembered
 def _hints(kind: Any, parts: tuple[Any, ...] = ()) -> dict[str, Any]:
     """The types of the fields of `kind[parts]`."""
     declared = _annotations(kind)
