@@ -11,7 +11,8 @@ library could not, since it saw only arrays and text.
 [their form](../docs/values.md#keys). Rust's own keys are marked by a serializer that looks at the
 names of their types. Without its marks a key is exactly what the client sent before, so the library
 also looks where earlier versions put it, in a spread map too. We did not respell all text that
-looks like a time, since that would merge distinct strings.
+looks like a time, since that would merge distinct strings. For the same reason only a type's whole
+name counts, so the text of a `DeweyDecimal` is left alone.
 
 **The cost.** Every key is converted three times, and one whose forms differ reads up to three
 cells, and perhaps a second part of a spread map. This was not measured. An instant or decimal is

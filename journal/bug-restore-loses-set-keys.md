@@ -9,13 +9,14 @@ handle's host, which a restore may change, while the stored order stays.
 **The fix.** The library sorts a set in a key, by bytes that have zeros for the cluster and host.
 [Equal keys](bug-equal-keys-miss.md) has the design.
 
-**The cost.** None beyond that fix.
+An entry that an earlier build stored keeps its old order. A restore cannot sort it, because nothing
+in a backup says that an array was a set. So a lookup tries every order of a key's sets of handles,
+up to 24 of them, which covers a set of four. A restore refuses to merge the hosts of a key that may
+have more, unless its arrays are in the canonical order or cannot have been sorted by host.
 
-**Still open.** An entry that an earlier build stored keeps its old order. It is found until a
-restore merges its handles' hosts, and after that only by the key that a listing without a type
-gives. A restore cannot sort it, because nothing in a backup says that an array was a set. A lookup
-would have to try every order of the set. Removing and inserting the entry moves it for good.
+**The cost.** A key with a set of two to four handles reads up to 49 cells, in one round for each
+part of a spread map that it tries. This was not measured. A few keys that are lists of four or more
+handles look like such sets, so a backup that has one needs a node for each of its hosts.
 
-**The test.** `test_keys_that_are_sets_of_handles_are_found_after_a_restore_merges_hosts`, in
-`python/tests/test_values.py`.
-The expected failure after it shows what is still open.
+**The test.** `test_keys_that_hold_handles_are_found_after_a_restore_merges_hosts` and the one after
+it, in `python/tests/test_values.py`.

@@ -24,8 +24,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [Python ignored some types](bug-python-ignores-a-type.md): a `Decimal` in a generic dataclass came back as text.
 - [Go read another type as zeros](bug-go-reads-zeros.md): it also dropped some embedded fields.
 - [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
-- [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts. Entries that earlier builds stored still do. **Open.**
+- [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
+- [`Some(None)` was read back as `None`](bug-some-none-read-as-none.md): both are stored as nil.
 
 ### Security and hostile callers
 

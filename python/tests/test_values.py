@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from itertools import combinations
 from pathlib import Path
+from subprocess import PIPE
 from typing import Annotated, Final, Generic, Literal, NamedTuple, Optional, TypedDict, TypeVar
 
 import pytest
@@ -208,38 +209,73 @@ def test_what_would_come_back_as_something_else_is_an_error(t):
         t.atomically(t.var({Colour.RED: 1, "RED": 2}).read)
 
 
-def found_after_hosts_are_merged(folder, as_key):
-    """Stores an entry for each pair of handles, restores, and looks for each pair as a set."""
+def back_up_keys_of_handles(folder, as_key, sizes):
+    """Backs up a map and a spread map, which have an entry for each group of some handles."""
     with cluster_of(3, folder / "old") as cluster, tessel.connect(cluster.address) as t:
-        docks = [t.var(host, host=host) for host in reversed(t.hosts())]
-        lanes = t.map()
-        for pair in combinations(docks, 2):
-            t.atomically(lanes.insert, as_key(pair), True)
-        t.register("lanes", t.var([docks, lanes]))
+        docks = [t.var(0, host=host) for host in sorted(t.hosts() * 2, reverse=True)[:5]]
+        maps = [t.map(), t.spread_map(t.hosts())]
+        for number, group in enumerate(groups_of(docks, sizes)):
+            for lanes in maps:
+                t.atomically(lanes.insert, as_key(group), number)
+        t.register("lanes", t.var([docks, maps]))
         cluster.ask("backup", folder / "backup", "--timeout", "90")
-    command = [BUILD / "tessel", "up", "--nodes", "1", "--dir", folder / "new", "--json"]
-    with subprocess.Popen([*command, "--restore", folder / "backup"], stdout=subprocess.PIPE) as up:
+
+
+def groups_of(docks, sizes):
+    return [group for size in sizes for group in combinations(docks, size)]
+
+
+def restoring(folder, nodes):
+    place = ["--dir", folder / f"new{nodes}", "--restore", folder / "backup"]
+    return [BUILD / "tessel", "up", "--nodes", str(nodes), "--json", *place]
+
+
+def check_entries_after_a_restore(folder, nodes, as_key, sizes):
+    with subprocess.Popen(restoring(folder, nodes), stdout=PIPE) as up:
         try:
             with tessel.connect(json.loads(up.stdout.readline())["nodes"][0]["address"]) as t:
-                docks, lanes = t.atomically(t.lookup("lanes").read)
-                return [t.atomically(lanes.get, set(pair)) for pair in combinations(docks, 2)]
+                docks, maps = t.atomically(t.lookup("lanes").read)
+                for lanes in maps:
+                    for number, group in enumerate(groups_of(docks, sizes)):
+                        assert t.atomically(lanes.remove, as_key(group)) == number
+                    assert t.atomically(lanes.len) == 0
         finally:
             up.terminate()
 
 
-def test_keys_that_are_sets_of_handles_are_found_after_a_restore_merges_hosts(tmp_path):
-    assert found_after_hosts_are_merged(tmp_path, frozenset) == [True] * 3
+def as_an_earlier_build_stored(items):
+    return sorted(items, key=repr)
 
 
-class EntryMissed(Exception):
-    pass
+@pytest.mark.parametrize(
+    ("stored_as", "sought_as", "sizes"),
+    [
+        (frozenset, set, [2, 3, 4, 5]),
+        (as_an_earlier_build_stored, set, [2, 3, 4]),
+        (
+            lambda group: {"at": "19.90", "legs": as_an_earlier_build_stored(zip(group))},
+            lambda group: {"legs": set(zip(group)), "at": PRICE},
+            [2, 4],
+        ),
+        (lambda group: group[1:] + group[:1], lambda group: group[1:] + group[:1], [2, 5]),
+    ],
+    ids=["sets", "earlier sets", "earlier sets of tuples in a dict", "tuples"],
+)
+def test_keys_that_hold_handles_are_found_after_a_restore_merges_hosts(
+    tmp_path, stored_as, sought_as, sizes
+):
+    back_up_keys_of_handles(tmp_path, stored_as, sizes)
+    check_entries_after_a_restore(tmp_path, 1, sought_as, sizes)
 
 
-@pytest.mark.xfail(strict=True, raises=EntryMissed)
-def test_known_issue_such_keys_are_found_too_if_an_earlier_build_stored_them(tmp_path):
-    # This list has the bytes that an earlier build gave to the set.
-    if not all(found_after_hosts_are_merged(tmp_path, lambda pair: sorted(pair, key=repr))):
-        raise EntryMissed
+def test_a_restore_that_would_hide_an_earlier_builds_large_set_is_refused(tmp_path):
+    back_up_keys_of_handles(tmp_path, as_an_earlier_build_stored, [5])
+    with subprocess.Popen(restoring(tmp_path, 1), stdout=PIPE, stderr=PIPE) as up:
+        has_started = bool(up.stdout.readline())
+        if has_started:
+            up.terminate()
+        assert not has_started and b"would hide its entry" in up.stderr.read()
+    check_entries_after_a_restore(tmp_path, 3, set, [5])
 
 
 T = TypeVar("T")
@@ -285,6 +321,8 @@ PRICE = Decimal("19.90")
         (Prices, Prices([PRICE])),
         (Literal[Colour.RED], Colour.RED),
         (Final[Decimal], PRICE),
+        (Annotated[Decimal, []], PRICE),
+        (Tagged[Annotated[Decimal, {}]], Tagged(PRICE)),
         (TypeAliasType("Many", list[T], type_params=(T,))[Decimal], [PRICE]),
         (Sku, Sku("nut")),
         (bytearray, bytearray(b"a")),

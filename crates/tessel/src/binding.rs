@@ -12,6 +12,7 @@ use tessel_wire::{Key, Value};
 use crate::handle::EXTENSION;
 pub use crate::key::Mark;
 use crate::key::index_of;
+pub use crate::key::orders::may_lose_key;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};

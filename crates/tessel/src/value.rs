@@ -13,6 +13,7 @@ use tessel_wire::limits::VALUE_BYTES;
 use tessel_wire::{ClusterId, HostId, Value, VarId};
 
 use crate::handle::EXTENSION;
+use crate::key::marking::Marked;
 use crate::{AnyHandle, Error, Id, Result, bloat};
 
 /// How many arrays and maps may enclose any part of a value.
@@ -29,8 +30,8 @@ enum Flaw {
 }
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Result<Value> {
-    let bytes =
-        rmp_serde::to_vec_named(value).map_err(|error| Error::Unencodable(error.to_string()))?;
+    let bytes = rmp_serde::to_vec_named(&Marked::<_, false>(value))
+        .map_err(|error| Error::Unencodable(error.to_string()))?;
     let mut walk = Walk::over(&bytes);
     walk.item(0).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;
     bloat::check(value, bytes.len(), walk.wide_bytes);

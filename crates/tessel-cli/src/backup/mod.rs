@@ -161,6 +161,7 @@ pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<
     let mut ids = Ids::default();
     while let Some(mutations) = source.next_part().context(UNCHANGED)? {
         ids.check(&mutations, |host| transplant.host(host)).context(UNCHANGED)?;
+        transplant.check_keys(source.origin().0, &mutations).context(UNCHANGED)?;
         for (host, mutations) in transplant.mutations(mutations) {
             restoring.stock(host, mutations)?;
         }

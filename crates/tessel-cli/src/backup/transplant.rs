@@ -8,12 +8,14 @@
 //! [`Ids`] checks them.
 
 use std::collections::{BTreeMap, HashMap};
+use std::slice;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tessel::binding::may_lose_key;
 use tessel_wire::log::Mutation;
 use tessel_wire::{
-    Cell, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
+    Cell, ClusterId, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
 };
 
 /// The old host of each variable that has been seen, by the variable's new id.
@@ -57,6 +59,29 @@ pub struct Transplant {
 impl Transplant {
     pub fn new(map: Arc<ClusterMap>) -> Self {
         Self { map, timestamp_bound: Timestamp(1) }
+    }
+
+    /// Fails if a map of the cluster `old` has an entry that might not be found in the new one.
+    pub fn check_keys(&self, old: ClusterId, mutations: &[Mutation]) -> Result<()> {
+        for mutation in mutations {
+            let (first, cells) = match mutation {
+                Mutation::Cell(key, cell) => (key, slice::from_ref(cell)),
+                Mutation::Cells(first, cells) => (first, &cells[..]),
+                _ => continue,
+            };
+            let is_lost = |(index, cell): (u64, &Cell)| {
+                matches!(&cell.content, Content::Value(entry)
+                    if may_lose_key(old, index, entry, |host| self.host(host)))
+            };
+            ensure!(
+                !(first.index..=u64::MAX).zip(cells).any(is_lost),
+                "a key of the map {} may be a set of handles that an earlier version sorted by \
+                 their hosts, and merging those hosts would hide its entry; restore into a node \
+                 for each host of the old cluster, and then remove the nodes that you do not need",
+                first.var
+            );
+        }
+        Ok(())
     }
 
     /// What each of the new hosts is to apply.

@@ -2,6 +2,9 @@
 //!
 //! `serde` presents a set as a sequence and a time as text, and only the names of their types tell
 //! them from any other. So this serializer looks at those names, and otherwise passes everything on.
+//!
+//! Values that are not keys pass through it too, without marks, since it also refuses a `Some` that
+//! would be read back as `None`.
 
 use std::any::type_name;
 use std::fmt::Display;
@@ -10,20 +13,37 @@ use serde::ser::{self, Serialize, SerializeSeq, Serializer};
 
 use super::Mark;
 
-/// Serializes as what it holds does, but with marks.
-pub struct Marked<T>(pub T);
+/// Serializes as what it holds does, but with marks if it is a `KEY`.
+pub struct Marked<T, const KEY: bool>(pub T);
 
-impl<T: Serialize> Serialize for Marked<T> {
+impl<T: Serialize, const KEY: bool> Serialize for Marked<T, KEY> {
     fn serialize<S: Serializer>(&self, inner: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Marking { inner, text: mark_of_text::<T>() })
+        self.serialize_in(inner, false)
+    }
+}
+
+impl<T: Serialize, const KEY: bool> Marked<T, KEY> {
+    fn serialize_in<S: Serializer>(&self, inner: S, is_in_some: bool) -> Result<S::Ok, S::Error> {
+        let text = KEY.then(mark_of_text::<T>).flatten();
+        self.0.serialize(Marking::<S, KEY> { inner, text, is_in_some })
+    }
+}
+
+/// What a newtype wraps, and whether that newtype is all that a `Some` holds.
+struct Wrapped<T, const KEY: bool>(Marked<T, KEY>, bool);
+
+impl<T: Serialize, const KEY: bool> Serialize for Wrapped<T, KEY> {
+    fn serialize<S: Serializer>(&self, inner: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize_in(inner, self.1)
     }
 }
 
 fn mark_of_text<T: ?Sized>() -> Option<Mark> {
-    match path_of::<T>() {
-        path if path.contains("chrono::") || path.contains("jiff::") => Some(Mark::Time),
-        path if path.ends_with("Decimal") => Some(Mark::Decimal),
-        _ => None,
+    // Only whole words count, since the text of a program's own `DeweyDecimal` is no number.
+    let mut words = path_of::<T>().rsplit([':', '&', ' ']);
+    match words.next()? {
+        "Decimal" | "BigDecimal" => Some(Mark::Decimal),
+        _ => words.any(|word| ["chrono", "jiff"].contains(&word)).then_some(Mark::Time),
     }
 }
 
@@ -38,14 +58,16 @@ fn path_of<T: ?Sized>() -> &'static str {
     path.filter(|path| !path.contains('[')).unwrap_or_default().trim_end_matches('>')
 }
 
-struct Marking<S> {
+struct Marking<S, const KEY: bool> {
     inner: S,
     /// The mark that this value gets if it turns out to be text.
     text: Option<Mark>,
+    /// Whether this value is all that a `Some` holds. MessagePack stores only the value.
+    is_in_some: bool,
 }
 
 /// Marks each part of a sequence, map or struct.
-struct Parts<S>(S);
+struct Parts<S, const KEY: bool>(S);
 
 macro_rules! pass_on {
     ($($method:ident($($name:ident: $kind:ty),*);)*) => {$(
@@ -57,7 +79,7 @@ macro_rules! pass_on {
 
 macro_rules! pass_on_with_parts {
     ($($method:ident($($name:ident: $kind:ty),*) -> $parts:ident;)*) => {$(
-        type $parts = Parts<S::$parts>;
+        type $parts = Parts<S::$parts, KEY>;
 
         fn $method(self, $($name: $kind),*) -> Result<Self::$parts, S::Error> {
             self.inner.$method($($name),*).map(Parts)
@@ -67,7 +89,7 @@ macro_rules! pass_on_with_parts {
 
 type Name = &'static str;
 
-impl<S: Serializer> Serializer for Marking<S> {
+impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     type Ok = S::Ok;
     type Error = S::Error;
 
@@ -77,7 +99,7 @@ impl<S: Serializer> Serializer for Marking<S> {
         serialize_i64(it: i64); serialize_i128(it: i128); serialize_f32(it: f32);
         serialize_u8(it: u8); serialize_u16(it: u16); serialize_u32(it: u32);
         serialize_u64(it: u64); serialize_u128(it: u128); serialize_f64(it: f64);
-        serialize_none(); serialize_unit(); serialize_unit_struct(name: Name);
+        serialize_unit_struct(name: Name);
         serialize_unit_variant(name: Name, index: u32, variant: Name);
     }
 
@@ -101,12 +123,13 @@ impl<S: Serializer> Serializer for Marking<S> {
     }
 
     fn collect_str<T: Display + ?Sized>(self, value: &T) -> Result<S::Ok, S::Error> {
-        Self { text: mark_of_text::<T>().or(self.text), ..self }.serialize_str(&value.to_string())
+        let text = KEY.then(mark_of_text::<T>).flatten().or(self.text);
+        Self { text, ..self }.serialize_str(&value.to_string())
     }
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<S::Ok, S::Error> {
-        let items = items.into_iter().map(Marked);
-        if !is_set::<I>() {
+        let items = items.into_iter().map(Marked::<_, KEY>);
+        if !KEY || !is_set::<I>() {
             return self.inner.collect_seq(items);
         }
         let items: Vec<_> = items.collect();
@@ -117,7 +140,20 @@ impl<S: Serializer> Serializer for Marking<S> {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<S::Ok, S::Error> {
-        self.inner.serialize_some(&Marked(value))
+        self.inner.serialize_some(&Wrapped::<_, KEY>(Marked(value), true))
+    }
+
+    fn serialize_none(self) -> Result<S::Ok, S::Error> {
+        self.serialize_unit()
+    }
+
+    fn serialize_unit(self) -> Result<S::Ok, S::Error> {
+        match self.is_in_some {
+            true => Err(ser::Error::custom(
+                "a `Some` of `None` or `()` would be read back as `None`; use an enum of your own",
+            )),
+            false => self.inner.serialize_unit(),
+        }
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(
@@ -125,7 +161,8 @@ impl<S: Serializer> Serializer for Marking<S> {
         name: Name,
         value: &T,
     ) -> Result<S::Ok, S::Error> {
-        self.inner.serialize_newtype_struct(name, &Marked(value))
+        self.inner
+            .serialize_newtype_struct(name, &Wrapped::<_, KEY>(Marked(value), self.is_in_some))
     }
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
@@ -135,7 +172,7 @@ impl<S: Serializer> Serializer for Marking<S> {
         variant: Name,
         value: &T,
     ) -> Result<S::Ok, S::Error> {
-        self.inner.serialize_newtype_variant(name, index, variant, &Marked(value))
+        self.inner.serialize_newtype_variant(name, index, variant, &Marked::<_, KEY>(value))
     }
 
     fn is_human_readable(&self) -> bool {
@@ -145,7 +182,7 @@ impl<S: Serializer> Serializer for Marking<S> {
 
 macro_rules! mark_parts {
     ($($parts:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
-        impl<S: ser::$parts> ser::$parts for Parts<S> {
+        impl<S: ser::$parts, const KEY: bool> ser::$parts for Parts<S, KEY> {
             type Ok = S::Ok;
             type Error = S::Error;
 
@@ -154,7 +191,7 @@ macro_rules! mark_parts {
                 $($name: Name,)?
                 part: &T,
             ) -> Result<(), S::Error> {
-                self.0.$method($($name,)? &Marked(part))
+                self.0.$method($($name,)? &Marked::<_, KEY>(part))
             })*
 
             fn end(self) -> Result<S::Ok, S::Error> {

@@ -4,14 +4,15 @@
 //! client *marks* those parts of a key, and this module alone decides their order and spelling.
 //! Marks are never stored. `docs/values.md` specifies the form, and `docs/abi.md` the marks.
 
-mod marking;
+pub(crate) mod marking;
+pub(crate) mod orders;
 mod text;
 
 use serde::Serialize;
 use tessel_wire::{ClusterId, HostId, Shape, Value};
 use twox_hash::XxHash64;
 
-use crate::{Dynamic, Id, Result, Tx, readdress};
+use crate::{Dynamic, Id, Result, Tx, readdress, value};
 
 /// A marked part is an array that starts with this extension, whose one byte is a [`Mark`].
 const MARK_EXTENSION: i8 = 85;
@@ -63,21 +64,26 @@ pub(crate) struct Places {
     pub canonical: Place,
     /// Where earlier versions put the entry, oldest first. An entry that is there stays there.
     pub earlier: Vec<Place>,
-    /// The index by which earlier versions chose the part of a spread map.
-    pub earlier_spread: u64,
+    /// The indexes by which earlier versions may have chosen the part of a spread map.
+    pub earlier_spread: Vec<u64>,
 }
 
 impl Places {
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
-        let marked: Dynamic = tx.decode(&tx.encode(&marking::Marked(key))?, id)?;
-        let place = |form| -> Result<Place> {
-            let key = in_form(tx, &marked, form)?;
-            Ok(Place { index: index_of(compared_as(tx, &key, form)?), key })
+        let marked: Dynamic = tx.decode(&tx.encode(&marking::Marked::<_, true>(key))?, id)?;
+        let cluster = tx.welcome.cluster;
+        let place = |marked: &Dynamic, form| -> Result<Place> {
+            let key = in_form(cluster, marked, form)?;
+            Ok(Place { index: index_of(compared_as(cluster, &key, form)?), key })
         };
-        let canonical = place(Form::Canonical)?;
-        let mut earlier = vec![place(Form::Given)?, place(Form::SortedMaps)?];
-        let earlier_spread = earlier[1].index;
+        let canonical = place(&marked, Form::Canonical)?;
+        let (mut earlier, mut earlier_spread) = (Vec::new(), Vec::new());
+        for order in orders::to_try(cluster, marked) {
+            let forms = [place(&order, Form::Given)?, place(&order, Form::SortedMaps)?];
+            earlier_spread.push(forms[1].index);
+            earlier.extend(forms);
+        }
         earlier.dedup_by_key(|place| place.index);
         earlier.retain(|place| place.index != canonical.index);
         Ok(Self { canonical, earlier, earlier_spread })
@@ -87,15 +93,15 @@ impl Places {
 impl Place {
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
-        let encoded = |key| compared_as(tx, key, Form::Canonical).ok();
+        let encoded = |key| compared_as(tx.welcome.cluster, key, Form::Canonical).ok();
         encoded(stored) == encoded(&self.key)
     }
 }
 
 /// A marked key as `form` stores it.
-fn in_form(tx: &Tx, key: &Dynamic, form: Form) -> Result<Dynamic> {
+fn in_form(cluster: ClusterId, key: &Dynamic, form: Form) -> Result<Dynamic> {
     let all = |items: &[Dynamic]| -> Result<Vec<_>> {
-        items.iter().map(|item| in_form(tx, item, form)).collect()
+        items.iter().map(|item| in_form(cluster, item, form)).collect()
     };
     let is_canonical = form == Form::Canonical;
     Ok(match key {
@@ -103,7 +109,7 @@ fn in_form(tx: &Tx, key: &Dynamic, form: Form) -> Result<Dynamic> {
         Dynamic::F64(number) if *number == 0.0 && form > Form::Given => Dynamic::F64(0.0),
         Dynamic::Array(items) => match (items.first().and_then(Mark::of), &items[..]) {
             (Some(Mark::Set), [_, items @ ..]) if is_canonical => {
-                sorted(all(items)?, |item| compared_as(tx, item, form))?.into()
+                sorted(all(items)?, |item| compared_as(cluster, item, form))?.into()
             }
             (Some(Mark::Set), [_, items @ ..]) => all(items)?.into(),
             (Some(mark), [_, given]) => {
@@ -114,11 +120,12 @@ fn in_form(tx: &Tx, key: &Dynamic, form: Form) -> Result<Dynamic> {
             _ => all(items)?.into(),
         },
         Dynamic::Map(entries) => {
-            let entry = |(name, it): &_| Ok((in_form(tx, name, form)?, in_form(tx, it, form)?));
+            let entry =
+                |(name, it): &_| Ok((in_form(cluster, name, form)?, in_form(cluster, it, form)?));
             let entries = entries.iter().map(entry).collect::<Result<Vec<_>>>()?;
             Dynamic::Map(match form {
                 Form::Given => entries,
-                _ => sorted(entries, |(name, _)| compared_as(tx, name, form))?,
+                _ => sorted(entries, |(name, _)| compared_as(cluster, name, form))?,
             })
         }
         other => other.clone(),
@@ -133,10 +140,10 @@ fn sorted<T>(items: Vec<T>, encode: impl Fn(&T) -> Result<Value>) -> Result<Vec<
 }
 
 /// The bytes by which `form` hashes, sorts and compares a stored key.
-fn compared_as(tx: &Tx, key: &Dynamic, form: Form) -> Result<Value> {
+fn compared_as(cluster: ClusterId, key: &Dynamic, form: Form) -> Result<Value> {
     match form {
-        Form::Canonical => tx.encode(&with_plain_numbers(key)),
-        _ => tx.encode(key),
+        Form::Canonical => value::encode(&with_plain_numbers(key), cluster),
+        _ => value::encode(key, cluster),
     }
 }
 

@@ -1,10 +1,9 @@
 //! The one spelling that a time or a decimal has in a key. Text that is neither gives `None`.
 
-const DAY_SECONDS: i32 = 86_400;
 /// A decimal is written out unless that would take more zeros than this.
 const MAX_ZEROS: i64 = 100;
 
-/// An instant is moved to UTC, and ends in `Z`. Seconds have 0, 3, 6 or 9 decimals.
+/// A time that has a zone is moved to UTC, and ends in `Z`. Seconds have 0, 3, 6 or 9 decimals.
 pub fn time(text: &str) -> Option<String> {
     let (date, rest) = text.split_once('T').map_or((None, text), |(date, rest)| (Some(date), rest));
     let (clock, zone) = rest.split_at(rest.find(['Z', '+', '-']).unwrap_or(rest.len()));
@@ -13,9 +12,8 @@ pub fn time(text: &str) -> Option<String> {
     let digits = fraction.trim_end_matches('0');
     let width = digits.len().next_multiple_of(3);
     let fraction = if width == 0 { String::new() } else { format!(".{digits:0<width$}") };
-    let Some(date) = date else { return Some(format!("{clock}{fraction}{zone}")) };
     let offset = match zone.split_at_checked(1) {
-        None => return Some(format!("{date}T{clock}{fraction}")),
+        None => return Some(format!("{}{clock}{fraction}", &text[..text.len() - rest.len()])),
         Some(("Z", "")) => 0,
         Some((sign, span)) => {
             let [hours, minutes, seconds] =
@@ -26,10 +24,18 @@ pub fn time(text: &str) -> Option<String> {
     let minutes = hour * 3600 + minute * 60 - offset;
     // A leap second stays the 60th of its minute.
     let (leap, seconds) = (i32::from(second == 60), minutes + second.min(59));
-    let [year, month, day] = shifted(numbers(date, '-')?, seconds.div_euclid(DAY_SECONDS))?;
-    let seconds = seconds.rem_euclid(DAY_SECONDS);
-    let (hour, minute, second) = (seconds / 3600, seconds / 60 % 60, seconds % 60 + leap);
-    Some(format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}{fraction}Z"))
+    let (hour, minute) = (seconds.div_euclid(3600), seconds.rem_euclid(3600) / 60);
+    let rest = format!("{minute:02}:{:02}{fraction}", seconds.rem_euclid(60) + leap);
+    let Some(date) = date else {
+        // With no date to change, a time that UTC puts in another day takes the nearest zone.
+        return match hour.clamp(0, 23) - hour {
+            0 => Some(format!("{hour:02}:{rest}Z")),
+            zone @ -23..=23 => Some(format!("{:02}:{rest}{zone:+03}:00", hour + zone)),
+            _ => None,
+        };
+    };
+    let [year, month, day] = shifted(numbers(date, '-')?, hour.div_euclid(24))?;
+    Some(format!("{year:04}-{month:02}-{day:02}T{:02}:{rest}Z", hour.rem_euclid(24)))
 }
 
 fn numbers(text: &str, separator: char) -> Option<[i32; 3]> {
@@ -91,6 +97,9 @@ fn times_and_decimals_have_one_spelling() {
         ("2017-01-01T00:59:60+01:00", "2016-12-31T23:59:60Z"),
         ("2031-02-03T12:00:00.500000", "2031-02-03T12:00:00.500"),
         ("12:00:00.1234567", "12:00:00.123456700"),
+        ("12:00:00+01:00", "11:00:00Z"),
+        ("22:00:00-02:30", "23:30:00-01:00"),
+        ("01:00:00+02:30", "00:30:00+02:00"),
     ] {
         assert_eq!([time(given).unwrap(), time(canonical).unwrap()], [canonical; 2]);
     }

@@ -98,9 +98,18 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
         let places = Places::of(tx, key, self.id())?;
         let parts = tx.parts_of(&self.any).await?;
         let part = |index| self.any.part(parts[place_of(index, parts.len())]).cast::<TMap<K, V>>();
-        let (canonical, earlier) = (part(places.canonical.index)?, part(places.earlier_spread)?);
-        let is_earlier = earlier != canonical && earlier.has(tx, key).await?;
-        Ok(if is_earlier { earlier } else { canonical })
+        let canonical = part(places.canonical.index)?;
+        let mut tried = Vec::new();
+        for index in places.earlier_spread {
+            let earlier = part(index)?;
+            if earlier != canonical && !tried.contains(&earlier) {
+                if earlier.has(tx, key).await? {
+                    return Ok(earlier);
+                }
+                tried.push(earlier);
+            }
+        }
+        Ok(canonical)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use serde::Serialize;
-use tessel::{AnyHandle, Dynamic, TMap, TSpreadMap, TVar, Tessel, Tx};
+use tessel::{AnyHandle, Dynamic, Error, TMap, TSpreadMap, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -62,6 +62,36 @@ async fn an_instant_is_one_key_in_any_zone_and_text_is_not() {
     let (here, utc) = ("2031-01-01T00:30:00+01:00", "2030-12-31T23:30:00Z");
     assert!(are_one(&tessel, chrono::DateTime(here), chrono::DateTime(utc)).await);
     assert!(!are_one(&tessel, here, utc).await);
+}
+
+#[tokio::test]
+async fn text_is_not_respelled_because_its_type_has_a_name_like_a_decimals() {
+    #[derive(Serialize)]
+    #[serde(transparent)]
+    struct DeweyDecimal(&'static str);
+    #[derive(Serialize)]
+    #[serde(transparent)]
+    struct Decimal(&'static str);
+    let (tessel, _folder) = alone().await;
+    assert!(!are_one(&tessel, DeweyDecimal("005.10"), DeweyDecimal("5.1")).await);
+    assert!(are_one(&tessel, Decimal("5.10"), Box::new(Decimal("5.1"))).await);
+}
+
+#[tokio::test]
+async fn a_some_that_would_be_read_as_none_is_refused_in_a_value_and_in_a_key() {
+    #[derive(Clone, Serialize)]
+    struct Nickname(Option<String>);
+    async fn is_refused<T: Serialize + Clone>(tessel: &Tessel, it: T) -> bool {
+        let as_value = tessel.atomically(async |tx| tx.var(it.clone()).map(drop)).await;
+        let as_key = tessel.atomically(async |tx| tx.tmap::<T, u8>()?.get(tx, &it).await).await;
+        assert_eq!(as_value.is_ok(), as_key.is_ok());
+        matches!(as_value, Err(Error::Unencodable(_)))
+    }
+    let (tessel, _folder) = alone().await;
+    assert!(is_refused(&tessel, Some(None::<u8>)).await && is_refused(&tessel, Some(())).await);
+    assert!(is_refused(&tessel, vec![(1, Some(Box::new(Nickname(None))))]).await);
+    assert!(!is_refused(&tessel, (None::<Option<u8>>, Some(Some(1)), Nickname(None))).await);
+    assert!(!is_refused(&tessel, Some([None::<u8>])).await);
 }
 
 /// Writes an entry where a version that neither sorted sets nor compared numbers would have.
