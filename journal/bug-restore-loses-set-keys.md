@@ -15,7 +15,7 @@ up to 24 of them, which covers a set of four. A restore refuses to merge the hos
 have more, unless its arrays are in the canonical order or cannot have been sorted by host.
 
 **The cost.** A key with a set of two to four handles reads up to 49 cells, in one round for each
-part of a spread map that it tries. This was not measured. A few keys that are lists of four or more
+part of a spread map that it tries. This was not measured. A few keys that are lists of five or more
 handles look like such sets, so a backup that has one needs a node for each of its hosts.
 
 **The test.** `test_keys_that_hold_handles_are_found_after_a_restore_merges_hosts` and the one after

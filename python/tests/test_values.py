@@ -257,9 +257,14 @@ def as_an_earlier_build_stored(items):
             lambda group: {"legs": set(zip(group)), "at": PRICE},
             [2, 4],
         ),
+        (
+            lambda group: ("19.90", sorted(group, key=lambda it: int(it.id.split(".")[-1]))),
+            lambda group: (PRICE, set(group)),
+            [5],
+        ),
         (lambda group: group[1:] + group[:1], lambda group: group[1:] + group[:1], [2, 5]),
     ],
-    ids=["sets", "earlier sets", "earlier sets of tuples in a dict", "tuples"],
+    ids=["sets", "earlier sets", "earlier sets of tuples in a dict", "in order", "tuples"],
 )
 def test_keys_that_hold_handles_are_found_after_a_restore_merges_hosts(
     tmp_path, stored_as, sought_as, sizes
