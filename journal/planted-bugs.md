@@ -29,7 +29,7 @@ of the other eleven now has a test, which was seen to fail with the bug and to p
 | timers | No search is made after the wall clock is set back. | the test of a stale reading, which was written just before | |
 | work queue | A job's size is checked without its lease's overhead. | the tests of work queues | |
 | work queue | A claimed job loses its references. | nothing | `a_job_keeps_its_references_from_one_try_to_the_next` |
-| pops | A read of a queue's front ignores an undecided take. | nothing | None: takes begin at the first item, and the scheduler waits for that one too. The seeds with the random scheduler, which should show it, did not. |
+| pops | A read of a queue's front ignores an undecided take. | nothing | None: takes begin at the first item, and the scheduler waits for that one too. The seeds with the random scheduler, which should show it, did not. `a_read_of_a_queues_front_waits_for_an_undecided_take_whatever_the_scheduler_says` now does. |
 | pops | A pop in a batch is not marked as speculative. | the stories | |
 | replica | A leader whose disk is stuck does not give way. | the replica's tests | |
 | replica | A committed entry confirms a round that was asked for after it was sent. | nothing | `an_entry_does_not_confirm_a_round_that_was_asked_for_after_it_was_sent` |
