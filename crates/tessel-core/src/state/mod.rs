@@ -411,7 +411,12 @@ impl State {
                 self.variables.take(var);
             }
             Undo::Places(old, unlisted) => {
-                old.into_iter().rev().for_each(|(var, place)| drop(self.variables.put(var, place)));
+                for (var, place) in old.into_iter().rev() {
+                    if self.variables.put(var, place).is_none() {
+                        // Its deletion forgot whether the variable was suspected of being in a cycle.
+                        self.variables.references.suspect_cycle(var);
+                    }
+                }
                 for (var, host) in unlisted {
                     self.variables.references.set_referrer(var, host, true);
                 }

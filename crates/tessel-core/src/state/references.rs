@@ -231,3 +231,24 @@ impl Multiset {
         }
     }
 }
+
+/// A suspect that is merely new is cleared by any reference to it, even one from its own cycle.
+#[test]
+fn a_deletion_that_is_taken_back_leaves_its_cycle_suspected() {
+    use tessel_wire::{Content, Shape, Timestamp, Value};
+
+    use super::{SpeculativeState, State};
+
+    let cycle = [1, 100].map(|maker| VarId { host: HostId(1), maker, serial: 1 });
+    let mut state = State::founding(HostId(1));
+    for (var, other) in [(cycle[0], cycle[1]), (cycle[1], cycle[0])] {
+        let content = Content::Value(Value::new(&[1], vec![other]));
+        state.apply(Mutation::Create(var, Shape::One(content), Timestamp(1)));
+    }
+    state.apply(Mutation::Suspects(Suspicion::AddCyclic(cycle.into())));
+    let mut speculative = SpeculativeState::new(state);
+    speculative.mutation(Mutation::Free(cycle.into()));
+    speculative.roll_back();
+    let references = speculative.state().heap().references();
+    assert_eq!(cycle.map(|var| references.is_cycle_suspect(var)), [true; 2]);
+}
