@@ -41,6 +41,15 @@ impl Pages {
         self.len
     }
 
+    /// The number of the first written page from `number` on.
+    pub fn next_written(&self, mut number: usize) -> Option<usize> {
+        while number < self.len && self.get(number).is_none() {
+            let step = if self.chapter(number).is_empty() { CHAPTER_PAGES } else { 1 };
+            number = (number + 1).next_multiple_of(step);
+        }
+        (number < self.len).then_some(number)
+    }
+
     pub fn get(&self, number: usize) -> Option<&Page> {
         self.chapter(number).get(number % CHAPTER_PAGES)?.as_ref()
     }

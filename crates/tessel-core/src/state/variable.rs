@@ -153,7 +153,8 @@ impl Variable {
                     let cells = runs.flat_map(|(place, run)| (start + place as u64..).zip(run));
                     let rest = cells.filter(|(index, _)| *index >= first);
                     let rest = rest.map(|(index, cell)| (index, self.counted(&cell.content)));
-                    return scan_page(rest, found).or(Some(start + PAGE_CELLS as u64));
+                    let next_page = || Some(array.pages.next_written(number + 1)? * PAGE_CELLS);
+                    return scan_page(rest, found).or_else(|| Some(next_page()? as u64));
                 }
             }
             Self::Items(items) if items.refers.0 => {
@@ -369,6 +370,19 @@ mod tests {
             }
             assert_eq!(scan(&variable).0, refs);
         }
+    }
+
+    #[test]
+    fn a_scan_skips_the_pages_that_were_never_written() {
+        let var = |serial| VarId { host: HostId(1), maker: 1, serial };
+        let shape = Shape::Array { len: limits::ARRAY_LEN, fill: Content::Value(Value::default()) };
+        let mut array = Variable::new(shape, Timestamp(1));
+        let indexes = [300, 32_767, 32_768, 1 << 20, limits::ARRAY_LEN - 1];
+        for (serial, index) in (1..).zip(indexes) {
+            let content = Content::Value(Value::new(&[1], vec![var(serial)]));
+            array.swap_cell(index, &mut Cell { version: Timestamp(2), content });
+        }
+        assert_eq!(scan(&array), ((1..=5).map(var).collect(), 1 + indexes.len()));
     }
 
     #[test]
