@@ -2,7 +2,8 @@
 //!
 //! A dead node refuses at once, but a paused node accepts and says nothing, and an overloaded node
 //! is merely slow. So no dial is cut short. The next address is dialled too when one fails or has
-//! had its head start, and the first node to answer wins.
+//! had its head start, and the first node to answer wins. A machine that does not answer at all is
+//! dialled afresh a few times a second, so that a worker is back soon after a silent outage ends.
 
 use std::collections::HashSet;
 use std::io;
@@ -28,6 +29,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often, at most, a worker that has had to move tries its first node again.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
+/// The longest wait for a TCP handshake before another is started beside it.
+const CONNECT_AFRESH_AFTER: Duration = Duration::from_millis(400);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One `host:port` or several: a string, with commas between them, or a list of strings.
@@ -202,6 +205,25 @@ async fn dial_after(failures: u32, address: &str) -> io::Result<Connection> {
     timeout(DIAL_TIMEOUT, Connection::to(address)).await.map_err(late)?
 }
 
+/// Waits for `connect`, and meanwhile keeps starting it afresh. The kernel repeats a lost handshake
+/// only after a second or more, which is too late for a parked transaction. The first try is never
+/// given up, so a link of any latency still connects.
+pub(super) async fn connect_afresh<F: Future>(connect: impl Fn() -> F) -> F::Output {
+    let later = async {
+        sleep(jittered(CONNECT_AFRESH_AFTER)).await;
+        loop {
+            if let Ok(result) = timeout(jittered(CONNECT_AFRESH_AFTER), connect()).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = connect() => result,
+        result = later => result,
+    }
+}
+
 /// Doubles with each failure, up to a fifth of a second.
 pub(super) fn backoff(failures: u32) -> Duration {
     jittered(Duration::from_micros(6_250 << failures.min(5)))
@@ -210,4 +232,22 @@ pub(super) fn backoff(failures: u32) -> Duration {
 /// From half of `most` to all of it, so that workers that lost the same node do not move in step.
 pub(super) fn jittered(most: Duration) -> Duration {
     most / 2 + most * (random() % 1_000) as u32 / 2_000
+}
+
+/// Only one try is ever answered, and only once the third has begun.
+#[tokio::test]
+async fn a_handshake_that_is_lost_is_started_afresh_and_a_slow_one_is_not_given_up() {
+    for answered in [3, 1] {
+        let (tries, watcher) = tokio::sync::watch::channel(0);
+        let connect = || {
+            tries.send_modify(|count| *count += 1);
+            let (nth, mut watcher) = (*tries.borrow(), watcher.clone());
+            async move {
+                watcher.wait_for(|&count| count >= 3 && nth == answered).await.unwrap();
+                nth
+            }
+        };
+        let connected = timeout(Duration::from_secs(120), connect_afresh(connect)).await;
+        assert_eq!(connected, Ok(answered));
+    }
 }

@@ -17,7 +17,7 @@ use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 
 use super::KEPT_BYTES;
 use super::shm::ShmChannel;
@@ -55,7 +55,8 @@ impl Connection {
     /// Connects by TCP, and moves to the node's Unix socket if that is on this machine.
     pub(super) async fn to(address: &str) -> io::Result<Self> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
-        let stream = TcpStream::connect(address).await?;
+        let found: Vec<_> = lookup_host(address).await?.collect();
+        let stream = super::dial::connect_afresh(|| TcpStream::connect(&found[..])).await?;
         stream.set_nodelay(true)?;
         let (tcp, unix_name) =
             Self::greet(stream.into_std()?.into(), Hello::Worker, identity).await?;
