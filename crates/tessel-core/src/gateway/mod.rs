@@ -165,7 +165,12 @@ impl Gateway {
 
     /// Repeats what may have been lost on the link to `node`, which may also have died.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        // A leader that comes from an old disk does not know that this node has watches, and so
+        // will not announce itself.
+        let mut watched = self.transport.hosts_led_by(node);
+        watched.retain(|&host| self.parking.is_watching(host));
         self.transport.handle_broken_link(node, is_dead, now);
+        watched.into_iter().for_each(|host| self.transport.sound_out(host, now));
     }
 
     /// Takes in how long a round trip to `node` has just spent in queues.

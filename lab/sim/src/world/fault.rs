@@ -78,6 +78,8 @@ pub enum Comeback {
     Old,
     /// Like `Old`, and the node is started without its seeds. No promise covers that.
     Ancient,
+    /// Like `Old`, even if another replica has lost its disk too. No promise covers that.
+    OldAnyway,
     /// An empty disk.
     Empty,
     /// One of its replicas is unreadable, and so blank.
@@ -229,7 +231,9 @@ impl World {
         if self.process(node).is_some() {
             return;
         }
-        if comeback != Comeback::Intact && self.may_lose_disk(node) {
+        if comeback == Comeback::OldAnyway
+            || comeback != Comeback::Intact && self.may_lose_disk(node)
+        {
             let damaged = self.dice.pick(&self.map.replicas_on(node).collect::<Vec<_>>());
             let map = self.map.clone();
             let founded = match comeback {
@@ -241,7 +245,7 @@ impl World {
             machine.suspect = true;
             machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
-                Comeback::Old | Comeback::Ancient => {
+                Comeback::Old | Comeback::OldAnyway | Comeback::Ancient => {
                     machine.disk.durable_state = machine.backup.clone()
                 }
                 Comeback::Damaged => drop(machine.disk.durable_state.replicas.remove(&damaged)),

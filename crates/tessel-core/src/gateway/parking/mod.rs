@@ -85,6 +85,10 @@ impl Parking {
         self.watches.len()
     }
 
+    pub fn is_watching(&self, host: HostId) -> bool {
+        self.watches.has_any_at(host)
+    }
+
     /// The connection of each call that is parked on some part of `var`.
     pub fn parked_on(&self, var: VarId) -> impl Iterator<Item = ConnId> {
         let is_on = move |park: &&Park| park.interests.iter().any(|it| it.key.var == var);

@@ -185,6 +185,10 @@ impl Watches {
         self.watches.len()
     }
 
+    pub fn has_any_at(&self, host: HostId) -> bool {
+        self.watches.keys().any(|key| key.host() == host)
+    }
+
     /// Adds a park to a key's watch. The park is due at once if its read is known to be stale.
     pub fn join(&mut self, park: ParkId, read: &Parked, now: Time) -> Option<Due> {
         let (interest, watch) = (Interest::of(read), self.watches.entry(read.key).or_default());
@@ -261,6 +265,8 @@ impl Watches {
             let old = watch.set_by.take().into_iter().chain(watch.subscription.take());
             self.withdrawn.entry(host).or_default().extend(old.map(|id| (key, id)));
             watch.set_at = Some(Time(0));
+            // After an override, the new leader's term may be lower than that of the last report.
+            watch.report = Report::default();
             self.reviews.insert((Time(0), key));
         }
     }

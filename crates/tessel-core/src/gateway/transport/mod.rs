@@ -74,8 +74,8 @@ pub enum Event {
     Holding(HostId, Vec<Priority>),
     /// A participant has been waiting a long time for this transaction's decision.
     Undecided(TxId, Vec<HostId>),
-    /// The host has a new leader, so the locks and watches that the last leader kept in memory are
-    /// gone.
+    /// The host has a new leader, or may have, so the locks and watches that the last leader kept
+    /// in memory are gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
 }
@@ -244,6 +244,14 @@ impl Transport {
         self.route(host).leader
     }
 
+    pub fn hosts_led_by(&self, node: NodeId) -> Vec<HostId> {
+        self.routes
+            .iter()
+            .filter(|(_, it)| it.leader == Some(node))
+            .map(|(&host, _)| host)
+            .collect()
+    }
+
     /// The node that leads `host`. If no leader is known, or the leader is suspected, starts a
     /// search and returns `None`.
     pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
@@ -326,6 +334,8 @@ impl Transport {
         let is_prompted =
             !matches!(reply, Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..));
         let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
+        // A host that was lost may have come back from old disks, and be in its last term again.
+        let is_new_term = is_current && term != old_term || is_found && route.is_lost(now);
         if is_found && route.is_searching() {
             // If the fault was the network's, the other searches will now succeed too.
             self.probes.add(2);
@@ -340,7 +350,7 @@ impl Transport {
             }
             route.leader
         });
-        if is_current && term != old_term && old_term != Term(0) {
+        if is_new_term && old_term != Term(0) {
             self.events.push_back(Event::NewTerm(host));
         }
         if let Some(leader) = leader.filter(|_| leader != old_leader) {

@@ -63,3 +63,17 @@ fn large_commits_that_a_broken_link_lost_do_not_hold_back_later_ones() {
     hear(&mut transport, HOME, 2, RequestId::default(), Reply::Serving);
     assert_eq!(sent(&mut transport), [(HOME, ids[2])]);
 }
+
+/// After an override, a host may go through the same terms again.
+#[test]
+fn a_leader_that_is_found_after_a_long_search_counts_as_new_whatever_its_term() {
+    let (mut transport, mut detector) = (transport(), Detector::new(NodeId(9)));
+    hear(&mut transport, HOME, 2, RequestId::default(), Reply::Serving);
+    transport.handle_broken_link(HOME, true, Time(0));
+    transport.sound_out(HOST, Time(0));
+    transport.poll(&mut detector, Time(0));
+    let (id, term, clock, reply) = (RequestId::default(), Term(2), Timestamp(1), Reply::Serving);
+    let later = Time(0) + 2 * timing::LOST_AFTER;
+    transport.handle(OTHER, FromHost { host: HOST, id, term, clock, reply }, later);
+    assert!(matches!(transport.next_event(), Some(Event::NewTerm(HOST))));
+}

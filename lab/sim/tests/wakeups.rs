@@ -1,0 +1,181 @@
+//! Parked calls behind broken links, failovers and overrides (P4).
+//!
+//! Worker `i` starts on node `i + 1`, and hosts are led by their homes. Among five nodes, host 2 has
+//! its replicas on nodes 2, 3 and 4.
+
+use tessel_sim::Step::*;
+use tessel_sim::history::End;
+use tessel_sim::{Comeback, Fault, Packet, World, ms};
+use tessel_wire::host::Request;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Message};
+use tessel_wire::status::Role;
+use tessel_wire::{HostId, Key, NodeId, Term, VarId, frame, worker};
+
+const HOST: HostId = HostId(2);
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HOST).at(0);
+const TWO: NodeId = NodeId(2);
+const THREE: NodeId = NodeId(3);
+const FOUR: NodeId = NodeId(4);
+const FIVE: NodeId = NodeId(5);
+
+fn ready(nodes: usize) -> World {
+    World::ready(nodes, nodes, 0).unwrap()
+}
+
+/// Parks a call of `worker` until `B` changes.
+fn park(world: &mut World, worker: usize) -> usize {
+    let call = world.call(worker, [AwaitChange(B)]);
+    world.run_for(ms(500));
+    assert!(world.history().calls[call].is_parked());
+    call
+}
+
+fn has_rerun(world: &World, call: usize) -> bool {
+    world.history().calls[call].attempts.len() > 1
+}
+
+fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<tessel_sim::Step>>) {
+    let call = world.complete(worker, steps).unwrap();
+    assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+}
+
+fn break_link(world: &mut World, nodes: [NodeId; 2]) {
+    world.inflict(Fault::Cut(nodes.into(), nodes.into()));
+}
+
+fn term(world: &World) -> Term {
+    let leader = world.leader(HOST).and_then(|it| world.node(it)).expect("the host is led");
+    leader.status().copies.iter().find(|it| it.host == HOST).unwrap().replica.term
+}
+
+fn carries_entries(packet: &Packet) -> bool {
+    matches!(
+        &packet.message,
+        PeerMessage::Replica(HOST, Message::Linked { body: Body::Append { entries, .. }, .. })
+            if !entries.is_empty()
+    )
+}
+
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_behind_a_broken_link() {
+    let world = &mut ready(5);
+    let call = park(world, 4);
+    break_link(world, [FIVE, TWO]);
+    world.run_for(ms(1000));
+    commit(world, 1, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+#[test]
+#[should_panic(expected = "ended with Error(Unreachable")]
+fn known_issue_a_call_reaches_a_healthy_host_behind_a_broken_link() {
+    let world = &mut ready(5);
+    commit(world, 4, [Append(B)]);
+    break_link(world, [FIVE, TWO]);
+    let call = world.complete(4, [Append(B)]).unwrap();
+    let (_, end) = world.history().calls[call].end.clone().unwrap();
+    assert!(end == End::Done, "the call ended with {end:?}");
+}
+
+/// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
+/// commit changes many keys that its calls are parked on, so the news of it is such a message.
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_though_its_node_loses_large_packets() {
+    let world = &mut ready(3);
+    let keys = Vec::from_iter((0..100).map(|index| B.var.at(index)));
+    let calls = Vec::from_iter(keys.iter().map(|&key| world.call(2, [AwaitChange(key)])));
+    world.run_for(ms(500));
+    assert!(calls.iter().all(|&call| world.history().calls[call].is_parked()));
+    world.hold(|packet| packet.to == THREE && frame::encode(&packet.message).len() > 1000);
+    commit(world, 1, Vec::from_iter(keys.into_iter().map(Set)));
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, calls[0]), "the parked call was not woken within a second");
+}
+
+/// The call reads what a commit across hosts wrote. Its host's leader then dies, before a follower has
+/// the record of the decision.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
+    let world = &mut ready(3);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), Set(B)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(0, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// Has host 2 go through some elections, parks a call through node 1, and then brings the host back
+/// from two disks that are older than those elections. Returns the call.
+fn park_across_override(world: &mut World) -> usize {
+    commit(world, 4, [Set(B)]);
+    world.run_for(ms(500));
+    for node in [THREE, FOUR] {
+        world.inflict(Fault::BackUp(node));
+    }
+    for _ in 0..3 {
+        let leader = world.leader(HOST).unwrap();
+        world.inflict(Fault::Pause(leader));
+        world.run_for(ms(1000));
+        world.inflict(Fault::Resume(leader));
+        world.run_for(ms(3000));
+    }
+    let (call, before) = (park(world, 0), term(world));
+    for node in [TWO, THREE, FOUR] {
+        world.inflict(Fault::Kill(node));
+    }
+    for node in [THREE, FOUR] {
+        world.inflict(Fault::Restart(node, Comeback::OldAnyway));
+    }
+    world.run_for(ms(4000));
+    for host in (0..=5).map(HostId) {
+        world.tell_nodes(&worker::Request::Override { host, gone: TWO });
+    }
+    world.run_for(ms(5000));
+    assert!(term(world) < before);
+    call
+}
+
+/// The commit goes through the parked call's node, or through another.
+#[test]
+fn a_parked_call_wakes_after_an_override_has_lowered_its_hosts_term() {
+    for writer in [0, 4] {
+        let world = &mut ready(5);
+        let call = park_across_override(world);
+        commit(world, writer, [Set(B)]);
+        world.run_for(ms(1000));
+        assert!(has_rerun(world, call), "worker {writer}'s commit did not wake the call");
+    }
+}
+
+/// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.
+/// `/ready` goes by the same fields of the status.
+#[test]
+#[should_panic(expected = "a replica that is behind counts as ready")]
+fn known_issue_a_replica_is_not_ready_until_it_has_caught_up() {
+    let world = &mut ready(3);
+    world.inflict(Fault::Isolate(THREE));
+    (0..100).for_each(|_| commit(world, 1, [Set(B)]));
+    world.run_for(ms(1000));
+    world.hold(|packet| packet.to == THREE && carries_entries(packet));
+    world.inflict(Fault::Heal);
+    world.run_for(ms(2000));
+    let [leader, replica] = [TWO, THREE].map(|node| {
+        let replicas = world.node(node).unwrap().status().copies;
+        replicas.into_iter().find(|it| it.host == HOST).unwrap().replica
+    });
+    assert!(replica.last_index + 50 < leader.applied_index);
+    let is_ready = replica.role == Role::Follower && replica.leader.is_some() && !replica.stalled;
+    assert!(!is_ready, "a replica that is behind counts as ready");
+}
