@@ -49,7 +49,11 @@ pub struct Intents {
 impl Intents {
     /// The intents on `key`.
     pub fn on(&self, key: Key) -> impl Iterator<Item = &KeyAccess> + Clone {
-        self.by_key.get(&key).into_iter().flatten().map(|(_, intent)| intent)
+        self.by_key.get(&key).into_iter().flatten().map(|(_, intent)| {
+            #[cfg(test)]
+            crate::host::tests::INTENTS_EXAMINED.with(|count| count.set(count.get() + 1));
+            intent
+        })
     }
 
     pub fn any_on(&self, key: Key) -> bool {

@@ -23,7 +23,7 @@ pub struct Lease {
     since: Time,
     reminded_at: Option<Time>,
     /// The locks that it was granted. Older transactions may have taken some of them since.
-    pub locks: Vec<(Key, Access)>,
+    pub locks: BTreeSet<(Key, Access)>,
     /// Its queries that are in locks' wait queues.
     pub queued: Vec<Asker>,
     /// When the transaction last [yielded](super::batch_locks) its locks.
@@ -54,12 +54,17 @@ impl Leases {
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {
         let lease = self.leases.entry(priority).or_default();
         (lease.since, lease.reminded_at) = (now, None);
-        lease.locks.push((key, access));
+        lease.locks.insert((key, access));
     }
 
     pub fn remove_locks(&mut self, priority: Priority, key: Key) -> Vec<(Key, Access)> {
         let Some(lease) = self.leases.get_mut(&priority) else { return Vec::new() };
-        lease.locks.extract_if(.., |(held, _)| *held == key).collect()
+        let is_on_key = |(held, _): &(Key, Access)| {
+            #[cfg(test)]
+            crate::host::tests::LOCKS_EXAMINED.with(|count| count.set(count.get() + 1));
+            *held == key
+        };
+        lease.locks.extract_if((key, Access::empty())..=(key, Access::all()), is_on_key).collect()
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Lease> {
