@@ -26,7 +26,31 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Wakeups
 
+- [A parked call was never woken after an override](bug-no-wake-after-an-override.md).
+- [A worker came back late after a silent outage](bug-dial-in-a-silent-outage.md).
+- [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
+- [A parked call is not woken behind a broken link](bug-parked-behind-a-broken-link.md). **Open.**
+- [Calls to a healthy host fail behind a broken link](bug-unreachable-behind-a-broken-link.md). **Open.**
+- [Wakes are late while a node loses its large packets](bug-large-packets-lost.md). **Open.**
+- [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
+- [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
+- [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**
+- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
+- [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
+- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
+
 ### Reclaiming
+
+- [A deletion that was taken back leaked its cycle](bug-deletion-taken-back.md).
+- [Collections walked the empty pages of sparse arrays](bug-sparse-arrays-in-collections.md).
+- [Deleting a large collection deposes its leader](bug-large-deletion-in-one-turn.md). **Open.**
+- [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md). **Open.**
+- [A goodbye is lost when its node restarts](bug-goodbye-lost-in-a-restart.md). **Open.**
+- [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md). **Open.**
+- [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md). **Open.**
+- [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
+- [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
+- [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
 
 ## Simulator seeds
 

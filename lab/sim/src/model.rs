@@ -92,7 +92,9 @@ impl Thing {
             Shape::Array { len, fill } => vec![holding(fill); *len as usize],
             Shape::Bag => vec![Self::Bag(Vec::new())],
             Shape::Queue { capacity } => vec![Self::Queue(VecDeque::new(), *capacity)],
-            Shape::BoundedBag { .. } | Shape::Timer(_) => unreachable!("no step creates {shape:?}"),
+            // The model knows nothing of firings, so a story with a timer cannot be judged.
+            Shape::Timer(cell) => vec![Self::Value(cell.clone())],
+            Shape::BoundedBag { .. } => unreachable!("no step creates {shape:?}"),
             Shape::Table => {
                 let counters = (0..SLOTS.start).map(|_| Self::Count(0));
                 counters.chain(SLOTS.map(|_| Self::Value(Value::default()))).collect()

@@ -246,3 +246,26 @@ impl RootSet {
         nodes
     }
 }
+
+/// Every node has been given a name with `--machine`. Five minutes are 15 periods.
+#[test]
+#[should_panic(expected = "was not asked")]
+fn known_issue_the_node_on_a_killed_workers_machine_is_asked_in_time_whatever_its_name() {
+    let member = |n| tessel_wire::Member {
+        address: format!("box{n}:7400"),
+        machine: format!("rack{n}"),
+        zone: String::new(),
+        permanent: true,
+        token: n,
+    };
+    let members = (1..=40).map(member).collect();
+    let map = Arc::new(crate::placement::found(tessel_wire::ClusterId(1), members));
+    for node in (2..=40).map(NodeId) {
+        let is_asked = (1..=15).any(|period| {
+            let turn = Turn { host: HostId(1), period };
+            let roots = RootSet::new(Vec::new(), VarSet::default(), map.clone(), turn);
+            roots.inspectors(&format!("box{}", node.0), NodeId(1)).contains(&node)
+        });
+        assert!(is_asked, "node {node} was not asked within 15 periods");
+    }
+}

@@ -106,7 +106,8 @@ impl World {
         self.start_worker_on(self.map.members[&node].machine.clone(), node)
     }
 
-    fn start_worker_on(&mut self, machine: String, node: NodeId) -> usize {
+    /// The same on any machine, which need not have a node.
+    pub fn start_worker_on(&mut self, machine: String, node: NodeId) -> usize {
         let (now, number) = (self.now(), self.clients.len());
         let clock = LocalClock::start(now, &mut self.dice);
         let process = Process { machine, pid: number as u32, ..Process::default() };

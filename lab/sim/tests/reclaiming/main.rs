@@ -8,6 +8,7 @@ mod absent_nodes;
 mod adoptions;
 mod barrier;
 mod late_commits;
+mod leaks;
 mod lists;
 mod silent_workers;
 mod sponsors;

@@ -1,0 +1,140 @@
+//! Garbage that is kept for longer than is promised, or that costs too much to delete.
+
+use tessel_core::worker::Items;
+use tessel_wire::{Delivery, Due, Shape, Value};
+
+use crate::*;
+
+const FOUR: NodeId = NodeId(4);
+
+fn ready(nodes: usize) -> World {
+    World::ready(nodes, nodes, 0).unwrap()
+}
+
+/// Stops a node cleanly, and starts it again.
+fn restart(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Retire(node));
+    world.run_until("the node to stop", |world| world.node(node).is_none()).unwrap();
+    world.inflict(Fault::Restart(node, Comeback::Intact));
+    world.run_for(ms(5000));
+}
+
+/// Has the only holder of `var` exit, and checks that `var` is then deleted in time.
+fn assert_goes_with(world: &mut World, holder: usize, var: VarId) {
+    world.inflict(Fault::ExitWorker(holder));
+    world.run_for(PROMISED);
+    let residence = world.residence(var);
+    assert!(residence == Residence::Gone, "the garbage is still {residence:?}");
+}
+
+/// The worker's machine has no node, so its goodbye is the only proof that it has gone.
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 2).unwrap();
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    restart(world, ONE);
+    assert_goes_with(world, 2, garbage);
+}
+
+/// Leaves worker 0, which has used host 2, paused and unknown to its node.
+fn silence_a_worker(world: &mut World) {
+    make(world, 0, 2).unwrap();
+    world.inflict(Fault::PauseWorker(0));
+    restart(world, ONE);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_silent_worker_keeps_no_later_garbage_after_a_failover() {
+    let world = &mut ready(4);
+    silence_a_worker(world);
+    let garbage = make(world, 2, 2).unwrap();
+    restart(world, TWO);
+    assert_goes_with(world, 2, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    silence_a_worker(world);
+    assert_goes_with(world, 2, garbage);
+}
+
+/// The paused worker has never used host 1, but another with the same sponsors has.
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let (garbage, neighbour) = (make(world, 0, 1).unwrap(), world.start_worker(THREE));
+    make(world, 2, 3).unwrap();
+    make(world, 1, 1).unwrap();
+    world.send_handles(1, neighbour);
+    world.run_for(MINUTE);
+    world.inflict(Fault::PauseWorker(2));
+    restart(world, THREE);
+    assert_goes_with(world, 0, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to() {
+    let (world, key) = (&mut ready(6), VarId::root(HostId(4)).at(0));
+    let garbage = make(world, 0, 1).unwrap();
+    transact(world, 0, [Pass(0, key)]).unwrap();
+    transact(world, 0, [Set(key)]).unwrap();
+    world.run_for(PROMISED);
+    world.inflict(Fault::Kill(FOUR));
+    world.inflict(Fault::Kill(NodeId(5)));
+    assert_goes_with(world, 0, garbage);
+}
+
+/// The timer waits for room, which no one can make once the queue has lost its name.
+#[test]
+#[should_panic(expected = "the garbage is still Live")]
+fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
+    let world = &mut ready(3);
+    let queue = Shape::Queue { capacity: Some(1) };
+    let queue = world.create(0, [Create(A.host(), queue)]).unwrap()[0];
+    let name = A.var.at(VarId::ROOT_LEN - 1);
+    transact(world, 0, [Grab(name), PutBounded(queue, 1)]).unwrap();
+    let schedule = Due::After(ms(100)).into();
+    let cell = Delivery { schedule, target: queue, item: Value::default() }.to_cell();
+    transact(world, 0, [Create(A.host(), Shape::Timer(cell)), Set(name)]).unwrap();
+    let state = world.node(ONE).and_then(|node| node.state(queue.host)).unwrap().state();
+    assert!(state.timers().first().is_some() && state.heap().references().counts(queue).named == 0);
+    assert_goes_with(world, 0, queue);
+}
+
+/// A turn's length grows with the references that it removes from the host's counts.
+#[test]
+#[should_panic(expected = "references in one turn")]
+fn known_issue_a_large_bag_is_deleted_in_slices() {
+    const ITEMS: u64 = 40_000;
+    let world = &mut ready(1);
+    let target = make(world, 0, 1).unwrap();
+    let bag = world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 2);
+    for _ in 0..ITEMS / 1000 {
+        transact(world, 0, vec![Post(0, Items::Bag(bag)); 1000]).unwrap();
+    }
+    let references = |world: &World| {
+        let state = world.node(ONE).and_then(|node| node.state(target.host)).unwrap().state();
+        state.heap().references().counts(target).in_memory
+    };
+    assert_eq!(references(world), ITEMS);
+    world.call(0, [Set(name)]);
+    let (mut left, limit) = (ITEMS, world.now() + PROMISED);
+    while left > 0 {
+        assert!(world.step(limit), "the bag was not deleted");
+        let removed = std::mem::replace(&mut left, references(world)) - left;
+        assert!(removed <= ITEMS / 2, "the leader removed {removed} references in one turn");
+    }
+}
