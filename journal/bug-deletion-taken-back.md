@@ -9,9 +9,12 @@ suspect again, but only as a new variable is. Any reference clears such a suspec
 cycle, and nothing then led a collection to the cycle again.
 
 **The fix.** A variable whose deletion is taken back becomes a cycle suspect. That only makes a collection
-examine more, so it cannot delete anything that is in use. A bag that is large enough can still [cost its
-leader the lead](bug-large-deletion-in-one-turn.md).
+examine more, so it cannot delete anything that is in use.
 
-**The cost.** After such a failover, the next collection may follow more references.
+**The cost.** After such a failover, the next collection may follow more references. A cycle that is so large
+that [deleting it deposes its leader](bug-large-deletion-in-one-turn.md) is now tried again and again, as any
+other such garbage is. The case that first showed this bug is one of those, and on a busy machine it is still
+not deleted.
 
-**The test.** `a_deletion_that_is_taken_back_leaves_its_cycle_suspected` in `state/references.rs`.
+**The test.** `a_deletion_that_is_taken_back_leaves_its_cycle_suspected` in `state/references.rs`, and
+`a_cycle_is_deleted_though_its_first_deletion_is_taken_back` in `lab/sim/tests/reclaiming/leaks.rs`.

@@ -1,7 +1,8 @@
 //! Garbage that is kept for longer than is promised, or that costs too much to delete.
 
 use tessel_core::worker::Items;
-use tessel_wire::{Delivery, Due, Shape, Value};
+use tessel_wire::log::{Entry, Mutation};
+use tessel_wire::{Delivery, Due, Shape, Value, frame, replica};
 
 use crate::*;
 
@@ -25,6 +26,38 @@ fn assert_goes_with(world: &mut World, holder: usize, var: VarId) {
     world.run_for(PROMISED);
     let residence = world.residence(var);
     assert!(residence == Residence::Gone, "the garbage is still {residence:?}");
+}
+
+fn carries_deletion(packet: &Packet) -> bool {
+    let deletes = |entry: &Entry| {
+        let mutations = frame::decode::<Vec<Mutation>>(&entry.data).unwrap_or_default();
+        mutations.iter().any(|it| matches!(it, Mutation::Free(_)))
+    };
+    let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &packet.message else {
+        return false;
+    };
+    matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(deletes))
+}
+
+/// The leader is deposed before a follower has its deletion, and leads again before the next collection.
+#[test]
+fn a_cycle_is_deleted_though_its_first_deletion_is_taken_back() {
+    holds(3, |world| {
+        let cycle = [make(world, 1, 1)?, make(world, 2, 1)?];
+        world.send_handles(1, 2);
+        transact(world, 2, [Tie(0, 1), Tie(1, 0)])?;
+        world.inflict(Fault::ExitWorker(1));
+        world.inflict(Fault::ExitWorker(2));
+        hold_next(world, carries_deletion);
+        world.inflict(Fault::Isolate(ONE));
+        world.run_for(ms(1000));
+        world.held().clear();
+        world.settle()?;
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Live; 2]);
+        world.run_for(PROMISED);
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
+        Ok(())
+    });
 }
 
 /// The worker's machine has no node, so its goodbye is the only proof that it has gone.
