@@ -1,7 +1,7 @@
 //! Parked calls behind broken links, failovers and overrides (P4).
 //!
-//! Worker `i` starts on node `i + 1`, and hosts are led by their homes. Among five nodes, host 2 has
-//! its replicas on nodes 2, 3 and 4.
+//! Worker `i` starts on node `i + 1`, and hosts are led by their homes. Host 2 has its
+//! replicas on nodes 2, 3 and 4.
 
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
@@ -116,7 +116,7 @@ fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
-/// Has host 2 go through some elections, parks a call through node 1, and then brings the host back
+/// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
 /// from two disks that are older than those elections. Returns the call.
 fn park_across_override(world: &mut World) -> usize {
     commit(world, 4, [Set(B)]);
@@ -131,7 +131,7 @@ fn park_across_override(world: &mut World) -> usize {
         world.inflict(Fault::Resume(leader));
         world.run_for(ms(3000));
     }
-    let (call, before) = (park(world, 0), term(world));
+    let (call, before) = (park(world, 6), term(world));
     for node in [TWO, THREE, FOUR] {
         world.inflict(Fault::Kill(node));
     }
@@ -139,7 +139,7 @@ fn park_across_override(world: &mut World) -> usize {
         world.inflict(Fault::Restart(node, Comeback::OldAnyway));
     }
     world.run_for(ms(4000));
-    for host in (0..=5).map(HostId) {
+    for host in (0..=8).map(HostId) {
         world.tell_nodes(&worker::Request::Override { host, gone: TWO });
     }
     world.run_for(ms(5000));
@@ -147,11 +147,12 @@ fn park_across_override(world: &mut World) -> usize {
     call
 }
 
-/// The commit goes through the parked call's node, or through another.
+/// The commit goes through the parked call's node, or through another. That node shares no host with
+/// the nodes that fail, so it has no reason to think that it is cut off.
 #[test]
 fn a_parked_call_wakes_after_an_override_has_lowered_its_hosts_term() {
-    for writer in [0, 4] {
-        let world = &mut ready(5);
+    for writer in [6, 7] {
+        let world = &mut ready(8);
         let call = park_across_override(world);
         commit(world, writer, [Set(B)]);
         world.run_for(ms(1000));

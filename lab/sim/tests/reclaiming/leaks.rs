@@ -43,9 +43,13 @@ fn carries_deletion(packet: &Packet) -> bool {
 #[test]
 fn a_cycle_is_deleted_though_its_first_deletion_is_taken_back() {
     holds(3, |world| {
-        let cycle = [make(world, 1, 1)?, make(world, 2, 1)?];
-        world.send_handles(1, 2);
-        transact(world, 2, [Tie(0, 1), Tie(1, 0)])?;
+        let bag = world.create(1, [Create(A.host(), Shape::Bag)])?[0];
+        let (name, cycle) = (A.var.at(VarId::ROOT_LEN - 1), [bag, make(world, 2, 1)?]);
+        // The item that closes the cycle is beyond what a collection reads of the bag at first.
+        transact(world, 1, vec![Put(Items::Bag(bag)); 2500])?;
+        transact(world, 2, [Post(0, Items::Bag(bag))])?;
+        transact(world, 1, [Grab(name)])?;
+        transact(world, 1, [Pass(0, cycle[1].head()), Set(name)])?;
         world.inflict(Fault::ExitWorker(1));
         world.inflict(Fault::ExitWorker(2));
         hold_next(world, carries_deletion);
