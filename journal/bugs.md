@@ -12,6 +12,14 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Replicas and moving nodes
 
+- [A replica was ignored after a crash before its map was saved](bug-replica-ignored-after-a-crash.md).
+- [Two processes counted as one node](bug-two-processes-as-one-node.md).
+- [A paused original answered for its copy](bug-original-answers-for-its-copy.md).
+- [A paused original handed back a stop note that was out of date](bug-spent-stop-note.md).
+- [A copy of a host's only replica served beside its original](bug-copy-of-an-only-replica.md).
+- [A once-lone replica could lead alone with an old disk](bug-lone-replica-misses-an-order.md).
+- [An old folder at a new address was locked out](bug-old-folder-at-a-new-address.md).
+
 ### Handles
 
 ### Transactions in the clients
@@ -21,6 +29,16 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 ### Security and hostile callers
 
 ### Starting, joining and removing nodes
+
+- [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
+- [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
+- [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
+- [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
+- [A stop by systemd skipped the handover of `--nodes`](bug-sigterm-to-every-process.md).
+- [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
+- [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
+- [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
+- [A file that the disk could not read failed every start](bug-unreadable-file.md).
 
 ### Calls that wait too long
 

@@ -66,9 +66,42 @@ fn number(text: &str) -> Result<u32, &'static str> {
     text.parse().or(Err("expected a node's number, which `tessel status` shows"))
 }
 
+/// What must have become of the node, once nothing moves, for a command to succeed.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    InService,
+    /// It leads nothing that another node could. A replica with nowhere else to go stays.
+    Drained,
+    /// The others ignore it for good. Its replicas may still wait for a machine to be rebuilt on.
+    Dismissed,
+    /// It is no longer a member.
+    Removed,
+}
+
+impl Goal {
+    fn is_met(self, map: &ClusterMap, node: NodeId) -> bool {
+        match self {
+            Self::InService => {
+                map.members.contains_key(&node) && !map.standings.contains_key(&node)
+            }
+            Self::Drained => map.standings.contains_key(&node) || map.has_dismissed(node),
+            Self::Dismissed => map.has_dismissed(node),
+            Self::Removed => !map.members.contains_key(&node),
+        }
+    }
+
+    fn participle(self) -> &'static str {
+        match self {
+            Self::InService => "put back in service",
+            Self::Drained => "drained",
+            Self::Dismissed | Self::Removed => "removed",
+        }
+    }
+}
+
 impl Drain {
     pub fn run(self) -> Result<()> {
-        self.subject.order(|map, node| {
+        self.subject.order(Goal::Drained, |map, node| {
             map.standings.entry(node).or_insert(Standing::Drained);
             Ok(())
         })
@@ -77,7 +110,7 @@ impl Drain {
 
 impl Undrain {
     pub fn run(self) -> Result<()> {
-        self.subject.order(|map, node| match map.standings.remove(&node) {
+        self.subject.order(Goal::InService, |map, node| match map.standings.remove(&node) {
             Some(Standing::Gone) => Err(format!(
                 "node {node} was declared gone, which cannot be undone; join as a new node instead"
             )),
@@ -97,8 +130,9 @@ impl Remove {
     fn run_with(self, heir: Option<NodeId>) -> Result<()> {
         let standing = if self.gone { Standing::Gone } else { Standing::Leaving };
         self.check_hosts(self.subject.client.survey()?)?;
-        self.subject.order(|map, node| {
-            check_room(map, node).or_else(|why| if self.gone { Ok(()) } else { Err(why) })?;
+        let goal = if self.gone && heir.is_none() { Goal::Dismissed } else { Goal::Removed };
+        self.subject.order(goal, |map, node| {
+            if self.gone { check_not_second(map, node) } else { check_room(map, node) }?;
             let before = map.standings.entry(node).or_insert(standing);
             *before = standing.max(*before);
             heir.map_or(Ok(()), |heir| bequeath(map, node, heir))
@@ -146,6 +180,20 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     }
 }
 
+/// Fails if another replica of one of the node's hosts is on a node that was declared gone. That
+/// cannot be undone, and the host would never have a majority again. A survey cannot rule this out,
+/// because two commands may both take theirs before either changes the map.
+fn check_not_second(map: &ClusterMap, node: NodeId) -> Result<(), String> {
+    let gone = |host| Some((host, map.holders(host).find(|&other| map.has_dismissed(other))?));
+    match map.replicas_on(node).find_map(gone).filter(|_| !map.has_dismissed(node)) {
+        None => Ok(()),
+        Some((host, other)) => Err(format!(
+            "host {host} would not be served without node {node}, since node {other} is gone too; \
+             wait until node {other}'s replicas have been rebuilt"
+        )),
+    }
+}
+
 fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
     if !map.members.contains_key(&heir) {
         return Err(format!(
@@ -162,7 +210,11 @@ fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), Stri
 }
 
 impl Subject {
-    fn order(&self, edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>) -> Result<()> {
+    fn order(
+        &self,
+        goal: Goal,
+        edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>,
+    ) -> Result<()> {
         let node = NodeId(self.node);
         let edit = |map: &mut ClusterMap| match map.members.contains_key(&node) {
             true => edit(map, node),
@@ -178,10 +230,20 @@ impl Subject {
             None if map.has_dismissed(node) => format!("Node {node} has been removed."),
             None => format!("Node {node} is in service."),
         };
-        match self.client.json {
-            true => say(json!({ "node": node, "done": is_still(&map), "outcome": outcome })),
-            false => say(outcome),
-        }?;
+        let is_met = goal.is_met(&map, node);
+        if self.client.json {
+            let awaits_room = goal == Goal::Dismissed && map.members.contains_key(&node);
+            let done = is_met && is_still(&map) && !awaits_room;
+            say(json!({ "node": node, "done": done, "outcome": outcome }))?;
+        }
+        ensure!(
+            is_met || self.no_wait,
+            "node {node} has not been {}, and nothing more can move; see `tessel status`. {outcome}",
+            goal.participle()
+        );
+        if !self.client.json {
+            say(outcome)?;
+        }
         Ok(())
     }
 
@@ -219,4 +281,15 @@ fn is_handing_over(survey: &Survey) -> bool {
             survey.replica(host, replicas[0]).is_some_and(|it| it.replica.role == Role::Follower);
         is_ready && survey.leader(host).is_some()
     })
+}
+
+#[test]
+fn two_of_a_hosts_nodes_are_never_both_declared_gone() {
+    let member = tessel_wire::Member { permanent: true, ..Default::default() };
+    let mut map = placement::found(tessel_wire::ClusterId(1), vec![member; 9]);
+    assert_eq!(check_not_second(&map, NodeId(2)), Ok(()));
+    map.standings.insert(NodeId(2), Standing::Gone);
+    assert!(check_not_second(&map, NodeId(3)).is_err_and(|why| why.contains("node 2 is gone too")));
+    // The order may be repeated, and a node that shares no host with node 2 may go as well.
+    assert_eq!([2, 6].map(|node| check_not_second(&map, NodeId(node))), [Ok(()), Ok(())]);
 }

@@ -9,6 +9,7 @@ mod commands;
 mod divergence;
 mod hostile;
 mod inside;
+mod joining;
 mod large;
 mod ledger;
 mod membership;
@@ -26,5 +27,6 @@ mod siblings;
 mod starting;
 mod stranded;
 mod tls;
+mod twins;
 #[path = "../verdict/mod.rs"]
 mod verdict;
