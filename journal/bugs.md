@@ -22,11 +22,65 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Handles
 
+- [Closing a connection during a call deleted its handles' variables](bug-close-during-a-call.md).
+- [A handle that was derived after `close` held nothing](bug-handle-derived-after-close.md).
+- [A variable made on a second connection was deleted when the first went silent](bug-second-connection-horizon.md).
+- [An unpickled handle was never reported if a parked call had read the same reference](bug-pickle-behind-a-parked-call.md).
+- [Python said goodbye before its other exit hooks had run](bug-exit-hook-before-join.md).
+- [A forked child released its parent's connection to another cluster](bug-fork-releases-another-cluster.md).
+- [An operation that was awaited late had lost its handle's variable](bug-pending-export.md).
+- [Cloning a value turned its handles into plain data](bug-clone-drops-a-handle.md).
+- [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
+- [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
+- [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
+- [A handle that is sent to another process before its variable is committed may not keep it](bug-handle-sent-before-its-commit.md). **Open.**
+
 ### Transactions in the clients
+
+- [Two calls of `modify` in one body committed one change](bug-concurrent-modify.md).
+- [Tasks and joined futures in a Rust body lost writes, or kept undone ones](bug-tasks-in-a-rust-body.md).
+- [One Python thread's abandoned branch undid another's writes](bug-threads-in-a-python-body.md).
+- [An operation was refused, and the rest of the body committed](bug-swallowed-refusals.md).
+- [A forgotten `await` committed half a transfer](bug-forgotten-await.md).
+- [A coroutine that is stored out of sight and never awaited goes unnoticed](bug-stored-coroutine.md). **Open.**
+- [A signal raised a plain exception, though the commit had applied](bug-signal-hides-commit.md).
+- [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
+- [An after-commit action's failure looked like a failed body](bug-failed-action.md).
+- [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).
+- [Java and Node.js crashed once the thread that loaded the library had ended](bug-first-thread-exit.md).
+- [Java's calls hung while every carrier of virtual threads was taken](bug-busy-carriers.md).
+- [An asyncio branch that awaited a read from outside it hung past its timeout](bug-branch-awaits-outside.md).
+- [An internal `Retry` ended a Node.js process](bug-retry-ends-node.md).
+- [One bad job ended the README's worker](bug-readme-worker.md).
 
 ### Values and commands
 
+- [A restore merged two variables](bug-restore-merges-ids.md): their ids, written by hand, differed only in their hosts.
+- [Java read a value as another type](bug-java-infers-a-type.md): a variable took its type from its first value.
+- [A union in a pydantic model gave another member](bug-union-inside-a-model.md): a `Cancel` was read as a `Ship`.
+- [Python ignored some types](bug-python-ignores-a-type.md): a `Decimal` in a generic dataclass came back as text.
+- [Go read another type as zeros](bug-go-reads-zeros.md): it also dropped some embedded fields.
+- [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
+- [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts. Entries that earlier builds stored still do. **Open.**
+- [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
+
 ### Security and hostile callers
+
+- [A worker could act for another session](bug-forged-session.md) **(safety)**
+- [A made-up chain of certificates froze a node](bug-long-certificate-chain.md)
+- [One value made `/metrics` exhaust a node's memory](bug-metrics-exhaust-memory.md)
+- [Idle strangers failed a node's health checks](bug-strangers-fail-health-checks.md)
+- [Strangers on the HTTP port took the disk's files](bug-strangers-take-the-last-files.md)
+- [A host accepted an item that no answer could hold](bug-item-too-heavy-to-read.md)
+- [Enrolments at unknown hosts outlived their connection](bug-enrolments-at-unknown-hosts.md)
+- [Made-up sessions broke `/health` and `status`](bug-status-too-large.md)
+- [A flood of `Why` requests stalled a node](bug-flood-of-why.md)
+- [Woken parks ran a node out of memory](bug-prefetched-pages.md)
+- [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
+- [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
+- [A counter far into an array took 140 kB](bug-sparse-arrays.md)
+- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). **Open.**
+- [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
 
 ### Starting, joining and removing nodes
 

@@ -6,6 +6,7 @@ import inspect
 import json
 import sys
 from datetime import datetime, timezone
+from decimal import Decimal
 
 import tessel
 import tessel.aio
@@ -74,6 +75,7 @@ FORMS = {
     "catch": lambda tx, body, handler: tx.catch(branch(body), branch(handler), Thrown),
     "try": attempt,
     "together": lambda tx, *args: asyncio.gather(*(evaluate(tx, arg) for arg in args)),
+    "in_thread": lambda tx, body: asyncio.to_thread(lambda: asyncio.run(evaluate(tx, body))),
     "repeat": repeat,
     "on": on,
     "with_kept_tx": lambda _, expression: evaluate(Driver.kept_tx, expression),
@@ -130,6 +132,10 @@ FUNCTIONS = {
     "map": lambda _, *parts: dict(zip(map(frozen, parts[::2]), parts[1::2], strict=True)),
     "int": lambda _, text: int(text),
     "bytes": lambda _, text: bytes.fromhex(text),
+    "set": lambda _, *items: set(items),
+    "float": lambda _, text: float(text),
+    "instant": lambda _, text: datetime.fromisoformat(text),
+    "decimal": lambda _, text: Decimal(text),
     "cyclic": cyclic,
     "unstorable": lambda _: print,
     "get": lambda _, name: Driver.variables[name],
@@ -169,6 +175,8 @@ FUNCTIONS = {
     "reason": lambda tx: tx.reason,
     "keep_tx": lambda tx: setattr(Driver, "kept_tx", tx),
     "after_commit": lambda tx, note: tx.after_commit(Driver.notes.append, note),
+    "failing_action": lambda tx: tx.after_commit(fail, tx),
+    "increase": lambda tx, var, amount: var.modify(tx, lambda value: value + amount),
     "wait_out": lambda tx, delay: delay.wait(tx),
     "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),
     "read_vars": lambda tx, *cells: tx.read_many(cells),

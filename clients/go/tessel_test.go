@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/netip"
 	"reflect"
 	"runtime"
 	"testing"
@@ -147,6 +148,65 @@ func TestAValueThatCannotBeStoredIsAnError(t *testing.T) {
 	}
 }
 
+func TestARecordOfAnotherTypeIsNotReadAsZeros(t *testing.T) {
+	type Job struct {
+		Bin   string
+		Count int
+		Note  *string
+	}
+	c := connect(t)
+	for _, err := range []error{
+		errorOf(readAs[Job](t, c, map[string]any{"bin": "A1", "count": 5})),
+		errorOf(readAs[Job](t, c, map[string]any{"Bin": "A1"})),
+		errorOf(readAs[struct{ Bins []string }](t, c, map[string]any{"bins": []string{"A1"}})),
+		errorOf(readAs[time.Time](t, c, map[string]any{})),
+	} {
+		expectError(t, err, ErrWrongType)
+	}
+	if job := must(readAs[Job](t, c, map[string]any{"Bin": "A1", "Count": 5, "New": 1})); job != (Job{"A1", 5, nil}) {
+		t.Errorf("got %+v", job)
+	}
+}
+
+func TestAnEmbeddedFieldIsNeverDropped(t *testing.T) {
+	type Stamp time.Time
+	type Peer struct{ netip.Addr }
+	type placed struct{ time.Time }
+	type base struct{ ID int }
+	type Both struct {
+		time.Time
+		netip.Addr
+	}
+	type Deeper struct {
+		time.Time
+		Peer
+	}
+	type Pointed struct {
+		*time.Time
+		Count int
+	}
+	type Hidden struct {
+		placed
+		Count int
+	}
+	type Opaque struct {
+		Stamp
+		Count int
+	}
+	type Based struct {
+		*base
+		Count int
+	}
+	type Wrapped struct{ Hidden }
+	c, now := connect(t), time.Unix(2e9, 0)
+	for _, value := range []any{Both{}, Deeper{}, Pointed{Time: &now}, Hidden{}, Opaque{}, Based{}, Wrapped{}} {
+		expectError(t, errorOf(readAs[any](t, c, value)), ErrBadValue)
+	}
+	if read := must(readAs[placed](t, c, placed{now})); !read.Equal(now) {
+		t.Errorf("got %v, want %v", read, now)
+	}
+}
+
 func TestZeroValuesAndWrongKindsAreErrors(t *testing.T) {
 	c := connect(t)
 	expectError(t, newCounter(t, c).Add(nil, 1), ErrMisuse)
@@ -230,4 +290,44 @@ func TestAStructThatWouldLoseAFieldIsRefused(t *testing.T) {
 	if read := must(readAs[Stamp](t, c, Stamp{now})); !read.Equal(now) {
 		t.Errorf("got %v, want %v", read, now)
 	}
+}
+
+func TestAWriteWaitsForAModifyOfItsVariable(t *testing.T) {
+	c := connect(t)
+	got := must(Atomically(t.Context(), c, func(tx *Tx) (int, error) {
+		v, written := must(NewVar(tx, 0)), make(chan error, 1)
+		err := v.Modify(tx, func(n int) int {
+			go func() { written <- v.Write(tx, 10) }()
+			time.Sleep(50 * time.Millisecond)
+			return n + 1
+		})
+		if err := errors.Join(err, <-written); err != nil {
+			return 0, err
+		}
+		return v.Read(tx)
+	}))
+	if got != 10 {
+		t.Errorf("the write was lost: the variable holds %d", got)
+	}
+}
+
+func TestAChangeThatWritesItsOwnVariableCannotCommit(t *testing.T) {
+	c := connect(t)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+		v := must(NewVar(tx, 0))
+		return v.Modify(tx, func(n int) int { _ = v.Write(tx, 10); return n + 1 })
+	}), ErrMisuse)
+}
+
+func TestAnOperationThatIsRefusedAfterItsBranchFailedCannotCommit(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
+		var branch *Tx
+		fails := func(tx *Tx) error { branch = tx; return errors.Join(counter.Add(tx, 1), ErrNotFound) }
+		_ = tx.OrElse(fails, fails) // This keeps the branch's writes.
+		_ = counter.Add(branch, 1)
+		return nil
+	}), ErrMisuse)
+	expectUnchanged(t, c, counter)
 }

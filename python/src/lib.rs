@@ -25,11 +25,11 @@ mod _native {
         bell::Bell,
         call::Call,
         connection::Connection,
-        local::{after_fork, before_fork, forked, prepare_to_exit, release_ancestors},
+        local::{after_fork, before_fork, forked, prepare_to_exit},
         reference::Reference,
         task::Task,
         tx::{Branch, Delay, Tx},
-        values::{as_stored, decode_job},
+        values::{Key, as_stored, decode_job},
     };
 }
 

@@ -12,6 +12,8 @@ type Description = [kind: string, id: string, host: number, size: number];
 
 const collected = new FinalizationRegistry((hold: number) => askProcess("release", hold));
 
+function handlesCannotBeCloned() {}
+
 /**
  * A reference to a variable, which can be stored inside values. The variable is kept until this
  * object is garbage collected or closed.
@@ -21,6 +23,11 @@ export abstract class Handle {
   abstract readonly kind: string;
   readonly #bytes: Uint8Array;
   #hold?: number;
+  /**
+   * @internal `structuredClone` would make plain data of a handle, with no reference in it. It
+   * refuses an object that has a function among its own properties.
+   */
+  readonly refusesCloning = handlesCannotBeCloned;
 
   /** @internal */
   constructor(bytes: Uint8Array) {
@@ -58,6 +65,11 @@ export abstract class Handle {
     return this.id;
   }
 
+  /** Throws, because JSON would lose the reference. Use `id` for logs, or `Tessel.export`. */
+  toJSON(): never {
+    throw new TesselError("BadValue", `the handle ${this.id} cannot be written as JSON`);
+  }
+
   /** @internal */
   [packed](): Uint8Array {
     if (this.#hold !== undefined) return this.#bytes;
@@ -86,7 +98,10 @@ export class TVar<T> extends Handle {
 
   /** Writes what `change` makes of its value. */
   modify(tx: Tx, change: (value: T) => T): Promise<void> {
-    return scopeOf(tx).track(this.read(tx).then((value) => this.write(tx, change(value))));
+    const scope = scopeOf(tx);
+    // Another task may write it before the reply is used, so the first read only fetches it.
+    const write = () => this.write(tx, change(scope.now("var.reread", this)));
+    return scope.track(this.read(tx).then(write));
   }
 }
 

@@ -2,6 +2,9 @@
 
 /// One encoded value.
 pub const VALUE_BYTES: usize = 1 << 20;
+/// The references that one value lists. A value's bytes have no room for nearly so many handles,
+/// and with this limit any value fits in an answer.
+pub const VALUE_REFS: usize = 1 << 17;
 /// One encoded request from a worker, and so one transaction. Also one answer to a read.
 pub const TRANSACTION_BYTES: usize = 8 << 20;
 /// One frame on any connection. Between nodes a message may be larger, since it travels in pieces.
@@ -26,6 +29,8 @@ pub const LOCKS: usize = 1 << 20;
 pub const HOLDS: usize = 1 << 23;
 /// The keys, commits or holds in one message, which keeps it well within a frame.
 pub const BATCH: usize = 1 << 16;
+/// The unheard workers that one node's status lists, which keeps it well within a frame.
+pub const UNHEARD_LISTED: usize = 4096;
 /// The workers that one node takes.
 pub const CONNECTIONS: usize = 1 << 16;
 /// The transactions that one connection may have parked.

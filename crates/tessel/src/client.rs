@@ -3,6 +3,7 @@
 use std::fmt;
 use std::future::{pending, poll_fn};
 use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -119,7 +120,7 @@ impl Tessel {
         let welcome = link.worker.ready().await.map_err(Error::from_core)?;
         let task = scopeguard::ScopeGuard::into_inner(task);
         let anchor = Anchor::new(&link);
-        let _listed = Listed::new(welcome.cluster, &link.worker);
+        let _listed = Listed::new(welcome.cluster, &link.worker, &anchor);
         Ok(Self {
             home: welcome.home,
             session: Arc::new(Session {
@@ -286,7 +287,11 @@ impl Tessel {
         };
         if result.is_ok() {
             let actions = mem::take(&mut notes.lock().actions);
-            actions.into_iter().for_each(|action| action());
+            for action in actions {
+                if catch_unwind(AssertUnwindSafe(action)).is_err() {
+                    tracing::error!("an action panicked after its transaction committed");
+                }
+            }
         }
         if let Err(worker::Failure::Error(worker::Error::Closed)) = result {
             // This error comes at once, so a loop that retries would never let its runtime stop.
@@ -334,7 +339,7 @@ impl Tessel {
     /// The handle keeps the variable if it is still reachable, but cannot save one that is already
     /// garbage.
     pub fn handle(&self, id: Id) -> Result<AnyHandle> {
-        Ok(AnyHandle::new(self.cluster(), id, self.worker()))
+        Ok(AnyHandle::adopted(self.cluster(), id, self.worker()))
     }
 
     /// The hosts that variables can be created on.

@@ -85,7 +85,7 @@ func (p place) form(name string, args []any) (result any, err error) {
 			result, _ = describe(err)
 		}
 		return result, nil
-	case "together":
+	case "together", "in_thread":
 		values, errs := make([]any, len(args)), make([]error, len(args))
 		var group sync.WaitGroup
 		for i, arg := range args {
@@ -145,6 +145,9 @@ func (p place) functions() map[string]any {
 			return strconv.ParseUint(text, 10, 64)
 		},
 		"bytes":      hex.DecodeString,
+		"float":      func(text string) (float64, error) { return strconv.ParseFloat(text, 64) },
+		"instant":    func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) },
+		"decimal":    func(text string) Decimal { return Decimal{text} },
 		"cyclic":     func() any { value := []any{nil}; value[0] = value; return value },
 		"unstorable": func() any { return main },
 		"get":        func(name string) any { value, _ := variables.Load(name); return value },
@@ -197,14 +200,18 @@ func (p place) functions() map[string]any {
 			return []any{claim.Lease, claim.Tries, job}, err
 		},
 
-		"fail":          func() error { return thrown{} },
-		"retry":         p.tx.Retry,
-		"check":         p.tx.Check,
-		"attempt":       p.tx.Attempt,
-		"reason":        p.tx.Reason,
-		"keep_tx":       func() { keptTx = p.tx },
-		"after_commit":  func(value any) { p.tx.AfterCommit(func() { note(value) }) },
-		"wait_out":      func(delay tessel.Delay) error { return delay.Wait(p.tx) },
+		"fail":           func() error { return thrown{} },
+		"retry":          p.tx.Retry,
+		"check":          p.tx.Check,
+		"attempt":        p.tx.Attempt,
+		"reason":         p.tx.Reason,
+		"keep_tx":        func() { keptTx = p.tx },
+		"after_commit":   func(value any) { p.tx.AfterCommit(func() { note(value) }) },
+		"wait_out":       func(delay tessel.Delay) error { return delay.Wait(p.tx) },
+		"failing_action": func() { p.tx.AfterCommit(func() { panic(thrown{}) }) },
+		"increase": func(v tessel.Var[any], amount int64) error {
+			return v.Modify(p.tx, func(value any) any { return value.(int64) + amount })
+		},
 		"name.register": p.tx.Register,
 		"name.replace": func(name string, v tessel.Variable) (any, error) {
 			previous, _, err := p.tx.Replace(name, v)
@@ -388,6 +395,11 @@ func describe(err error) (kind, message string) {
 	}
 	return "Unknown", err.Error()
 }
+
+// A Decimal stands in for that of any library.
+type Decimal struct{ text string }
+
+func (d Decimal) MarshalText() ([]byte, error) { return []byte(d.text), nil }
 
 func main() {
 	input := json.NewDecoder(bufio.NewReader(os.Stdin))

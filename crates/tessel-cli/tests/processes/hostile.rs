@@ -4,13 +4,13 @@ use std::net::TcpStream;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
+use tessel_wire::reclaim::{Enrolment, Holder};
 use tessel_wire::worker::{Park, Parked, Receipt, Request, Response};
 use tessel_wire::*;
 
-use crate::raw::Raw;
+use crate::raw::{Raw, SECRET};
 use crate::rig::{Rig, eventually, freeze, in_time, signal};
 
-const SECRET: Secret = Secret(7);
 const A: HostId = HostId(1);
 const B: HostId = HostId(2);
 
@@ -97,11 +97,13 @@ fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
     for step in [0, 1] {
         let (mut raw, queries) = (attack(&rig), queries.clone());
         let priority = move |n: u32| Priority {
-            drawn: Timestamp(1),
-            session: SessionId(u64::MAX - 1 - u64::from(n * step)),
+            drawn: Timestamp(100_000 - u64::from(n * step)),
+            session: SECRET.session(),
         };
         let mut hog = move |n: u32| {
-            raw.ask(Request::Query { priority: priority(n), attempt: n, queries: queries.clone() });
+            let queries = queries.clone();
+            let answer = raw.ask(Request::Query { priority: priority(n), attempt: n, queries });
+            assert!(!matches!(answer, Response::Invalid(_)), "{answer:?}");
             if step > 0 {
                 raw.send(Request::Leave(priority(n - 1)));
             }
@@ -172,6 +174,39 @@ fn a_commit_is_decided_only_by_its_own_hosts_and_released_only_by_its_own_sessio
 }
 
 #[test]
+fn no_request_acts_for_a_session_whose_secret_was_not_shown() {
+    let rig = Rig::new(1);
+    let (session, nobody) = (SECRET.session(), Priority::default());
+    let priority = Priority { drawn: Timestamp(1), session };
+    let holder = Holder { session, connection: 2, node: NodeId(1), process: Default::default() };
+    let enrolment =
+        Enrolment { holder: holder.clone(), adopted: Vec::new(), sponsors: None, is_firm: false };
+    let Request::Park(parked) = park([spare(A)].into_iter()) else { unreachable!() };
+    let forgeries = [
+        commit(1, vec![(A, Part::default())]),
+        Request::Attach(holder),
+        query(vec![(A, Query::Enrol(enrolment.into()))]),
+        Request::Query { priority, attempt: 1, queries: vec![read(A, 1)] },
+        Request::Park(Park { priority, ..parked.clone() }),
+        Request::Park(Park { priority: nobody, next: priority, ..parked }),
+        Request::Leave(priority),
+        Request::Return(priority, spare(A)),
+    ];
+    let (mut forger, other) = (Raw::anonymous(rig.node(0).address(), None), Secret(session.0));
+    forgeries.iter().for_each(|it| forger.is_refused(it.clone(), "only the session"));
+    forger.send(Request::Identify(other));
+    forgeries.iter().for_each(|it| forger.is_refused(it.clone(), "only the session"));
+    let id = TxId::new(Timestamp(1), other.session(), [A]);
+    forger.is_refused(Request::Commit { id, priority, parts: vec![set(A, 1)] }, "only the session");
+    forger.is_refused(Request::Identify(SECRET), "only the session");
+
+    // The forged commit left nothing behind, and anyone may ask about the real one.
+    let committed = attack(&rig).ask(commit(1, vec![set(A, 1)]));
+    assert!(matches!(committed, Response::Committed(_)), "{committed:?}");
+    assert_eq!(forger.ask(resolve(1, &[A])), committed);
+}
+
+#[test]
 fn hosts_that_do_not_exist_leave_nothing_behind() {
     let mut rig = Rig::new(1);
     let (mut raw, ghosts) = (attack(&rig), [HostId(8), HostId(9)]);
@@ -189,6 +224,15 @@ fn hosts_that_do_not_exist_leave_nothing_behind() {
         raw.send_as(asked, Request::Cancel);
     }
     assert_eq!(rounds(&mut raw), 0);
+    // A release must not make a round that is under way outlast its caller either.
+    for request in [commit(1, ghosts.map(|host| set(host, 1)).into()), resolve(1, &ghosts)] {
+        let (asked, hosts) = (raw.send(request), ghosts.into());
+        let receipt =
+            Receipt { id: id(1, &ghosts), hosts, timestamp: Timestamp(1), secret: SECRET };
+        raw.send(Request::Release(receipt));
+        raw.send_as(asked, Request::Cancel);
+        assert_eq!(rounds(&mut raw), 0);
+    }
     raw.send(resolve(1, &ghosts));
     assert_eq!(rounds(&mut raw), 1);
     raw = attack(&rig);
@@ -225,6 +269,8 @@ fn each_limit_is_named_when_it_is_met() {
     raw.is_refused(query(vec![read(A, 1), read(A, 1)]), "each of its hosts once");
     let many: Vec<_> = (0..=limits::HOSTS as u32).map(HostId).collect();
     raw.is_refused(resolve(1, &many), "hosts in one request");
+    let adopted = vec![VarId::root(A); limits::BATCH + 1];
+    raw.is_refused(Request::Enrol(A, adopted, None), "variables in one enrolment");
     let large = commit(1, vec![set(A, limits::VALUE_BYTES + 1)]);
     assert_eq!(raw.ask(large), Response::Refused(Refusal::Malformed));
 
@@ -238,6 +284,35 @@ fn each_limit_is_named_when_it_is_met() {
     (0..15).for_each(|_| _ = raw.send(heavy()));
     raw.is_refused(heavy(), "bytes of requests open");
     is_unharmed(&mut rig);
+}
+
+#[test]
+fn no_value_is_stored_that_an_answer_could_not_hold() {
+    let rig = Rig::new(1);
+    let mut raw = attack(&rig);
+    let mut store = |born, refs| {
+        let value = Value::new(&[1], vec![VarId::root(A); refs]);
+        let writes = vec![Write::Set(spare(A), value)];
+        raw.ask(commit(born, vec![(A, Part { writes, ..Part::default() })]))
+    };
+    assert!(matches!(store(1, limits::VALUE_REFS), Response::Committed(_)));
+    assert_eq!(store(2, 600_000), Response::Refused(Refusal::Malformed));
+    let Response::Answers(answers) = raw.ask(query(vec![read(A, 1)])) else { panic!("no answer") };
+    assert!(matches!(&answers[0], Answer::Read { seen, .. } if seen.len() == 1));
+}
+
+#[test]
+fn a_woken_park_is_not_sent_pages_of_cells() {
+    let rig = Rig::new(1);
+    let mut raw = attack(&rig);
+    raw.ask(commit(1, vec![set(A, 1)]));
+    let Request::Park(mut parked) = park([spare(A)].into_iter()) else { unreachable!() };
+    let want = Want::Inspect(inspect::Inspect { cells: 1024, only_referring: false });
+    let asks = vec![Ask { key: VarId::root(A).head(), want, lock: Lock::None }];
+    parked.prefetch = vec![(A, Query::Read { asks, at: Timestamp::NEVER })];
+    parked.reads[0].version = Timestamp(1);
+    let woken = raw.ask(Request::Park(parked));
+    assert!(matches!(woken, Response::Rerun(_, answers) if answers.is_empty()));
 }
 
 #[test]
@@ -261,4 +336,21 @@ fn callers_that_say_nothing_or_read_nothing_keep_no_one_out() {
     deaf.ask(commit(1, vec![set(A, limits::VALUE_BYTES)]));
     (0..50).for_each(|_| _ = deaf.send(query(vec![read(A, 1)])));
     is_unharmed(&mut rig);
+}
+
+#[test]
+fn a_name_sends_the_operators_terminal_no_control_characters() {
+    let (rig, name) = (Rig::new(1), "a\x1b[2J\u{9b}2J\nb");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(in_time(async {
+        let worker = rig.worker(0).await;
+        worker.register(name, &worker.var(name.to_owned()).await.unwrap()).await.unwrap();
+    }));
+    let path = serde_json::Value::from(name).to_string();
+    for args in [&["names"][..], &["names", "--json"], &["get", &path]] {
+        let printed = rig.tessel(args).ok();
+        assert!(printed.contains("2J") && !printed.contains(['\x1b', '\u{9b}']), "{printed:?}");
+    }
+    assert_eq!(rig.tessel(&["names"]).ok().lines().count(), 1);
+    assert_eq!(rig.tessel(&["names", "--json"]).json()["names"][0]["name"], name);
 }

@@ -1,7 +1,7 @@
 //! The checks that a worker's request must pass before the gateway acts on it.
 //!
-//! Workers are not trusted, so a request's size, hosts, timestamps and ids are all checked. A
-//! request that is rejected leaves no state behind.
+//! Workers are not trusted, so a request's session, size, hosts, timestamps and ids are all
+//! checked. A request that is rejected leaves no state behind.
 
 use tessel_wire::worker::{FromWorker, Park, Request, Response};
 use tessel_wire::*;
@@ -48,13 +48,12 @@ impl Demand {
             Request::Resolve { id, hosts } => demand.add_commit(*id, hosts.iter().copied())?,
             Request::Park(park) => demand.add_park(park)?,
             Request::Release(receipt) => {
-                let is_own = receipt.secret.session() == receipt.id.session;
-                require(is_own, "only the session that made a commit may release it")?;
                 demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
             Request::Enrol(host, adopted, sponsors) => {
+                at_most(adopted.len(), limits::BATCH, "variables in one enrolment")?;
                 demand.max_host = *host;
                 demand.add_enrolment(adopted, *sponsors)
             }
@@ -162,6 +161,9 @@ impl Sessions {
         transport: &mut Transport,
         now: Time,
     ) -> Result<usize, Response> {
+        let proved = self.conns.get(&conn).and_then(|state| state.session);
+        let complaint = "a request may act for only the session that its sender has proved to be";
+        require(message.request.acts_only_for(proved), complaint).map_err(Response::Invalid)?;
         let demand = Demand::of(&message.request).map_err(Response::Invalid)?;
         let newest = transport.map.hosts.keys().next_back().map_or(0, |host| host.0);
         if demand.max_host.0.saturating_sub(newest) > MAX_UNKNOWN_HOSTS {
@@ -171,6 +173,8 @@ impl Sessions {
             has_room(state, message, demand.total_bytes()).map_err(Response::Invalid)?;
         }
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
+
+        check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
 
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
@@ -215,6 +219,20 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
         at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
+}
+
+/// Every node reads the cluster's map from the directory, so a commit may write nothing else there.
+fn check_directory(request: &Request, cluster: ClusterId) -> Verdict {
+    let Request::Commit { parts, .. } = request else { return Ok(()) };
+    let is_map = |write: &Write| {
+        matches!(write, Write::Set(key, value) if *key == ClusterMap::KEY
+            && frame::decode::<ClusterMap>(value.bytes()).is_ok_and(|map| map.cluster == cluster))
+    };
+    let mut parts = parts.iter().filter(|(host, _)| *host == HostId::DIRECTORY);
+    require(
+        parts.all(|(_, part)| part.creates.is_empty() && part.writes.iter().all(is_map)),
+        "host 0 holds only the cluster's map, which commands such as `tessel drain` change",
+    )
 }
 
 fn check_holder(holder: &reclaim::Holder) -> Verdict {

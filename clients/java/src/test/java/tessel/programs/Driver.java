@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +44,7 @@ import tessel.TBoundedBag;
 import tessel.TMap;
 import tessel.TQueue;
 import tessel.TSpreadArray;
+import tessel.TVar;
 import tessel.TWorkQueue;
 import tessel.Tessel;
 import tessel.TesselException;
@@ -91,6 +96,7 @@ public final class Driver {
           yield kindOf(error);
         }
       }
+      case "in_thread" -> CompletableFuture.supplyAsync(() -> eval(tx, args[0])).join();
       case "repeat" -> {
         for (long i = 0; i < (Long) args[0]; i++) {
           variables.put("i", i);
@@ -121,6 +127,10 @@ public final class Driver {
         yield number.bitLength() < Long.SIZE ? (Object) number.longValue() : number;
       }
       case "bytes" -> HexFormat.of().parseHex((String) first);
+      case "set" -> Set.of(args);
+      case "float" -> Double.valueOf((String) first);
+      case "instant" -> OffsetDateTime.parse((String) first);
+      case "decimal" -> new BigDecimal((String) first);
       case "cyclic" -> {
         List<Object> list = new ArrayList<>();
         list.add(list);
@@ -207,6 +217,12 @@ public final class Driver {
       case "check" -> tx.check((Boolean) first);
       case "keep_tx" -> keptTx = tx;
       case "after_commit" -> tx.afterCommit(() -> notes.add(first));
+      case "failing_action" ->
+          tx.afterCommit(
+              () -> {
+                throw new NoClassDefFoundError();
+              });
+      case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
