@@ -115,6 +115,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 - [A deletion that was taken back leaked its cycle](bug-deletion-taken-back.md).
 - [Collections walked the empty pages of sparse arrays](bug-sparse-arrays-in-collections.md).
+- [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
 - [Deleting a large collection deposes its leader](bug-large-deletion-in-one-turn.md). **Open.**
 - [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md). **Open.**
 - [A goodbye is lost when its node restarts](bug-goodbye-lost-in-a-restart.md). **Open.**

@@ -137,8 +137,8 @@ impl Collector {
         }
         let is_due = self.urgency(pace, now) == Urgency::Due;
         self.rests_until = match (site.gateway.has_spare_budget(), is_due) {
-            // The node still serves whatever has arrived between one slice and the next.
-            (true, true) => now,
+            // This ends the turn, so the node serves whatever has arrived before the next slice.
+            (true, true) => now + Duration::from_micros(1),
             (true, false) | (false, true) => now + timing::COLLECTOR_REST,
             (false, false) => now + timing::COLLECTOR_LONG_REST,
         };

@@ -1,8 +1,9 @@
 //! Garbage that is kept for longer than is promised, or that costs too much to delete.
 
+use tessel_core::reclaim::Pace;
 use tessel_core::worker::Items;
 use tessel_wire::log::{Entry, Mutation};
-use tessel_wire::{Delivery, Due, Shape, Value, frame, replica};
+use tessel_wire::{Content, Delivery, Due, Shape, Value, frame, replica};
 
 use crate::*;
 
@@ -174,4 +175,29 @@ fn known_issue_a_large_bag_is_deleted_in_slices() {
         let removed = std::mem::replace(&mut left, references(world)) - left;
         assert!(removed <= ITEMS / 2, "the leader removed {removed} references in one turn");
     }
+}
+
+/// The array is in a cycle, so a collection reads all its pages, 16 to a request. It asks only its own
+/// node, so only the collector itself can end a turn. It is behind its schedule after 50 requests.
+#[test]
+fn a_hurried_collection_reads_a_large_array_over_many_turns() {
+    const PAGES: u64 = 8000;
+    let hardware = Hardware { pace: Pace::QUICKEST, ..Hardware::plain(1, 1) };
+    let (world, host) = (&mut World::ready_on(hardware, 0).unwrap(), HostId(1));
+    let shape = Shape::Array { len: 128 * PAGES, fill: Content::Value(Value::default()) };
+    let array = world.create(0, [Create(host, shape)]).unwrap()[0];
+    let name = VarId::root(host).at(VarId::ROOT_LEN - 1);
+    transact(world, 0, [Grab(name)]).unwrap();
+    for page in (0..PAGES).step_by(1000) {
+        let links = (page..page + 1000).map(|page| Pass(0, array.at(128 * page)));
+        transact(world, 0, Vec::from_iter(links)).unwrap();
+    }
+    transact(world, 0, [Set(name)]).unwrap();
+    world.inflict(Fault::ExitWorker(0));
+    let (mut turns, limit) = (0, world.now() + PROMISED);
+    while world.residence(array) == Residence::Live {
+        assert!(world.step(limit), "the array was not collected");
+        turns += 1;
+    }
+    assert!(turns >= PAGES / 16, "the array was read in {turns} turns");
 }
