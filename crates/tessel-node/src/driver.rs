@@ -8,9 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use tessel_core::{Time, WallClock};
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Fence, Input, Node as Core, Seeds};
+use tessel_core::{Time, WallClock};
 use tessel_store::{Folder, Store};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};

@@ -10,9 +10,9 @@ pub use tessel_node::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
 
 use crate::handle::EXTENSION;
+pub use crate::handle::holding::Opaque;
 pub use crate::key::Mark;
 use crate::key::index_of;
-pub use crate::handle::holding::Opaque;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};
