@@ -1,18 +1,24 @@
-# A parked call is not woken behind a broken link
+# A parked call was not woken behind a broken link
 
 **How it showed.** Among five nodes, the one link between a worker's node and a host's leader was cut. A
 commit to the variable that the worker was parked on never woke it (P4), and `tessel status` listed no
 problem. Among three nodes the wake took 7 s.
 
-**The cause.** News goes only over the direct link, and a parked call sends nothing. A gateway probes the
+**The cause.** News went only over the direct link, and a parked call sends nothing. A gateway probes the
 hosts that are parked on only while one of its own replicas has no leader (`gateway/transport/cut_off.rs`). It
 then tells its workers to move only after 5 s.
 
-**Open.** No fix was tried. The leader knows within 100 ms that its news is unacknowledged, so it could send
-it by way of another node, as collectors do with their requests. The rerun's reads and commit [would need that
-route too](bug-unreachable-behind-a-broken-link.md). Moving the worker within a second would need constant
-probes, and would set every worker searching whenever a host was down.
+**The fix.** Two nodes that cannot hear each other take a detour through a third (`node/detours.rs`). The
+leader's news is unacknowledged, so it suspects the gateway, and calls it through other nodes. Both then turn
+to a path that works, and treat the turn as a broken link, so the news is sent again. Moving the worker was the
+other choice. It would need constant probes, and would not help a program that is its own node.
 
-**The test.** `known_issue_a_parked_call_wakes_behind_a_broken_link` in `lab/sim/tests/wakeups.rs`. A
-simulated worker does not look for a better node, as the library's does. So a fix that moves the worker must
-teach the simulator to do so.
+**The cost.** The messages between nodes have a new kind, `Envelope`. A node that waits for a dead peer sends
+four more small messages at most every 50 ms, and soon every 400 ms. Each turn makes the commits that are on
+their way between the two nodes resolve as after a broken link. A detour adds a hop, and is reviewed every 5 s.
+It goes through only one node, so a worker whose node has no neighbour in common with the leader still has to
+move, which takes over 5 s. `tessel status` does not show a detour, though both nodes log it.
+
+**The test.** `a_parked_call_wakes_behind_a_broken_link` in `lab/sim/tests/wakeups.rs` cuts the link each way
+and both ways, among three nodes and five. The tests after it kill the relay, mend the link, and lose the
+detour's own messages.

@@ -101,8 +101,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A parked call was never woken after an override](bug-no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](bug-dial-in-a-silent-outage.md).
 - [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
-- [A parked call is not woken behind a broken link](bug-parked-behind-a-broken-link.md). **Open.**
-- [Calls to a healthy host fail behind a broken link](bug-unreachable-behind-a-broken-link.md). **Open.**
+- [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).
+- [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).
 - [Wakes are late while a node loses its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**

@@ -14,6 +14,7 @@
 //!
 //! No safety rule rests on a suspicion.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -38,6 +39,8 @@ pub struct Detector {
     typical: Decaying,
     /// The peers that are owed a ping or a pong, and so need a packet.
     due: Vec<NodeId>,
+    /// The peers that some part of the node has found to be suspect since it was last asked.
+    suspected: BTreeSet<NodeId>,
     /// Until this time, the node tells its peers that calls wait long for its locks.
     contended_until: Time,
 }
@@ -106,7 +109,23 @@ impl Detector {
             peer.owes_ping = true;
             self.due.push(node);
         }
-        peer.ping.is_some_and(|ping| now - ping.first_sent >= timeout)
+        let is_suspect = peer.ping.is_some_and(|ping| now - ping.first_sent >= timeout);
+        self.suspected.extend(is_suspect.then_some(node));
+        is_suspect
+    }
+
+    /// The peers that have been suspected since the last call, and are still silent.
+    pub fn take_suspects(&mut self) -> BTreeSet<NodeId> {
+        let mut suspected = std::mem::take(&mut self.suspected);
+        suspected.retain(|node| self.peers[node].ping.is_some());
+        suspected
+    }
+
+    /// Pings `node` and forgets its distance, because it is now reached by another path.
+    pub fn measure_afresh(&mut self, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        (peer.shortest, peer.samples, peer.owes_ping) = (None, 0, true);
+        self.due.push(node);
     }
 
     /// Whether `node` has shown, after `since`, that it hears this node.

@@ -43,6 +43,8 @@ pub const LINGER: Duration = HEARTBEAT;
 /// How long a gateway waits for a bare acknowledgement before it suspects the host. No call is
 /// waiting for one.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
+/// How often two nodes that talk through a relay try their own link again.
+pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
 /// A host that has had no leader for this long may have moved, or been restored from an old disk.
 pub const LOST_AFTER: Duration = WAKE_DEADLINE;
 /// A host that has had no leader for this long is unreachable. The requests that can safely fail

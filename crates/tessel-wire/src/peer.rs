@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
-use crate::{ClusterMap, HostId, Runs, TxId, reclaim, replica};
+use crate::{ClusterMap, HostId, NodeId, Runs, TxId, reclaim, replica};
 
 /// A message is never delivered twice. It may be lost, or overtaken by much later ones, only if its
 /// link breaks. Both nodes learn of a break by the time that they next hear each other.
@@ -30,6 +30,29 @@ pub enum PeerMessage {
     Timing(Timing),
     /// The sender's run, and the receiver's as far as the sender knows.
     Runs(Runs),
+    Envelope(Box<Envelope>),
+}
+
+/// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub carried: Carried,
+}
+
+/// What an [`Envelope`] holds: a message that takes a detour, or a step in choosing its path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Carried {
+    ToHost(ToHost),
+    FromHost(FromHost),
+    Timing(Timing),
+    /// Tests a path. Gets `Answer` by the same path.
+    Call,
+    Answer,
+    /// The sender now uses this path, and the receiver is to do so too. Gets `Turned`.
+    Turn,
+    Turned,
 }
 
 /// Travels with other messages to measure a link's round trip, or alone as a ping or its answer.

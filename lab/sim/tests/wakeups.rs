@@ -5,9 +5,9 @@
 
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Fault, Packet, World, ms};
+use tessel_sim::{Comeback, Fault, Packet, Weather, World, ms};
 use tessel_wire::host::Request;
-use tessel_wire::peer::PeerMessage;
+use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
 use tessel_wire::{HostId, Key, NodeId, Term, VarId, frame, worker};
@@ -58,27 +58,131 @@ fn carries_entries(packet: &Packet) -> bool {
     )
 }
 
-#[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_behind_a_broken_link() {
-    let world = &mut ready(5);
-    let call = park(world, 4);
-    break_link(world, [FIVE, TWO]);
-    world.run_for(ms(1000));
-    commit(world, 1, [Set(B)]);
+/// Runs `story` on three nodes and on five, with the last node's worker and each cut of the link
+/// between that node and host 2's leader: one way, the other way, and both.
+fn behind_each_broken_link(story: impl Fn(&mut World, usize, Fault)) {
+    for (nodes, seed) in [3, 5].into_iter().flat_map(|nodes| (0..5).map(move |it| (nodes, it))) {
+        let last = NodeId(nodes as u32);
+        for (senders, hearers) in
+            [(vec![last], vec![TWO]), (vec![TWO], vec![last]), (vec![last, TWO], vec![last, TWO])]
+        {
+            let world = &mut World::ready(nodes, nodes, seed).unwrap();
+            story(world, nodes - 1, Fault::Cut(senders, hearers));
+        }
+    }
+}
+
+fn assert_woken_by_a_commit(world: &mut World, call: usize) {
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+    commit(world, 0, [Set(B)]);
     world.run_for(ms(1000));
     assert!(has_rerun(world, call), "the parked call was not woken within a second");
+    assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
 }
 
 #[test]
-#[should_panic(expected = "ended with Error(Unreachable")]
-fn known_issue_a_call_reaches_a_healthy_host_behind_a_broken_link() {
+fn a_parked_call_wakes_behind_a_broken_link() {
+    for wait in [0, 1000, 20_000] {
+        behind_each_broken_link(|world, worker, cut| {
+            let call = park(world, worker);
+            world.inflict(cut);
+            world.run_for(ms(wait));
+            assert_woken_by_a_commit(world, call);
+        });
+    }
+}
+
+#[test]
+fn a_call_reaches_a_healthy_host_behind_a_broken_link() {
+    behind_each_broken_link(|world, worker, cut| {
+        commit(world, worker, [Append(B)]);
+        world.inflict(cut);
+        let began = world.now();
+        commit(world, worker, [Append(B)]);
+        assert!(world.now() - began < ms(1000));
+        for _ in 0..20 {
+            commit(world, worker, [Append(A), Append(B)]);
+            world.run_for(ms(700));
+        }
+    });
+}
+
+/// The gateway has never heard from the new leader, and the new leader has no reason to call it.
+#[test]
+fn a_gateway_finds_a_leader_that_is_elected_behind_a_broken_link() {
     let world = &mut ready(5);
     commit(world, 4, [Append(B)]);
+    break_link(world, [FIVE, THREE]);
+    break_link(world, [FIVE, FOUR]);
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(1000));
+    let began = world.now();
+    commit(world, 4, [Append(B)]);
+    assert!(world.now() - began < ms(1000));
+}
+
+/// The node through which node 5 is sending its requests to the leader, if it is not sending them
+/// directly.
+fn relay(world: &mut World) -> Option<NodeId> {
+    world.hold(|packet| {
+        let is_relayed = matches!(&packet.message, PeerMessage::Envelope(it) if matches!(it.carried, Carried::ToHost(_)));
+        packet.from == FIVE && (is_relayed || packet.to == TWO && packet.request().is_some())
+    });
+    let call = world.call(4, [Read(B.var.at(1))]);
+    world.run_for(ms(20));
+    let first = world.held()[0].to;
+    world.release();
+    world.run_for(ms(20));
+    assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+    (first != TWO).then_some(first)
+}
+
+#[test]
+fn a_parked_call_wakes_though_its_relay_fails() {
+    for fault in [Fault::Kill, Fault::PowerOff, Fault::Pause] {
+        let world = &mut ready(5);
+        break_link(world, [FIVE, TWO]);
+        commit(world, 4, [Set(B)]);
+        let (call, relay) = (park(world, 4), relay(world).expect("a detour is taken"));
+        world.inflict(fault(relay));
+        world.run_for(ms(1000));
+        commit(world, 1, [Set(B)]);
+        world.run_for(ms(1000));
+        assert!(has_rerun(world, call), "the parked call was not woken within a second");
+    }
+}
+
+#[test]
+fn a_detour_ends_once_the_link_is_mended() {
+    let world = &mut ready(5);
     break_link(world, [FIVE, TWO]);
-    let call = world.complete(4, [Append(B)]).unwrap();
-    let (_, end) = world.history().calls[call].end.clone().unwrap();
-    assert!(end == End::Done, "the call ended with {end:?}");
+    commit(world, 4, [Set(B)]);
+    world.run_for(ms(100));
+    assert!(relay(world).is_some());
+    world.inflict(Fault::Heal);
+    world.run_for(ms(6000));
+    commit(world, 4, [Set(B)]);
+    world.run_for(ms(100));
+    assert_eq!(relay(world), None);
+}
+
+/// The messages of the detour itself are lost too, so its two ends often disagree about the path.
+#[test]
+fn calls_behind_a_broken_link_end_though_the_other_links_lose_messages() {
+    behind_each_broken_link(|world, worker, cut| {
+        world.inflict(cut.clone());
+        let weather = Weather { loss: 0.1, lateness: 0.1, delay: ms(300), ..Weather::default() };
+        world.inflict(Fault::Weather(weather));
+        let calls = Vec::from_iter((0..20).map(|_| {
+            world.run_for(ms(100));
+            world.call(worker, [Append(A), Append(B)])
+        }));
+        world.inflict(Fault::Weather(Weather::default()));
+        world.run_for(ms(5000));
+        for call in calls {
+            assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+        }
+    });
 }
 
 /// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One

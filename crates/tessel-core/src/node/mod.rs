@@ -7,6 +7,7 @@
 
 mod controller;
 mod delays;
+mod detours;
 mod fencing;
 mod heat;
 mod hosted;
@@ -31,6 +32,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, b
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
+use self::detours::Detours;
 pub use self::fencing::Fence;
 pub(crate) use self::hosted::HostedReplica;
 use self::inquiries::{Inquiries, Inquiry};
@@ -55,6 +57,7 @@ pub struct Node {
     seeds: Seeds,
     fence: Fence,
     detector: Detector,
+    detours: Detours,
     delay_meter: DelayMeter,
     wall_clock: WallClock,
     gateway: Gateway,
@@ -111,6 +114,7 @@ impl Node {
             seeds,
             fence,
             detector: Detector::new(id),
+            detours: Detours::default(),
             delay_meter: DelayMeter::default(),
             wall_clock: WallClock::default(),
             gateway,
@@ -173,6 +177,7 @@ impl Node {
             {
                 self.turn_away(from, &message)
             }
+            Input::Peer(from, message) if self.detours.is_astray(from, &message) => {}
             Input::Peer(from, message) => self.handle_peer(from, message, now),
             Input::Seeded(address, map) => self.hear_seed(&address, map, now),
             Input::Relocated(peer, claim) => self.accept_claim(peer, claim, now),
@@ -211,6 +216,7 @@ impl Node {
         }
         self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.answer_one_inquiry(now);
+        self.seek_detours(now);
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
@@ -242,6 +248,7 @@ impl Node {
         self.follow_directory(now);
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
+        self.take_detours(effects, first, now);
         self.attach_runs(&mut effects[first..]);
         self.note_taking_part();
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
@@ -318,8 +325,16 @@ impl Node {
     }
 
     fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
-        self.gateway.handle_broken_link(peer, is_dead, now);
         self.reclaimer.handle_broken_link(peer);
+        self.leave_relay(peer, now);
+        if self.detours.path_to(peer) == peer {
+            self.handle_broken_path(peer, is_dead, now);
+        }
+    }
+
+    /// Tells the gateway and the leaders here that their messages to or from `peer` may have been lost.
+    fn handle_broken_path(&mut self, peer: NodeId, is_dead: bool, now: Time) {
+        self.gateway.handle_broken_link(peer, is_dead, now);
         self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, now));
     }
 
@@ -422,6 +437,7 @@ impl Node {
                 }
             }
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
+            PeerMessage::Envelope(envelope) => self.handle_envelope(from, envelope, now),
         }
     }
 

@@ -29,7 +29,7 @@ use std::ops::Bound;
 
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::host::{FromHost, Reply};
-use tessel_wire::peer::PeerMessage;
+use tessel_wire::peer::{Carried, Envelope, PeerMessage};
 
 use self::stream::{Stream, StreamId};
 use self::window::Window;
@@ -83,6 +83,16 @@ impl Pieces {
                 Err(Overrun),
                 PeerMessage::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }),
             ) => self.send(&PeerMessage::FromHost(FromHost { reply: Reply::Busy, ..*it }), out),
+            (Err(Overrun), PeerMessage::Envelope(envelope)) => match &envelope.carried {
+                Carried::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }) => {
+                    let carried = Carried::FromHost(FromHost { reply: Reply::Busy, ..*it });
+                    self.send(
+                        &PeerMessage::Envelope(Envelope { carried, ..**envelope }.into()),
+                        out,
+                    )
+                }
+                _ => Err(Overrun),
+            },
             (pushed, _) => pushed,
         }
     }

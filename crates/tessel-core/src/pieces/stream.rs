@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
-use tessel_wire::peer::PeerMessage;
+use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::{RequestId, Term, frame};
 
@@ -24,6 +24,9 @@ impl StreamId {
             PeerMessage::Replica(host, _) => Self(host.0.into()),
             PeerMessage::ToHost(_) => Self::REQUESTS,
             PeerMessage::FromHost(_) => Self::REPLIES,
+            PeerMessage::Envelope(it) if matches!(it.carried, Carried::FromHost(_)) => {
+                Self::REPLIES
+            }
             _ => Self::OTHERS,
         }
     }

@@ -454,6 +454,13 @@ impl Transport {
             if route.next_check() <= now {
                 to_probe.extend(route.check(detector, now).map(|due| (due, host)));
             }
+            if let Some(probed_at) = route.probed_at() {
+                // A silent replica may lead, behind a broken link. Suspecting it starts a detour.
+                for replica in self.map.holders(host) {
+                    _ = detector.has_heard(replica, probed_at)
+                        || detector.suspects(replica, probed_at, now);
+                }
+            }
             any_unreachable |= route.is_unreachable(now);
             next = next.min(route.next_check());
         }

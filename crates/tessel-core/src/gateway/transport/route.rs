@@ -38,6 +38,7 @@ pub struct Route {
 struct Search {
     since: Time,
     probe_at: Time,
+    probed_at: Option<Time>,
 }
 
 impl Route {
@@ -120,7 +121,8 @@ impl Route {
             self.search = None;
             return None;
         }
-        let search = self.search.get_or_insert(Search { since: now, probe_at: now });
+        let search =
+            self.search.get_or_insert(Search { since: now, probe_at: now, probed_at: None });
         (search.probe_at <= now).then_some(search.probe_at)
     }
 
@@ -128,7 +130,13 @@ impl Route {
     pub fn note_probed(&mut self, least: Duration, now: Time) {
         if let Some(search) = &mut self.search {
             search.probe_at = timing::back_off(search.since, least, now);
+            search.probed_at = Some(now);
         }
+    }
+
+    /// When the replicas were last probed, if a search is under way.
+    pub fn probed_at(&self) -> Option<Time> {
+        self.search?.probed_at
     }
 
     /// The earliest time at which [`Self::check`] may have something to do.
