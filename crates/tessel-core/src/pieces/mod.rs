@@ -30,7 +30,7 @@ use std::ops::Bound;
 
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
-use tessel_wire::peer::PeerMessage;
+use tessel_wire::peer::{Carried, Envelope, PeerMessage};
 
 use self::stream::{Stream, StreamId};
 use self::window::Window;
@@ -89,6 +89,16 @@ impl Pieces {
             (Err(Overrun), PeerMessage::ToHost(it)) if it.id != Default::default() => {
                 self.send(&PeerMessage::ToHost(ToHost { request: Request::Probe, ..*it }), out)
             }
+            (Err(Overrun), PeerMessage::Envelope(envelope)) => match &envelope.carried {
+                Carried::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }) => {
+                    let carried = Carried::FromHost(FromHost { reply: Reply::Busy, ..*it });
+                    self.send(
+                        &PeerMessage::Envelope(Envelope { carried, ..**envelope }.into()),
+                        out,
+                    )
+                }
+                _ => Err(Overrun),
+            },
             (pushed, _) => pushed,
         }
     }

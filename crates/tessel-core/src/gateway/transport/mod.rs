@@ -74,8 +74,8 @@ pub enum Event {
     Holding(HostId, Vec<Priority>),
     /// A participant has been waiting a long time for this transaction's decision.
     Undecided(TxId, Vec<HostId>),
-    /// The host has a new leader, so the locks and watches that the last leader kept in memory are
-    /// gone.
+    /// The host has a new leader, or may have, so the locks and watches that the last leader kept
+    /// in memory are gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
     /// The fetch is waiting at this host for a transaction that has long been undecided.
@@ -246,6 +246,14 @@ impl Transport {
         self.route(host).leader
     }
 
+    pub fn hosts_led_by(&self, node: NodeId) -> Vec<HostId> {
+        self.routes
+            .iter()
+            .filter(|(_, it)| it.leader == Some(node))
+            .map(|(&host, _)| host)
+            .collect()
+    }
+
     /// The node that leads `host`. If no leader is known, or the leader is suspected, starts a
     /// search and returns `None`.
     pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
@@ -330,6 +338,8 @@ impl Transport {
             Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..) | Reply::Stuck
         );
         let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
+        // A host that was lost may have come back from old disks, and be in its last term again.
+        let is_new_term = is_current && term != old_term || is_found && route.is_lost(now);
         if is_found && route.is_searching() {
             // If the fault was the network's, the other searches will now succeed too.
             self.probes.add(2);
@@ -344,7 +354,7 @@ impl Transport {
             }
             route.leader
         });
-        if is_current && term != old_term && old_term != Term(0) {
+        if is_new_term && old_term != Term(0) {
             self.events.push_back(Event::NewTerm(host));
         }
         if let Some(leader) = leader.filter(|_| leader != old_leader) {
@@ -453,6 +463,13 @@ impl Transport {
         for (&host, route) in &mut self.routes {
             if route.next_check() <= now {
                 to_probe.extend(route.check(detector, now).map(|due| (due, host)));
+            }
+            if let Some(probed_at) = route.probed_at() {
+                // A silent replica may lead, behind a broken link. Suspecting it starts a detour.
+                for replica in self.map.holders(host) {
+                    _ = detector.has_heard(replica, probed_at)
+                        || detector.suspects(replica, probed_at, now);
+                }
             }
             any_unreachable |= route.is_unreachable(now);
             next = next.min(route.next_check());

@@ -1,0 +1,203 @@
+//! Garbage that is kept for longer than is promised, or that costs too much to delete.
+
+use tessel_core::reclaim::Pace;
+use tessel_core::worker::Items;
+use tessel_wire::log::{Entry, Mutation};
+use tessel_wire::{Content, Delivery, Due, Shape, Value, frame, replica};
+
+use crate::*;
+
+const FOUR: NodeId = NodeId(4);
+
+fn ready(nodes: usize) -> World {
+    World::ready(nodes, nodes, 0).unwrap()
+}
+
+/// Stops a node cleanly, and starts it again.
+fn restart(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Retire(node));
+    world.run_until("the node to stop", |world| world.node(node).is_none()).unwrap();
+    world.inflict(Fault::Restart(node, Comeback::Intact));
+    world.run_for(ms(5000));
+}
+
+/// Has the only holder of `var` exit, and checks that `var` is then deleted in time.
+fn assert_goes_with(world: &mut World, holder: usize, var: VarId) {
+    world.inflict(Fault::ExitWorker(holder));
+    world.run_for(PROMISED);
+    let residence = world.residence(var);
+    assert!(residence == Residence::Gone, "the garbage is still {residence:?}");
+}
+
+fn carries_deletion(packet: &Packet) -> bool {
+    let deletes = |entry: &Entry| {
+        let mutations = frame::decode::<Vec<Mutation>>(&entry.data).unwrap_or_default();
+        mutations.iter().any(|it| matches!(it, Mutation::Free(_)))
+    };
+    let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &packet.message else {
+        return false;
+    };
+    matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(deletes))
+}
+
+/// The leader is deposed before a follower has its deletion, and leads again before the next collection.
+#[test]
+fn a_cycle_is_deleted_though_its_first_deletion_is_taken_back() {
+    holds(3, |world| {
+        let bag = world.create(1, [Create(A.host(), Shape::Bag)])?[0];
+        let (name, cycle) = (A.var.at(VarId::ROOT_LEN - 1), [bag, make(world, 2, 1)?]);
+        // The item that closes the cycle is beyond what a collection reads of the bag at first.
+        transact(world, 1, vec![Put(Items::Bag(bag)); 2500])?;
+        transact(world, 2, [Post(0, Items::Bag(bag))])?;
+        transact(world, 1, [Grab(name)])?;
+        transact(world, 1, [Pass(0, cycle[1].head()), Set(name)])?;
+        world.inflict(Fault::ExitWorker(1));
+        world.inflict(Fault::ExitWorker(2));
+        hold_next(world, carries_deletion);
+        world.inflict(Fault::Isolate(ONE));
+        world.run_for(ms(1000));
+        world.held().clear();
+        world.settle()?;
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Live; 2]);
+        world.run_for(PROMISED);
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
+        Ok(())
+    });
+}
+
+/// The worker's machine has no node, so its goodbye is the only proof that it has gone.
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 2).unwrap();
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    restart(world, ONE);
+    assert_goes_with(world, 2, garbage);
+}
+
+/// Leaves worker 0, which has used host 2, paused and unknown to its node.
+fn silence_a_worker(world: &mut World) {
+    make(world, 0, 2).unwrap();
+    world.inflict(Fault::PauseWorker(0));
+    restart(world, ONE);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_silent_worker_keeps_no_later_garbage_after_a_failover() {
+    let world = &mut ready(4);
+    silence_a_worker(world);
+    let garbage = make(world, 2, 2).unwrap();
+    restart(world, TWO);
+    assert_goes_with(world, 2, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    silence_a_worker(world);
+    assert_goes_with(world, 2, garbage);
+}
+
+/// The paused worker has never used host 1, but another with the same sponsors has.
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let (garbage, neighbour) = (make(world, 0, 1).unwrap(), world.start_worker(THREE));
+    make(world, 2, 3).unwrap();
+    make(world, 1, 1).unwrap();
+    world.send_handles(1, neighbour);
+    world.run_for(MINUTE);
+    world.inflict(Fault::PauseWorker(2));
+    restart(world, THREE);
+    assert_goes_with(world, 0, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to() {
+    let (world, key) = (&mut ready(6), VarId::root(HostId(4)).at(0));
+    let garbage = make(world, 0, 1).unwrap();
+    transact(world, 0, [Pass(0, key)]).unwrap();
+    transact(world, 0, [Set(key)]).unwrap();
+    world.run_for(PROMISED);
+    world.inflict(Fault::Kill(FOUR));
+    world.inflict(Fault::Kill(NodeId(5)));
+    assert_goes_with(world, 0, garbage);
+}
+
+/// The timer waits for room, which no one can make once the queue has lost its name.
+#[test]
+#[should_panic(expected = "the garbage is still Live")]
+fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
+    let world = &mut ready(3);
+    let queue = Shape::Queue { capacity: Some(1) };
+    let queue = world.create(0, [Create(A.host(), queue)]).unwrap()[0];
+    let name = A.var.at(VarId::ROOT_LEN - 1);
+    transact(world, 0, [Grab(name), PutBounded(queue, 1)]).unwrap();
+    let schedule = Due::After(ms(100)).into();
+    let cell = Delivery { schedule, target: queue, item: Value::default() }.to_cell();
+    transact(world, 0, [Create(A.host(), Shape::Timer(cell)), Set(name)]).unwrap();
+    let state = world.node(ONE).and_then(|node| node.state(queue.host)).unwrap().state();
+    assert!(state.timers().first().is_some() && state.heap().references().counts(queue).named == 0);
+    assert_goes_with(world, 0, queue);
+}
+
+/// A turn's length grows with the references that it removes from the host's counts.
+#[test]
+#[should_panic(expected = "references in one turn")]
+fn known_issue_a_large_bag_is_deleted_in_slices() {
+    const ITEMS: u64 = 40_000;
+    let world = &mut ready(1);
+    let target = make(world, 0, 1).unwrap();
+    let bag = world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 2);
+    for _ in 0..ITEMS / 1000 {
+        transact(world, 0, vec![Post(0, Items::Bag(bag)); 1000]).unwrap();
+    }
+    let references = |world: &World| {
+        let state = world.node(ONE).and_then(|node| node.state(target.host)).unwrap().state();
+        state.heap().references().counts(target).in_memory
+    };
+    assert_eq!(references(world), ITEMS);
+    world.call(0, [Set(name)]);
+    let (mut left, limit) = (ITEMS, world.now() + PROMISED);
+    while left > 0 {
+        assert!(world.step(limit), "the bag was not deleted");
+        let removed = std::mem::replace(&mut left, references(world)) - left;
+        assert!(removed <= ITEMS / 2, "the leader removed {removed} references in one turn");
+    }
+}
+
+/// The array is in a cycle, so a collection reads all its pages, 16 to a request. It asks only its own
+/// node, so only the collector itself can end a turn. It is behind its schedule after 50 requests.
+#[test]
+fn a_hurried_collection_reads_a_large_array_over_many_turns() {
+    const PAGES: u64 = 8000;
+    let hardware = Hardware { pace: Pace::QUICKEST, ..Hardware::plain(1, 1) };
+    let (world, host) = (&mut World::ready_on(hardware, 0).unwrap(), HostId(1));
+    let shape = Shape::Array { len: 128 * PAGES, fill: Content::Value(Value::default()) };
+    let array = world.create(0, [Create(host, shape)]).unwrap()[0];
+    let name = VarId::root(host).at(VarId::ROOT_LEN - 1);
+    transact(world, 0, [Grab(name)]).unwrap();
+    for page in (0..PAGES).step_by(1000) {
+        let links = (page..page + 1000).map(|page| Pass(0, array.at(128 * page)));
+        transact(world, 0, Vec::from_iter(links)).unwrap();
+    }
+    transact(world, 0, [Set(name)]).unwrap();
+    world.inflict(Fault::ExitWorker(0));
+    let (mut turns, limit) = (0, world.now() + PROMISED);
+    while world.residence(array) == Residence::Live {
+        assert!(world.step(limit), "the array was not collected");
+        turns += 1;
+    }
+    assert!(turns >= PAGES / 16, "the array was read in {turns} turns");
+}
