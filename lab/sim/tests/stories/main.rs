@@ -7,6 +7,7 @@ mod faults;
 mod large;
 mod locks;
 mod slow_machines;
+mod timestamps;
 mod wait_queues;
 
 use std::cell::Cell;
