@@ -53,6 +53,8 @@ rules! {
     DecisionsGoAhead,
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
+    /// The election timeout doubles while elections keep throwing large entries away.
+    ElectionsWaitForLargeEntries,
     /// A confirmation waits until the leader knows that it still leads.
     ConfirmUsesReadIndex,
     /// A body's own error is confirmed like a read-only transaction.

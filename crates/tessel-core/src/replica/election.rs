@@ -57,7 +57,7 @@ impl Replica {
     /// Uses the failure detector's latest timeout.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
-        self.timeout_ticks = ELECTION_TIMEOUT_TICKS + extra as usize;
+        self.timeout_ticks = self.patience.timeout_ticks() + extra as usize;
     }
 
     pub(super) fn tick_election(&mut self) {

@@ -288,6 +288,9 @@ impl Replica {
         if leader_state.is_cut_off(self.timeout_ticks)
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
+            if self.raft.store().has_large_entry_after(self.raft.raft_log.committed) {
+                self.patience.note_wasted(self.term());
+            }
             // Tell the followers, if they can still hear this leader, so that they need not wait
             // for their own timeout.
             self.tell_all(&Body::Resign);

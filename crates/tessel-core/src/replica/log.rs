@@ -31,6 +31,10 @@ pub struct Log {
 
 const LARGE_BYTES: usize = 512 << 10;
 
+pub fn is_large(entry: &Entry) -> bool {
+    entry.data.len() > LARGE_BYTES
+}
+
 /// About how much memory an entry takes.
 fn weight(entry: &Entry) -> usize {
     entry.data.len() + size_of::<Entry>()
@@ -127,7 +131,7 @@ impl Log {
             let place = (entry.point.index - self.base.index - 1) as usize;
             self.bytes -= self.entries.drain(place..).map(|old| weight(&old)).sum::<usize>();
             self.bytes += weight(entry);
-            if entry.data.len() > LARGE_BYTES {
+            if is_large(entry) {
                 self.last_large = entry.point.index;
             }
             self.proposed.take_if(|configuration| configuration.at.index >= entry.point.index);

@@ -7,6 +7,7 @@
 //! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
+//! - `patience` waits longer for a leader while elections keep throwing large entries away;
 //! - `slowness` moves the leadership to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
@@ -29,6 +30,7 @@ mod fanout;
 mod leader_state;
 mod leader_transfer;
 mod log;
+mod patience;
 mod peers;
 mod rejoin;
 mod slowness;
@@ -54,6 +56,7 @@ pub use self::consistency::CheckId;
 use self::consistency::Checker;
 use self::leader_state::LeaderState;
 use self::log::Log;
+use self::patience::Patience;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
 use self::slowness::Slowness;
@@ -126,6 +129,7 @@ pub struct Replica {
     failed_elections: u32,
     /// For how many ticks a leader or its followers may be silent.
     timeout_ticks: usize,
+    patience: Patience,
     /// The highest round given to [`Self::request_read_index`].
     wanted_round: u64,
     awaited: bool,
@@ -179,6 +183,7 @@ impl Replica {
             incoming: None,
             failed_elections: 0,
             timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
+            patience: Patience::default(),
             wanted_round: 0,
             awaited: true,
             next_tick: now,
@@ -390,6 +395,7 @@ impl Replica {
         self.next_tick =
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
+        self.patience.tick();
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
@@ -420,6 +426,12 @@ impl Replica {
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
         let current = term == self.term();
+        if let Body::Append { entries, .. } = &body
+            && term < self.term()
+            && entries.iter().any(log::is_large)
+        {
+            self.patience.note_wasted(term);
+        }
         match body {
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),

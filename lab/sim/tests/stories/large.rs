@@ -173,6 +173,44 @@ fn probe_is_sent_once() {
     assert!(Rule::ProbeIsSentOnce.broken_in(copies_resent) > 0);
 }
 
+/// The machines are so slow that a node stands still for 1.5 s over each large entry: either the
+/// leader as it sends the entry, or the followers as they take it in.
+#[test]
+fn elections_wait_for_large_entries() {
+    fn term_if_large(packet: &Packet) -> Option<Term> {
+        let PeerMessage::Replica(_, Message::Linked { term, body, .. }) = &packet.message else {
+            return None;
+        };
+        let Body::Append { entries, .. } = body else { return None };
+        entries.iter().any(|entry| entry.data.len() > limits::VALUE_BYTES).then_some(*term)
+    }
+    let commits = |is_leader_slow: bool| {
+        let mut world = World::ready(3, 3, 1).unwrap();
+        world.run_for(ms(500));
+        world.hold(|packet| term_if_large(packet).is_some());
+        let call = world.call(2, [Fill(A, limits::VALUE_BYTES), Fill(A.var.at(1), 1000)]);
+        let (limit, mut stalled_in) = (world.now() + ms(30_000), Term(0));
+        while the_call(&world, call).end.is_none() && world.step(limit) {
+            let Some(packet) = world.held().pop() else { continue };
+            let term = term_if_large(&packet).unwrap();
+            if std::mem::replace(&mut stalled_in, term) != term {
+                let mut slow = world.nodes();
+                slow.retain(|&node| (node == packet.from) == is_leader_slow);
+                slow.iter().for_each(|&node| world.inflict(Fault::Pause(node)));
+                world.run_for(ms(1500));
+                slow.iter().for_each(|&node| world.inflict(Fault::Resume(node)));
+                world.run_for(ms(20));
+            }
+            world.pass(packet);
+        }
+        matches!(the_call(&world, call).end, Some((_, End::Done)))
+    };
+    for is_leader_slow in [true, false] {
+        assert!(commits(is_leader_slow));
+        assert!(!Rule::ElectionsWaitForLargeEntries.broken_in(|| commits(is_leader_slow)));
+    }
+}
+
 #[test]
 fn a_commit_with_a_reference_may_take_longer_to_arrive_than_the_time_between_traces() {
     tell_at(50, |world| {
