@@ -16,8 +16,14 @@ async fn a_host_with_an_oversize_entry_on_one_disk_commits_restarts_and_is_backe
     let var = in_time(worker.atomically(async |tx| tx.on(HOST).var(1_i64))).await.unwrap();
     rig.kill_all();
 
-    let (store, stored) = Folder::open(rig.node(0).dir()).unwrap().start(|_| {}).unwrap();
-    let last = stored[&HOST].entries.last().unwrap().point;
+    // Any two disks commit, so even the leader's log may be short. The new entry must extend the
+    // longest, or it would pass for a different entry that has the same term and index.
+    let open = |index| {
+        let (store, stored) = Folder::open(rig.node(index).dir()).unwrap().start(|_| {}).unwrap();
+        (stored[&HOST].entries.last().map(|entry| entry.point), store)
+    };
+    let (last, store) = (0..3).rev().map(open).max_by_key(|(last, _)| *last).unwrap();
+    let last = last.unwrap();
     let shape = Shape::One(Content::Value(Value::from(&vec![7; limits::VALUE_BYTES][..])));
     let create = |serial| VarId { host: HOST, maker: 1, serial };
     let create = |serial| Mutation::Create(create(serial), shape.clone(), Timestamp(1));
