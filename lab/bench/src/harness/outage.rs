@@ -12,7 +12,7 @@ use smallvec::smallvec;
 use super::latency::Latency;
 use super::ledger::Wait;
 use crate::clock::{Micros, SECOND};
-use crate::record::{Call, HostIndex, Hosts, Outcome};
+use crate::record::{Call, HostIndex, Hosts, Operation, Outcome};
 
 /// How long it may take to notice a loss.
 const KEPT_BEFORE: Micros = 8 * SECOND;
@@ -63,7 +63,10 @@ impl Outage {
 
     pub fn enter(&mut self, call: &Call, via: HostIndex) {
         let timing = call.timing;
-        let sent = if call.outcome == Outcome::Never { Micros::MIN } else { timing.sent };
+        // Only a write is sure to reach the host after its body has ended. A read may have been
+        // confirmed along with its answer, and a call that fell short may not use every host.
+        let wrote = call.outcome == Outcome::Done && !matches!(call.operation, Operation::Look(_));
+        let sent = if wrote { timing.sent } else { Micros::MIN };
         let hosts = call.operation.hosts();
         self.keep(Trace { due: timing.due, sent, ended: timing.ended, hosts, via });
     }
@@ -121,14 +124,13 @@ fn longest_silence(mut moments: Vec<Micros>, latest: Micros) -> Option<Micros> {
 mod tests {
     use super::*;
     use crate::clock::MILLISECOND;
-    use crate::record::Operation;
 
     /// Host 0 is silent from 1,000 ms to 1,500 ms. Host 1's calls take 2 ms, but 1 s through node 0.
     fn calls() -> Outage {
         let mut outage = Outage::default();
         for moment in (0..3_000).step_by(10).map(|ms| ms * MILLISECOND) {
             if !(1_001..1_500).contains(&(moment / MILLISECOND)) {
-                outage.enter(&Call::at(moment, 0, Operation::Look(0)), 1);
+                outage.enter(&Call::at(moment, 0, Operation::Increment), 1);
             }
             for (via, took) in [(1, 2 * MILLISECOND), (0, SECOND)] {
                 let mut call = Call::at(moment, 0, Operation::Look(1));
@@ -147,6 +149,14 @@ mod tests {
         let failover = outage.failover(&(0..3 * SECOND)).unwrap();
         assert_eq!(failover.took, 495 * MILLISECOND);
         assert_eq!(failover.bystanders.quantile_ms(0.99), 2.0);
+    }
+
+    #[test]
+    fn a_read_that_was_answered_just_before_the_kill_does_not_end_the_outage() {
+        let mut outage = calls();
+        outage.killed(0, 1_005 * MILLISECOND);
+        outage.enter(&Call::at(1_006 * MILLISECOND, 0, Operation::Look(0)), 1);
+        assert_eq!(outage.failover(&(0..3 * SECOND)).unwrap().took, 495 * MILLISECOND);
     }
 
     #[test]
