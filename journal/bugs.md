@@ -46,6 +46,14 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 ### Reclaiming
 
+### Checks and suspicions
+
+- [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.
+- [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
+- [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
+- [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
+- [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).
+
 ## Simulator seeds
 
 | what was wrong | how it showed | the fix |

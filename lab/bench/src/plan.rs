@@ -43,6 +43,8 @@ pub struct Assignment {
 /// The scheduling policy with which a worker process yields to others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CpuPolicy {
+    /// The worker does not yield.
+    Equal,
     Nice,
     /// Like `nice -n 19 chrt --batch`: a worker that wakes does not preempt the running process.
     Batch,

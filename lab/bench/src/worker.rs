@@ -75,7 +75,6 @@ const NICEST: i32 = 19;
 
 pub fn main<W: Workload>() -> Result<()> {
     let Some(link) = fork_each()? else { return Ok(()) };
-    rustix::process::nice(NICENESS)?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
         link.set_nonblocking(true)?;
@@ -104,9 +103,10 @@ pub fn main<W: Workload>() -> Result<()> {
 #[allow(unsafe_code)]
 fn give_way(cpu_policy: CpuPolicy) -> std::io::Result<()> {
     let policy = match cpu_policy {
-        CpuPolicy::Nice => return Ok(()),
-        CpuPolicy::Batch => rustix::process::nice(NICEST - NICENESS).map(|_| libc::SCHED_BATCH)?,
-        CpuPolicy::Idle => libc::SCHED_IDLE,
+        CpuPolicy::Equal => return Ok(()),
+        CpuPolicy::Nice => return Ok(rustix::process::nice(NICENESS).map(drop)?),
+        CpuPolicy::Batch => rustix::process::nice(NICEST).map(|_| libc::SCHED_BATCH)?,
+        CpuPolicy::Idle => rustix::process::nice(NICENESS).map(|_| libc::SCHED_IDLE)?,
     };
     // SAFETY: the parameters are plain numbers, for which zero is right.
     match unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) } {

@@ -20,6 +20,10 @@ use crate::plan::{Assignment, CpuPolicy, Order, Plan};
 use crate::record::{Record, RecordSender};
 use crate::testbed::Endpoint;
 
+/// An open loop with no more workers than this cannot crowd a node out. Its workers do not yield,
+/// since they would yield to every other program too, and on a busy machine would miss their rate.
+const FEW_WORKERS: u32 = 16;
+
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
 pub struct LocalPool {
@@ -56,10 +60,12 @@ impl LocalPool {
         let backlog_bytes = common.backlog_bytes() / workers.len().max(1) as u64;
 
         let processes = workers.len().div_ceil(common.workers_per_process);
+        let are_few = common.rate.is_some() && plan.configuration.clients() <= FEW_WORKERS;
+        let usual_policy = if are_few { CpuPolicy::Equal } else { CpuPolicy::Nice };
         let cpu_policy = match layout {
             Some(_) => CpuPolicy::Batch,
             None if is_crowded(processes, endpoints.len())? => CpuPolicy::Idle,
-            None => CpuPolicy::Nice,
+            None => usual_policy,
         };
 
         let mut local_pool = Self::default();
@@ -84,7 +90,7 @@ impl LocalPool {
         assignments.extend(bystanders.filter_map(seated).map(|bystander| Assignment {
             workers: vec![bystander],
             cores: common.worker_cores.clone().map(|cores| cores.0),
-            cpu_policy: CpuPolicy::Nice,
+            cpu_policy: usual_policy,
             backlog_bytes,
             used_serials: 0,
         }));
