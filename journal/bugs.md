@@ -149,6 +149,13 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
+### Checks and suspicions
+
+- [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.
+- [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
+- [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
+- [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
+- [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).
 
 ## Simulator seeds
 

@@ -9,6 +9,7 @@ mod large;
 mod locks;
 mod outages;
 mod slow_machines;
+mod timestamps;
 mod wait_queues;
 
 use std::cell::Cell;
