@@ -52,7 +52,7 @@ class Client(Variables):
         self._open = [self._adopt(connection)] if connection else []
         self._closed = False
         _clients.add(self)
-        _close_when_child_exits()
+        _close_when_child_exits(self)
 
     @property
     def home(self) -> int:
@@ -92,7 +92,7 @@ class Client(Variables):
             # Several threads may get here at once. All use the first connection, and the others
             # stay idle.
             self._open.append(self._adopt(_native.Connection.connect(self._routes)))
-            _close_when_child_exits()
+            _close_when_child_exits(self)
         return self._open[0]
 
     def _close(self) -> None:
@@ -231,13 +231,21 @@ class _AfterExitHooks:
             _close_all()
 
 
-def _close_when_child_exits() -> None:
+def _close_when_child_exits(client: Client) -> None:
     """A forked child of `multiprocessing` leaves by `os._exit`, which runs no exit hook."""
     global _hooked_child
-    process = sys.modules.get("multiprocessing.process")
-    if process and process.parent_process() and _hooked_child != os.getpid():
-        _hooked_child = os.getpid()
-        sys.modules["multiprocessing.util"].Finalize(None, _close_before_exit, exitpriority=0)
+    util = sys.modules.get("multiprocessing.util")
+    if not util or _hooked_child == os.getpid():
+        return
+    if not util.process.parent_process():
+        # A fork server's child imports the main module before it has learnt that it is a child.
+        util.register_after_fork(client, _close_when_child_exits)
+        return
+    _hooked_child = os.getpid()
+    if util.is_exiting():
+        _close_before_exit()
+    else:
+        util.Finalize(None, _close_before_exit, exitpriority=0)
 
 
 def _close_before_exit() -> None:

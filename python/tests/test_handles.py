@@ -185,3 +185,72 @@ child.join()
         var = program.stdout.readline().strip()
         assert program.wait() == 0
         eventually(lambda: lone.ask("why", var)["state"] == "gone")
+
+
+CHILDREN = {
+    "connects as it imports the main module": "connect()\ndef work(): make()",
+    "connects after its target has returned": """
+def later():
+    threading.main_thread().join()
+    connect()
+    make()
+
+def work():
+    threading.Thread(target=later).start()
+""",
+    "leaves a call parked": """
+def work():
+    connect()
+    make()
+    began = threading.Event()
+    body = lambda tx: (var.read(tx), began.set(), tx.retry())
+    threading.Thread(target=t.atomically, args=(body,), daemon=True).start()
+    began.wait()
+    time.sleep(0.2)  # Gives the call time to park.
+""",
+}
+
+
+@pytest.mark.parametrize("name", CHILDREN)
+def test_a_child_lets_go_however_it_has_used_its_connection(lone, name, tmp_path):
+    script = f"""{PRELUDE}
+import tessel
+
+def connect():
+    global t
+    t = tessel.connect(address)
+
+def make():
+    global var
+    var = t.var(0)
+    print(var.id, flush=True)
+
+{CHILDREN[name]}
+
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload([])
+    multiprocessing.get_context("forkserver").Process(target=work).start()
+"""
+    (main := tmp_path / "main.py").write_text(script)
+    words, environment = [sys.executable, main, lone.address], {"TESSEL_MACHINE_ID": "elsewhere"}
+    var = subprocess.check_output(words, text=True, env=os.environ | environment).strip()
+    eventually(lambda: lone.ask("why", var)["state"] == "gone")
+
+
+def test_closed_connections_hand_over_what_they_made_and_do_not_pile_up(lone):
+    script = """
+import tessel
+kept = []
+for _ in range(20):
+    with tessel.connect(address) as t:
+        kept.append(t.var("kept"))
+pause(os.getpid())
+check(kept[0])
+"""
+    with running(script, lone.address) as program:
+        threads = f"/proc/{int(program.stdout.readline())}/task"
+        eventually(lambda: len(os.listdir(threads)) < 10)
+        print(file=program.stdin, flush=True)
+        assert program.stdout.readline()
+        lone.outlast_garbage()
+        assert finds_its_variable(program)

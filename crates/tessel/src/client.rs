@@ -23,7 +23,7 @@ use tracing::Instrument;
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
 use crate::kinds::Directories;
-use crate::link::anchor::Anchor;
+use crate::link::anchor::{self, Anchor};
 use crate::link::{self, Link, Routes};
 use crate::tx::Notes;
 use crate::{
@@ -96,7 +96,14 @@ impl Tessel {
     /// Dropping the last clone does the same, but does not wait for the node to read the last
     /// messages. Hosts may then keep the outcomes of the last few commits for longer.
     pub async fn close(self) {
-        let Some(mut session) = Arc::into_inner(self.session) else { return };
+        let link = self.link().clone();
+        let Some(mut session) = Arc::into_inner(self.session) else {
+            // A process that is exiting does not wait for its calls to give up their clones.
+            if anchor::is_exiting() {
+                link.close();
+            }
+            return;
+        };
         if session.anchor.is_needed() {
             // The session's releases go ahead of this.
             _ = timeout(FAREWELL, session.link.worker.request(Request::Ping)).await;

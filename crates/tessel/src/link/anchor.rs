@@ -36,7 +36,7 @@ impl Anchor {
 
     /// Whether the session has to outlast its connection, which has one share of this.
     pub(crate) fn is_needed(self: &Arc<Self>) -> bool {
-        Arc::strong_count(self) > 1 && !IS_EXITING.load(Ordering::SeqCst)
+        Arc::strong_count(self) > 1 && !is_exiting()
     }
 
     /// Notes that the connection has gone. The session lingers if it is needed, and otherwise ends.
@@ -69,11 +69,16 @@ impl Link {
     /// Notes that the runtime which served the link has gone, and returns whether the session has to
     /// linger. A call may still have a share of the connection, so that need not have gone yet.
     pub(super) fn outlasts_runtime(&self) -> bool {
-        if self.outbox.lock().closing || IS_EXITING.load(Ordering::SeqCst) {
+        if self.outbox.lock().closing || is_exiting() {
             return false;
         }
         self.anchor.get().and_then(Weak::upgrade).inspect(Anchor::end_at_exit).is_some()
     }
+}
+
+/// Whether [`prepare_to_exit`] has been called.
+pub(crate) fn is_exiting() -> bool {
+    IS_EXITING.load(Ordering::SeqCst)
 }
 
 /// Says that the process will use no handle again. Sessions that linger end now, and no more will.
