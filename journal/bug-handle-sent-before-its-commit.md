@@ -1,20 +1,22 @@
-# A handle that is sent to another process before its variable is committed may not keep it
+# A handle that was sent to another process before its variable was committed did not keep it
 
-**How it showed.** By reading, and then in the simulator. A body sends a handle on a variable that
-it has just made, and commits later. The receiver never uses the handle, and its node goes silent.
-Once the sender has dropped its own handle, the variable is deleted.
+**How it showed.** By reading, and then in the simulator. A body sent a handle on a variable that it
+had just made, and committed later. The receiver never used the handle, and its node went silent.
+Once the sender had dropped its own handle, the variable was deleted.
 
-**Cause.** The receiver tells the host of its hold before the variable exists, so its horizon there
-is earlier than the variable's birth. [A second connection in one
+**Cause.** The receiver told the host of its hold before the variable existed, so its horizon there
+was earlier than the variable's birth. [A second connection in one
 process](bug-second-connection-horizon.md) had the same fault.
 
-**Fix.** None yet. The host could leave an adoption of a variable that it does not have
-unacknowledged, so that the worker repeats it. That needs a new answer in the protocol, and a limit
-for variables that never come to exist. To raise the horizon in the leader's memory would not
-survive a failover.
+**Fix.** A host logs the adoption of a variable that it does not have (`Mutation::Unborn`), and the
+variable then counts as born at that adoption. This is the rule `EarlyAdoptionsDateBirths`. To have
+the worker repeat its adoption was rejected, since a paused worker repeats nothing. A record in the
+leader's memory would not survive a failover.
 
-**Until then.** A program must send handles after the commit, or have the receiver use them in a
-call.
+**Cost.** The log has a new kind of record. A host cannot tell a variable that is yet to be committed
+from one that never will be, so it keeps the latest 262,144 such records, and the oldest make way.
+That is as many keys as one transaction can have. A record is therefore lost only if that many other
+handles on missing variables of the same host are adopted while the one body is still running.
 
-**Tests.** The story `known_issue_a_handle_that_is_sent_before_its_variable_is_committed_keeps_it`
-is expected to fail.
+**Tests.** The story `a_handle_that_is_sent_before_its_variable_is_committed_keeps_it`, with and
+without a failover. It also checks that the silent worker keeps no later garbage.

@@ -7,14 +7,14 @@ then closed. While the program was paused and its node was down, the variable wa
 connection told the host of its hold at once, so its horizon there was earlier than the variable's
 birth. It still counted as sure to keep the variable, and the closed connection let go.
 
-**Fix.** The connection that made a variable never hands its hold over to another
-(`drop_spare_copies` in `tessel-ffi/src/holds.rs`). Its own commit puts the variable within its
-horizon. Raising the other connection's horizon at the host was rejected: that is not logged, so a
-failover would undo it, and a silent worker would keep all later garbage.
+**Fix.** The host logs an adoption that comes before its variable, and [dates the variable's birth
+back to it](bug-handle-sent-before-its-commit.md). A first fix had the connection that made a
+variable never hand its hold over. A program that made each of 40 variables on a connection of its
+own then had 40 lingering connections, with 326 open files, so that fix was taken out.
 
-**Cost.** A closed connection lingers, with a thread and a socket, for as long as the program has a
-handle on a variable that it made. That was already so in Rust, and in a program with no other
-connection.
+**Cost.** A program with two connections may add two small records to the log for each variable that
+it makes.
 
-**Tests.** `test_a_variable_that_a_closed_connection_made_outlasts_the_silence_of_the_open_one`, in
+**Tests.** `test_a_variable_that_a_closed_connection_made_outlasts_the_silence_of_the_open_one` and
+`test_closed_connections_hand_over_what_they_made_and_do_not_pile_up`, in
 `python/tests/test_handles.py`.

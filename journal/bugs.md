@@ -25,7 +25,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
-- [A handle that is sent to another process before its variable is committed may not keep it](bug-handle-sent-before-its-commit.md). **Open.**
+- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients
 

@@ -263,6 +263,10 @@ rules! {
     UnconfirmedHoldsAreAdopted,
     /// A handle that comes from outside any attempt is adopted at once, even if an unconfirmed attempt holds its variable.
     OutsideHandlesAreAdopted,
+    /// A variable that is adopted before it exists counts as born at that adoption.
+    EarlyAdoptionsDateBirths,
+    /// A session keeps its hold on a work queue until its adoption of the queue's dead letters has been acknowledged.
+    QueueWaitsForDeadLetters,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
     /// A session that closes before its forked child has enrolled sends no goodbye.

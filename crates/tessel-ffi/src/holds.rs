@@ -86,7 +86,9 @@ impl Hold {
         }
         let hold = Arc::new(Self { handle: handle.clone(), copies: Default::default() });
         let keepers = || all.holders.iter().filter_map(Weak::upgrade);
-        keepers().filter(|it| it.is_open()).for_each(|keeper| hold.add(&keeper));
+        // A closed connection may be the only one that is sure of a work queue.
+        let takes_it = |it: &Arc<Keeper>| it.is_open() || it.holder.holds_work_queue_of(handle);
+        keepers().filter(takes_it).for_each(|keeper| hold.add(&keeper));
         if hold.copies.lock().is_empty() {
             keepers().for_each(|keeper| hold.add(&keeper));
         }
@@ -100,16 +102,11 @@ impl Hold {
     }
 
     /// Keeps the copies of open connections, and one that is sure. If none is sure, it keeps them all.
-    ///
-    /// It also keeps the copy of the connection that made the variable. Another may have told the host
-    /// of its hold before the variable existed, and that does not keep it if the connection goes silent.
     fn drop_spare_copies(&self) {
         let mut copies = self.copies.lock();
         let sure = copies.iter().map(|it| &it.0).filter(|it| it.holder.is_sure_of(&self.handle));
         if let Some(sure) = sure.min_by_key(|keeper| !keeper.is_open()).cloned() {
-            copies.retain(|(it, _)| {
-                it.is_open() || Arc::ptr_eq(it, &sure) || it.holder.has_made(&self.handle)
-            });
+            copies.retain(|(keeper, _)| keeper.is_open() || Arc::ptr_eq(keeper, &sure));
         }
     }
 }

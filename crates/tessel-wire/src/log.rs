@@ -64,6 +64,9 @@ pub enum Mutation {
     /// Sets or drops a pin: the call with this priority is parked on an empty value of a table, which
     /// had last changed no later than this version when the pin was set.
     Pin(Key, Priority, Option<Timestamp>),
+    /// Sets or drops the host's clock when a worker adopted a variable that did not exist. If the
+    /// variable is ever created, its `Birth` is no later than that.
+    Unborn(VarId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

@@ -14,7 +14,9 @@ pub use crate::handle::holding::Opaque;
 use crate::kinds::index_of;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
-use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Tessel, Tx, value};
+use crate::{
+    Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,
+};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
 ///
@@ -158,9 +160,10 @@ impl Holder {
         self.0
     }
 
-    /// Whether this connection created the handle's variable.
-    pub fn has_made(&self, handle: &AnyHandle) -> bool {
-        self.1.worker.has_made(handle.id().var)
+    /// Whether this connection may be holding a work queue whose dead letters the handle is on.
+    pub fn holds_work_queue_of(&self, handle: &AnyHandle) -> bool {
+        let root = worker::WorkQueue::root_of(handle.id().var);
+        handle.kind() == Kind::Queue && self.1.worker.is_holding(root)
     }
 
     /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.

@@ -34,7 +34,8 @@
 //!   its snapshots, a collection asks either sponsor what the sponsored connections hold.
 //! - **Horizon.** A connection's *horizon* at a host is that host's clock at the connection's
 //!   latest acceptance there. So the connection has obtained no reference there to a variable that
-//!   was born (created) after its horizon.
+//!   was born (created) after its horizon. A variable that is adopted before it has been created
+//!   counts as born at that adoption.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that an
 //!   acceptance names. The record starts with the variables of the commits that are undecided at
 //!   the snapshot. This is a garbage collector's write barrier, and has nothing to do with the

@@ -35,6 +35,7 @@ impl State {
             sponsors,
             exports,
             pins,
+            unborn,
             configuration,
             // The index of timers is derived from the variables.
             timers: _,
@@ -58,6 +59,7 @@ impl State {
         let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
+        let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);
@@ -147,6 +149,7 @@ mod tests {
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
             Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
+            Mutation::Unborn(var(5), Some(Timestamp(4))),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

@@ -16,6 +16,7 @@ mod set;
 mod speculative;
 mod table;
 mod timers;
+mod unborn;
 mod variable;
 
 use std::collections::BTreeSet;
@@ -40,6 +41,7 @@ pub(crate) use set::VarSet;
 pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
 pub use timers::{Armed, ArmedTimers, Deadline};
+pub use unborn::Unborn;
 pub use variable::{Items, Variable};
 
 use crate::rules::Rule;
@@ -63,6 +65,7 @@ pub struct State {
     sponsors: OrdSet<Sponsors>,
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
+    unborn: Unborn,
     configuration: Box<Configuration>,
 }
 
@@ -198,6 +201,11 @@ impl State {
         &self.exports
     }
 
+    /// See [`Mutation::Unborn`].
+    pub fn unborn(&self) -> &Unborn {
+        &self.unborn
+    }
+
     /// See [`Mutation::Pin`].
     pub fn pins(&self) -> &OrdMap<(Key, Priority), Timestamp> {
         &self.pins
@@ -270,6 +278,7 @@ impl State {
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
+        .chain(self.unborn.into_entries().map(|(var, at)| Mutation::Unborn(var, Some(at))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
         .chain(self.variables.into_mutations())
@@ -354,6 +363,7 @@ impl State {
                 self.variables.references.suspect_cycle(var);
                 Some(Mutation::Export(var, self.exports.remove(&var)))
             }
+            Mutation::Unborn(var, new) => Some(Mutation::Unborn(var, self.unborn.set(var, new))),
             Mutation::Pin(key, call, Some(new)) => {
                 Some(Mutation::Pin(key, call, self.pins.insert((key, call), new)))
             }

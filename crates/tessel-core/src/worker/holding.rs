@@ -46,11 +46,6 @@ impl Worker {
         self.session().holds.is_in_use(var)
     }
 
-    /// Whether one of this session's attempts created `var`.
-    pub fn has_made(&self, var: VarId) -> bool {
-        self.session().names.has_made(var)
-    }
-
     /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
     pub fn is_sure_of(&self, var: VarId) -> bool {
         self.session().holds.is_settled(var)

@@ -67,6 +67,11 @@ impl WorkQueue {
         VarId { serial: self.root.serial.wrapping_sub(2), ..self.root }
     }
 
+    /// The root of the work queue that has these dead letters, if that is what they are.
+    pub fn root_of(dead_letters: VarId) -> VarId {
+        VarId { serial: dead_letters.serial.wrapping_add(2), ..dead_letters }
+    }
+
     /// Adds a job.
     pub fn put(self, tx: &Tx, job: &Value) -> Result<(), Stop> {
         tx.put(Items::Bag(self.ready()), new_job(job)?)

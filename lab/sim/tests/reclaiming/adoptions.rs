@@ -1,5 +1,7 @@
 //! Handles that come from no transaction: by a pickle, a fork or an import.
 
+use tessel_core::worker::WorkQueue;
+
 use crate::*;
 
 /// Worker 2 gets a handle in a pickle, and uses it. Its gateway's word of that never reaches the
@@ -57,22 +59,60 @@ fn a_pickle_is_adopted_though_a_parked_call_holds_its_variable() {
     });
 }
 
-/// A body sends worker 2 a handle on a variable that it has made, and commits only a second later.
-/// Worker 2 never uses the handle, and then its node answers no collector.
+/// Worker 2 gets a handle on a variable that worker 0 commits only later, and never uses it. From
+/// before that commit, worker 2 is paused and its node answers no collector.
+fn send_before_commit(world: &mut World, meanwhile: Story) -> Verdict {
+    let last = make(world, 0, 2)?;
+    transact(world, 0, [Discard(0)])?;
+    // The commit may be that of a later attempt, which takes a later id.
+    let next = [1, 2, 3].map(|step| VarId { serial: last.serial + step, ..last });
+    let _holds = world.adopt(2, &next);
+    world.run_for(ms(1000));
+    world.inflict(Fault::PauseWorker(2));
+    world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
+    meanwhile(world)?;
+    world.run_for(ms(5000));
+    assert!(next.contains(&make(world, 0, 2)?));
+    // This only tells the checkers of the handle, since the worker has the hold already.
+    world.send_handles(0, 2);
+    let later =
+        make(world, 0, 2).and_then(|_| make(world, 0, 2)).and_then(|_| make(world, 0, 2))?;
+    transact(world, 0, [Discard(0), Discard(1), Discard(2), Discard(3)])?;
+    world.run_for(PROMISED);
+    assert_eq!(world.residence(later), Residence::Gone);
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "the variable was deleted under a handle")]
-fn known_issue_a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
-    holds(3, |world| {
-        let last = make(world, 0, 2)?;
-        let var = VarId { serial: last.serial + 1, ..last };
-        let _holds = world.adopt(2, &[var]);
-        world.run_for(ms(1000));
-        assert_eq!(make(world, 0, 2)?, var);
-        world.run_for(MINUTE);
-        world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
-        transact(world, 0, [Discard(0), Discard(1)])?;
+fn a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
+    needs(Rule::EarlyAdoptionsDateBirths, 3, |world| send_before_commit(world, |_| Ok(())));
+    needs(Rule::EarlyAdoptionsDateBirths, 3, |world| {
+        send_before_commit(world, |world| {
+            world.inflict(Fault::Kill(TWO));
+            world.inflict(Fault::Restart(TWO, Comeback::Intact));
+            Ok(())
+        })
+    });
+}
+
+/// Three variables stand for a work queue on host 1. Worker 2 reads the queue at host 2, and so is
+/// enrolled only there. It then takes the dead letters and drops the queue, while its gateway's word
+/// of that adoption is held up.
+#[test]
+fn a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters() {
+    needs(Rule::QueueWaitsForDeadLetters, 3, |world| {
+        let [dead_letters, _, root] = [make(world, 0, 1)?, make(world, 0, 1)?, make(world, 0, 1)?];
+        assert_eq!(WorkQueue::root_of(dead_letters), root);
+        transact(world, 0, [Tie(0, 2), Pass(2, B), Discard(1), Discard(2)])?;
+        transact(world, 2, [Grab(B)])?;
+        world.hold(|packet| matches!(packet.collecting(), Some(reclaim::Request::Enrol(_))));
+        world.unpickle_handles(0, 2);
+        transact(world, 0, [Set(B), Discard(0)])?;
+        transact(world, 2, [Discard(0)])?;
         world.run_for(PROMISED);
-        assert!(world.residence(var) != Residence::Gone, "the variable was deleted under a handle");
+        world.release();
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(root), Residence::Gone);
         Ok(())
     });
 }

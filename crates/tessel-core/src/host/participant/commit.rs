@@ -88,7 +88,8 @@ impl Participant {
             };
             step.speculative.mutation(Mutation::Create(*var, shape, version));
             if proposal.part.registration.is_some() {
-                step.speculative.mutation(Mutation::Birth(*var, proposal.id.born));
+                let born = Self::date_birth(*var, proposal.id.born, step);
+                step.speculative.mutation(Mutation::Birth(*var, born));
             }
         }
         for (host, vars) in proposal.part.registration.iter().flat_map(|it| &it.referrers) {

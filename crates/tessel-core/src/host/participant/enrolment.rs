@@ -10,14 +10,16 @@
 //! - A *firm* registration stays valid even if a collection did not hear from the gateway. That
 //!   collection instead keeps everything that the commit could store. A commit takes a firm
 //!   registration after it has been refused twice, so it gets through however slow it is.
+//! - A body may send another process a handle on a variable that it has yet to commit. The host logs
+//!   the adoption of such an *unborn* variable, and dates the variable's birth back to it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
-use tessel_wire::reclaim::{Enrolled, Enrolment, Holder, Missing, Sponsors};
-use tessel_wire::{Answer, RequestId, SessionId, Timestamp};
+use tessel_wire::reclaim::{Enrolled, Enrolment, Holder, Missing, Residence, Sponsors};
+use tessel_wire::{Answer, RequestId, SessionId, Timestamp, VarId};
 
 use super::Participant;
 use crate::host::Step;
@@ -26,6 +28,9 @@ use crate::rules::Rule;
 /// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
 /// ordinary registration can.
 const MAX_FIRM: usize = 256;
+/// How many unborn variables a host remembers. Most of those that stay were made by attempts that
+/// never committed, or have been deleted already, so the oldest make way.
+const MAX_UNBORN: usize = 1 << 18;
 
 /// What this leader knows of the enrolments, besides what is logged.
 #[derive(Clone, Debug, Default)]
@@ -66,6 +71,7 @@ impl Participant {
         }
         let clock = self.clock.show(step);
         self.note_contact(holder.session);
+        adopted.iter().for_each(|&var| self.note_if_unborn(var, step));
         // An old connection's enrolment may arrive after a later one's. It then has no effect.
         let stands =
             is_direct && step.state().holders()[&holder.session].connection == holder.connection;
@@ -75,6 +81,26 @@ impl Participant {
             (true, true) => self.register_firmly(holder.session, step),
         };
         Answer::Holds { clock, term: self.term }
+    }
+
+    /// Logs the adoption of `var` if it does not exist, so that it will be born within the horizon of
+    /// the connection that has adopted it.
+    fn note_if_unborn(&self, var: VarId, step: &mut Step) {
+        let state = step.state();
+        let is_absent = !var.is_inborn() && state.heap().residence(var) == Residence::Gone;
+        if is_absent && state.unborn().adopted_at(var).is_none() {
+            step.speculative.mutation(Mutation::Unborn(var, Some(self.clock.last())));
+            if let Some(oldest) = step.state().unborn().oldest_beyond(MAX_UNBORN) {
+                step.speculative.mutation(Mutation::Unborn(oldest, None));
+            }
+        }
+    }
+
+    /// The birth to log for a variable that is created by a commit which was born at `born`.
+    pub(super) fn date_birth(var: VarId, born: Timestamp, step: &mut Step) -> Timestamp {
+        let Some(adopted_at) = step.state().unborn().adopted_at(var) else { return born };
+        step.speculative.mutation(Mutation::Unborn(var, None));
+        if Rule::EarlyAdoptionsDateBirths.kept() { born.min(adopted_at) } else { born }
     }
 
     /// Returns a timestamp that no other registration has, and that the session's horizon has reached.

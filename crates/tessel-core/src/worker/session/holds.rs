@@ -7,6 +7,8 @@
 //!   program may get the same reference elsewhere meanwhile. So a handle from outside any attempt
 //!   adopts it, and so does any other call that uses it.
 //! - Dropping a [`Hold`] only lowers a reference count. The next heartbeat notices that.
+//! - A program can name a work queue's dead letters without reading the reference to them. The queue's
+//!   hold keeps them until their own adoption has been acknowledged.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
@@ -23,6 +25,7 @@ use tessel_wire::{SessionId, VarId};
 
 use super::enrolments::Enrolments;
 use crate::rules::Rule;
+use crate::worker::WorkQueue;
 use crate::{Time, timing};
 
 /// The most drops that are reported at once, since the gateway does nothing else meanwhile.
@@ -211,9 +214,8 @@ impl Holds {
         (holder.connection, holder.node) = (holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
-        self.held
-            .extract_if(|_, count| !is_used(count))
-            .for_each(|it| self.enrolments.forget(it.0));
+        let unused = self.held.extract_if(|&var, count| may_drop(var, count, &self.enrolments));
+        Vec::from_iter(unused).into_iter().for_each(|it| self.enrolments.forget(it.0));
         self.uncommitted.retain(|var| self.held.contains_key(var));
         self.unconfirmed.retain(|var| self.held.contains_key(var));
         self.unused.clear();
@@ -269,7 +271,9 @@ impl Holds {
             self.unused.sort_unstable();
         }
         let mut dropped = self.unused.split_off(self.unused.len().saturating_sub(DROPS));
-        dropped.retain(|var| self.held.get(var).is_some_and(|count| !is_used(count)));
+        let is_spare =
+            |var| self.held.get(&var).is_some_and(|it| may_drop(var, it, &self.enrolments));
+        dropped.retain(|&var| is_spare(var));
         for var in &dropped {
             self.held.remove(var);
             self.uncommitted.remove(var);
@@ -312,6 +316,14 @@ impl Holds {
 
 fn is_used(count: &Arc<()>) -> bool {
     Arc::strong_count(count) > 1
+}
+
+/// Whether nothing relies on a hold. The session does not know a variable's kind, so it treats any
+/// as a work queue whose dead letters may be waiting for their host.
+fn may_drop(var: VarId, count: &Arc<()>, enrolments: &Enrolments) -> bool {
+    let dead_letters = WorkQueue { root: var, max_tries: 0 }.dead_letters();
+    !is_used(count)
+        && !(enrolments.is_adopted(dead_letters) && Rule::QueueWaitsForDeadLetters.kept())
 }
 
 #[test]

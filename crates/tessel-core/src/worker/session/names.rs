@@ -59,10 +59,6 @@ impl Names {
         }
     }
 
-    pub fn has_made(&self, var: VarId) -> bool {
-        var.maker.wrapping_sub(self.maker) <= self.numbers_taken >> u32::BITS
-    }
-
     pub fn variable(&mut self, host: HostId) -> VarId {
         let number = self.next_numbers.entry(host).or_default();
         if number.is_multiple_of(RUN) {

@@ -1,0 +1,18 @@
+# Dead letters were deleted if their host heard of the handle on them too late
+
+**How it showed.** By reading, and then in the simulator. A worker read a reference to a work queue
+from another host, took the queue's dead letters, and dropped the queue. Its gateway's word of the
+new handle was held up, and meanwhile the queue and the dead letters were deleted.
+
+**Cause.** The handle on dead letters is computed from the queue's id, so it is an adoption. Whoever
+passes a reference on must keep their own until the adoption has been accepted. Here that is the
+session itself, and it did not. Rust was safe, because its handle shares the queue's hold.
+
+**Fix.** A session does not drop its hold on a work queue while its adoption of the dead letters is
+unacknowledged. This is the rule `QueueWaitsForDeadLetters`. A closed connection that holds the
+queue takes the hold on the dead letters too, since it may be the only one that is sure of the queue.
+
+**Cost.** A session does not know a variable's kind, so it treats any variable as such a queue. A drop
+can therefore wait for an unrelated adoption at the same host, usually until the next heartbeat.
+
+**Tests.** The story `a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters`.
