@@ -9,8 +9,8 @@ birth. It still counted as sure to keep the variable, and the closed connection 
 
 **Fix.** The host logs an adoption that comes before its variable, and [dates the variable's birth
 back to it](bug-handle-sent-before-its-commit.md). A first fix had the connection that made a
-variable never hand its hold over. A program that made each of 40 variables on a connection of its
-own then had 40 lingering connections, with 326 open files, so that fix was taken out.
+variable never hand its hold over. Each such connection then lingered, with a thread and eight open
+files, although an open connection was sure of its variable. So that fix was taken out.
 
 **Cost.** A program with two connections may add two small records to the log for each variable that
 it makes.

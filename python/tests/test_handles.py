@@ -240,10 +240,11 @@ if __name__ == "__main__":
 def test_closed_connections_hand_over_what_they_made_and_do_not_pile_up(lone):
     script = """
 import tessel
-kept = []
+kept, first = [], tessel.connect(address)
 for _ in range(20):
     with tessel.connect(address) as t:
         kept.append(t.var("kept"))
+        first.atomically(kept[-1].read)
 pause(os.getpid())
 check(kept[0])
 """
