@@ -322,8 +322,8 @@ fn is_used(count: &Arc<()>) -> bool {
 /// as a work queue whose dead letters may be waiting for their host.
 fn may_drop(var: VarId, count: &Arc<()>, enrolments: &Enrolments) -> bool {
     let dead_letters = WorkQueue { root: var, max_tries: 0 }.dead_letters();
-    !is_used(count)
-        && !(enrolments.is_adopted(dead_letters) && Rule::QueueWaitsForDeadLetters.kept())
+    let must_wait = enrolments.is_adopted(dead_letters) && Rule::QueueWaitsForDeadLetters.kept();
+    !is_used(count) && !must_wait
 }
 
 #[test]
