@@ -152,7 +152,9 @@ fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
     let expected =
         [("  >>", "kill -9"), ("  >>", "restarts"), ("ok", "every bin"), ("ok", "every job")];
     assert!(expected.iter().all(|(start, part)| has(start, part)), "{output:?}");
-    assert_eq!(output.status.success(), !has("FAILED", ""));
+    // A backlog that grows is reported as `BEHIND`, and fails the run too.
+    let has_failed = has("FAILED", "") || has("BEHIND", "backlog");
+    assert_eq!(output.status.success(), !has_failed, "{output:?}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
