@@ -88,7 +88,9 @@ pub fn is_unharmed(rig: &mut Rig) {
 /// One forger keeps a single priority, and the other invents an older one for each lock.
 #[test]
 fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
+    const OLD: Timestamp = Timestamp(100_000);
     let rig = Rig::new(1);
+    eventually("every honest call will be younger", || (attack(&rig).clock > OLD).then_some(()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let worker = runtime.block_on(rig.worker(0));
     let var = runtime.block_on(worker.var(0i64)).unwrap();
@@ -97,7 +99,7 @@ fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
     for step in [0, 1] {
         let (mut raw, queries) = (attack(&rig), queries.clone());
         let priority = move |n: u32| Priority {
-            drawn: Timestamp(100_000 - u64::from(n * step)),
+            drawn: Timestamp(OLD.0 - u64::from(n * step)),
             session: SECRET.session(),
         };
         let mut hog = move |n: u32| {
@@ -320,7 +322,11 @@ fn answers_from_many_hosts_still_fit_in_a_frame() {
     let rig = Rig::new(5);
     let (mut raw, hosts) = (attack(&rig), (1..=5).map(HostId));
     for host in hosts.clone() {
-        let stored = raw.ask(commit(1, vec![set(host, limits::VALUE_BYTES)]));
+        // A change of leader may refuse a commit, which a worker then sends under a new id.
+        let stored = eventually("the value is stored", || {
+            let stored = raw.ask(commit(raw.clock.0 + 1, vec![set(host, limits::VALUE_BYTES)]));
+            (stored != Response::Refused(Refusal::Conflict)).then_some(stored)
+        });
         assert!(matches!(stored, Response::Committed(_)), "{stored:?}");
     }
     let answers = raw.ask(query(hosts.map(|host| read(host, 7)).collect()));
