@@ -6,12 +6,15 @@ which is when the shipped probe kills a node.
 **The cause.** The port served 64 connections, for 10 s each, and made the rest wait. A caller
 needed no certificate to take a place.
 
-**The fix.** A new connection takes the place of one whose answer has not begun: the oldest from the
-address that has the most. A caller on the node's own machine is spared for its first 100 ms, so
-that a flood cannot cut short the handshake of `tessel health`. The kernel's backlog is now 4,096.
+**The fix.** A new connection takes the place of one whose answer is not being worked out: the
+oldest from the address that has the most. That includes one that does not read its answer, since 64
+of those, asking for a large `/metrics`, kept a check out too. A caller on the node's own machine is spared for its first 100 ms, so
+that a flood cannot cut short the handshake of `tessel health`. The kernel's backlog is now 4,096. Up
+to 256 callers are spared at once: with only 64, a check timed out behind a full backlog.
 
 **What it cost.** With more than 64 callers at once, some are hung up on where they used to wait.
-Strangers on the node's own machine are turned away at only 640 a second, so several thousand of
-them can still delay a check by seconds.
+Strangers on the node's own machine are turned away at only 2,560 a second, so a full backlog
+delays a check by about two seconds, and a larger flood from there can still fail it.
 
-**The test.** `idle_strangers_do_not_keep_a_health_check_out`.
+**The tests.** `idle_strangers_do_not_keep_a_health_check_out` and
+`a_visitor_that_does_not_read_its_answer_may_be_turned_away`.

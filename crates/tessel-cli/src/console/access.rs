@@ -2,10 +2,12 @@
 //! client must show an operator's certificate, unless the node has `--insecure` and no
 //! certificates.
 //!
-//! A visitor is a **stranger** until the answer to its request is begun. Strangers are turned away
-//! to make room for new visitors, and no visitor gets a descriptor that is kept for the disk.
+//! A visitor is a **stranger** except while the answer to its request is being worked out. Strangers
+//! are turned away to make room for new visitors, and no visitor gets a descriptor that is kept for
+//! the disk.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
@@ -30,13 +32,17 @@ use tokio_rustls::TlsAcceptor;
 
 use super::{Answer, Console, TEXT};
 
-/// The most connections that are open at once.
+/// With this many connections open, a new one takes a stranger's place.
 const VISITORS: usize = 64;
+/// The most that are open at once, while the strangers on this machine are being spared.
+const MAX_VISITORS: usize = 256;
 /// How many more may wait in the kernel to be accepted.
 const BACKLOG: i32 = 4096;
 /// A stranger on this machine is not turned away before this time is up, so that a flood cannot
 /// cut short the handshake of `tessel health`.
 const LOCAL_GRACE: Duration = Duration::from_millis(100);
+// A health check that is behind a full backlog still has half of its four seconds left.
+const _: () = assert!((BACKLOG as usize / MAX_VISITORS) as u128 * LOCAL_GRACE.as_millis() <= 2000);
 /// An answer needs descriptors and memory of its own, so only a few are worked out at once. Those
 /// that search the cluster take their turns apart from the rest, and so delay no health check.
 static SEARCHES: Semaphore = Semaphore::const_new(2);
@@ -82,7 +88,7 @@ pub fn open(address: &str, insecure: bool, console: Arc<Console>) -> Result<()> 
 struct Visitor {
     from: IpAddr,
     spared_until: Instant,
-    is_answered: Arc<AtomicBool>,
+    is_awaiting: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
 
@@ -100,7 +106,12 @@ async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<
             turn_one_away(&mut visitors).await;
             continue;
         }
-        while visitors.len() >= VISITORS && !turn_one_away(&mut visitors).await {
+        while visitors.len() >= VISITORS {
+            if turn_one_away(&mut visitors).await {
+                continue;
+            } else if visitors.len() < MAX_VISITORS {
+                break;
+            }
             sleep(LOCAL_GRACE / 10).await;
             visitors.retain(|visitor| !visitor.task.is_finished());
         }
@@ -108,18 +119,19 @@ async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<
         let is_local = from.is_loopback()
             || socket.local_addr().is_ok_and(|own| own.ip().to_canonical() == from);
         let spared_until = Instant::now() + if is_local { LOCAL_GRACE } else { Duration::ZERO };
-        let is_answered = Arc::<AtomicBool>::default();
-        let visit = visit(socket, access.clone(), console.clone(), is_answered.clone());
+        let is_awaiting = Arc::<AtomicBool>::default();
+        let visit = visit(socket, access.clone(), console.clone(), is_awaiting.clone());
         let task = tokio::spawn(async move { _ = timeout(VISIT, visit).await });
-        visitors.push(Visitor { from, spared_until, is_answered, task });
+        visitors.push(Visitor { from, spared_until, is_awaiting, task });
     }
 }
 
 /// Closes the oldest stranger of the address that has the most visitors, and returns whether it did.
 async fn turn_one_away(visitors: &mut Vec<Visitor>) -> bool {
-    let crowd = |from| visitors.iter().filter(|other| other.from == from).count();
-    let strangers = visitors.iter().enumerate().filter(|(_, it)| !it.is_answered.load(Relaxed));
-    let chosen = strangers.min_by_key(|(_, it)| Reverse(crowd(it.from)));
+    let mut crowds = BTreeMap::<IpAddr, usize>::new();
+    visitors.iter().for_each(|it| *crowds.entry(it.from).or_default() += 1);
+    let strangers = visitors.iter().enumerate().filter(|(_, it)| !it.is_awaiting.load(Relaxed));
+    let chosen = strangers.min_by_key(|(_, it)| Reverse(crowds[&it.from]));
     let Some((place, _)) = chosen.filter(|(_, it)| it.spared_until <= Instant::now()) else {
         return false;
     };
@@ -133,11 +145,11 @@ async fn visit(
     socket: TcpStream,
     access: Access,
     console: Arc<Console>,
-    is_answered: Arc<AtomicBool>,
+    is_awaiting: Arc<AtomicBool>,
 ) -> Result<()> {
     match access {
-        Access::Loopback => serve(socket, console, &is_answered, names_this_machine).await,
-        Access::Anyone => serve(socket, console, &is_answered, |_| Ok(())).await,
+        Access::Loopback => serve(socket, console, &is_awaiting, names_this_machine).await,
+        Access::Anyone => serve(socket, console, &is_awaiting, |_| Ok(())).await,
         Access::Tls(acceptor) => {
             let stream = acceptor.accept(socket).await?;
             let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -145,7 +157,7 @@ async fn visit(
                 true => Ok(()),
                 false => Err("this needs a certificate with the role of operator"),
             };
-            serve(stream, console, &is_answered, move |_| verdict).await
+            serve(stream, console, &is_awaiting, move |_| verdict).await
         }
     }
 }
@@ -166,7 +178,7 @@ fn names_this_machine(request: &Request<Incoming>) -> Result<(), &'static str> {
 async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     console: Arc<Console>,
-    is_answered: &AtomicBool,
+    is_awaiting: &AtomicBool,
     admit: impl Fn(&Request<Incoming>) -> Result<(), &'static str>,
 ) -> Result<()> {
     let service = service_fn(|request| {
@@ -182,9 +194,12 @@ async fn serve(
                 None => {
                     let is_search = matches!(&*path, "/metrics" | "/state");
                     let turn = if is_search { &SEARCHES } else { &OTHER_ANSWERS }.acquire().await;
-                    is_answered.store(true, Relaxed);
+                    is_awaiting.store(true, Relaxed);
                     let answer = spawn_blocking(move || (console.answer(&path), turn).0);
-                    answer.await.expect("answering does not panic")
+                    let answer = answer.await.expect("answering does not panic");
+                    // It may never read the answer.
+                    is_awaiting.store(false, Relaxed);
+                    answer
                 }
             };
             Ok::<_, Infallible>(response(answer))
@@ -207,4 +222,19 @@ fn response((status, kind, body): Answer) -> Response<String> {
         .header(header::CONTENT_SECURITY_POLICY, POLICY)
         .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
     response.body(body).expect("the headers are valid")
+}
+
+#[tokio::test]
+async fn a_visitor_that_does_not_read_its_answer_may_be_turned_away() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (address, folder, member, cache) = Default::default();
+    let console = Arc::new(Console { address, folder, member, started: Instant::now(), cache });
+    let ((mut near, far), is_awaiting) = (tokio::io::duplex(64), AtomicBool::default());
+    near.write_all(b"GET /page.js HTTP/1.1\r\n\r\n").await.unwrap();
+    tokio::select! {
+        served = serve(far, console, &is_awaiting, |_| Ok(())) => panic!("it ended: {served:?}"),
+        first = near.read_u8() => assert_eq!(first.unwrap(), b'H'),
+    }
+    assert!(!is_awaiting.load(Relaxed));
 }
