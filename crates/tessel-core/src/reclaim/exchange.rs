@@ -210,9 +210,11 @@ fn under_overload_a_lost_reply_costs_only_a_few_periods() {
 }
 
 #[test]
-#[should_panic(expected = "one turn is to look at every enrolled worker")]
-fn known_issue_a_collection_asks_about_only_so_many_workers_at_once() {
+fn a_collection_asks_about_only_so_many_workers_at_once() {
+    use tessel_wire::peer::PeerMessage;
     use tessel_wire::reclaim::Holder;
+
+    use crate::io::Effect;
 
     let (process, node) = (std::sync::Arc::default(), NodeId(1));
     let first = Holder { session: Default::default(), connection: 1, node, process };
@@ -220,8 +222,44 @@ fn known_issue_a_collection_asks_about_only_so_many_workers_at_once() {
         Vec::from_iter((0..130_000).map(|it| Holder { session: it.into(), ..first.clone() }));
     let mut exchange = Exchange::default();
     super::roots::RootSet::default().ask(holders.iter(), None, &mut exchange);
-    for (_, request) in &exchange.waiting {
-        let Request::Roots(asked, _) = request else { continue };
-        assert!(asked.len() < holders.len(), "one turn is to look at every enrolled worker");
+    let (mut reclaimer, mut effects) = (super::Reclaimer::new(node, 0), Vec::new());
+    for (party, request) in exchange.waiting {
+        let (origin, body) = (NodeId(2), Body::Request(party, request.into()));
+        reclaimer.handle(origin, tessel_wire::reclaim::Message { origin, id: RequestId(1), body });
     }
+    let gateway = &mut crate::gateway::Gateway::new(node, Default::default(), 0);
+    let (mut site, mut answered) =
+        (Site { gateway, replicas: &mut BTreeMap::new(), now: Time(1) }, 0);
+    reclaimer.machine = "another".into();
+    while answered < holders.len() {
+        reclaimer.poll(&mut site, &mut effects);
+        let before = answered;
+        for effect in effects.drain(..) {
+            if let Effect::Peer(_, PeerMessage::Reclaim(message)) = effect
+                && let Body::Reply(Some(reply)) = message.body
+                && let Reply::Roots(roots) = *reply
+            {
+                answered += roots.statuses.len();
+            }
+        }
+        assert!((1..10_000).contains(&(answered - before)), "one turn looked at too many or none");
+        assert_eq!(reclaimer.next_timer() <= site.now, answered < holders.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "one turn copied every enrolled worker")]
+fn known_issue_a_collection_lists_only_so_many_workers_in_one_turn() {
+    let (process, node) = (std::sync::Arc::default(), NodeId(1));
+    let first =
+        tessel_wire::reclaim::Holder { session: Default::default(), connection: 1, node, process };
+    let mut holders = vec![first; 130_000];
+    holders.iter_mut().zip(0u64..).for_each(|(holder, number)| holder.session = number.into());
+    let mut exchange = Exchange::default();
+    super::roots::RootSet::default().ask(holders.iter(), None, &mut exchange);
+    let listed = exchange.waiting.iter().map(|(_, request)| match request {
+        Request::Roots(asked, _) => asked.len(),
+        _ => 0,
+    });
+    assert!(listed.sum::<usize>() < holders.len(), "one turn copied every enrolled worker");
 }

@@ -255,6 +255,8 @@ pub(crate) struct Reclaimer {
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
+    /// When a poll left some of the inbox for the next turn, or else never.
+    yielded_at: Time,
     out: Outbox,
 }
 
@@ -264,7 +266,7 @@ impl Reclaimer {
         let (retention, machine, led, ended, inbox) = Default::default();
         let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
-        Self { retention, machine, led, enrolling, ended, inbox, out }
+        Self { retention, machine, led, enrolling, ended, inbox, yielded_at: Time::NEVER, out }
     }
 
     /// Forwards to every node an operator's declaration that a machine is gone.
@@ -285,8 +287,16 @@ impl Reclaimer {
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
         site.gateway.holds_mut().expire(site.now);
+        let mut asked_about = 0;
         loop {
-            while let Some((from, message)) = self.inbox.pop_front() {
+            while let Some((from, message)) =
+                self.inbox.pop_front_if(|_| asked_about < roots::HOLDERS_AT_ONCE)
+            {
+                if let Body::Request(_, request) = &message.body
+                    && let Request::Roots(holders, _) = &**request
+                {
+                    asked_about += holders.len();
+                }
                 self.deliver(from, message, site);
             }
             for (&host, Led { server, collector, .. }) in &mut self.led {
@@ -303,7 +313,8 @@ impl Reclaimer {
                     false => effects.push(Effect::Peer(to, PeerMessage::Reclaim(message))),
                 }
             }
-            if self.inbox.is_empty() {
+            if self.inbox.is_empty() || asked_about >= roots::HOLDERS_AT_ONCE {
+                self.yielded_at = if self.inbox.is_empty() { Time::NEVER } else { site.now };
                 return;
             }
         }
@@ -311,7 +322,7 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        led.fold(self.enrolling.next_timer(), Time::min)
+        led.fold(self.enrolling.next_timer().min(self.yielded_at), Time::min)
     }
 
     /// `None` until every host that is led here has finished a collection.

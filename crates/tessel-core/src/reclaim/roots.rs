@@ -22,6 +22,9 @@ use crate::state::VarSet;
 
 /// How many nodes are asked whether an unheard connection's process is gone.
 const INSPECTORS: usize = 3;
+/// The most connections that one request asks about. A node answers about this many in one turn of
+/// its event loop.
+pub const HOLDERS_AT_ONCE: usize = 4096;
 
 /// A set of variables, built up from the bitmaps that several nodes have sent.
 #[derive(Default)]
@@ -104,7 +107,15 @@ impl RootSet {
         self.parties += gateways.len();
         let later = gateways.split_off(&NodeId(self.turn.host.0));
         for (node, holders) in later.into_iter().chain(gateways) {
-            exchange.ask(Party::Gateway(node), Request::Roots(holders, self.hosts.clone()));
+            let mut lists = Vec::from_iter(holders.chunks(HOLDERS_AT_ONCE));
+            lists.resize(lists.len().max(1), &[]);
+            // A node that is still looking for one list's processes skips the next list's. So the
+            // lists take turns to go first.
+            let first = self.turn.period % lists.len();
+            lists.rotate_left(first);
+            for list in lists {
+                exchange.ask(Party::Gateway(node), Request::Roots(list.into(), self.hosts.clone()));
+            }
         }
     }
 
