@@ -7,11 +7,19 @@ have waited for over two hours.
 **The cause.** The limit on holding a lock is for each call, and the oldest call goes first. So each
 of the 8,000 gets its second before any younger call.
 
-**The fix.** There is none yet, and none was tried. When one call overruns, its connection's other
-calls could go to the back with it, but a worker would then let each lock go just in time. The time
-that a connection's calls hold a lock has to be added up, and connections must then take turns. That
-changes the rule that the oldest call goes first, on which P6 rests.
+**The fix.** A call uses up its limit also while it waits for a key that another call of its own
+connection is working with, though eight times more slowly. So all 8,000 go to the back after 8 s,
+even if each lets go of the lock just in time. Their limits quadruple as usual, so each call is sent
+back only a few times, but a call that comes later may wait three times as long as they have run. At
+the full rate, an honest queue of five seconds lost its order.
 
-**What it cost.** Nothing so far.
+**What is still open.** Connections are not added up, because a gateway cannot tell which belong to
+one worker. So 8,000 connections with one call each do the same harm. Nor is a wait followed from
+key to key, so a call may keep one lock while it waits for its own worker at another.
 
-**The test.** `known_issue_many_calls_that_never_end_keep_no_one_from_a_variable`.
+**What it cost.** An honest worker whose calls queue behind each other for over 8 s sees its
+oldest calls overtaken, and each may lose an attempt after 8 s, 40 s and so on. Keys are
+compared by a hash of seven bits, so a call is sometimes charged for another key.
+
+**The tests.** `one_connections_many_calls_keep_no_one_from_a_variable` and
+`known_issue_many_connections_keep_no_one_from_a_variable`.

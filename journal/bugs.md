@@ -33,7 +33,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
-- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). **Open.**
+- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection; for many, it is **Open.**
+- [The demo's test failed on a busy machine](bug-demo-test-and-backlog.md)
+- [A test expected that a commit is never refused](bug-raw-commit-refused-in-a-test.md)
 - [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
 
 ### Starting, joining and removing nodes

@@ -9,12 +9,15 @@
 //!   No machine or link is therefore too slow to commit.
 //! - The call may work with locks for its **hold limit**. After that the call loses its locks and
 //!   gets a new, young priority, and the limit quadruples. So any body that ends can commit, and
-//!   other calls go first meanwhile.
+//!   other calls go first meanwhile. Waiting for a key that another call of the same connection is
+//!   working with counts in part, or each of a worker's queued calls would get the limit in turn.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use tessel_wire::activity::Stage;
-use tessel_wire::{HostId, Priority};
+use tessel_wire::{HostId, Key, Priority};
 
 use crate::gateway::activity::CallSummary;
 use crate::io::ConnId;
@@ -45,6 +48,8 @@ pub struct Locks {
     /// The hosts that it has asked for locks, and how many locks it has asked for in all.
     pub hosts: Vec<HostId>,
     pub count: usize,
+    /// A bit for each key that it has asked for, by the key's hash. Several keys may share a bit.
+    pub keys: u128,
     /// The hosts that it has sent any request to.
     pub contacted: Vec<HostId>,
     pub open_requests: u32,
@@ -89,8 +94,9 @@ impl Call {
         }
     }
 
-    pub fn ask_for_locks(&mut self, host: HostId, count: usize) {
-        self.locks.count += count;
+    pub fn ask_for_lock(&mut self, host: HostId, key: Key) {
+        self.locks.count += 1;
+        self.locks.keys |= 1 << (FxBuildHasher.hash_one(key) % u64::from(u128::BITS));
         add_once(&mut self.locks.hosts, host);
     }
 

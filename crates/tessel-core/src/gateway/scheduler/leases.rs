@@ -18,6 +18,10 @@ use crate::gateway::transport::Transport;
 use crate::io::ConnId;
 use crate::{Clock, Time, timing};
 
+/// Waiting behind its own connection's calls uses up a call's hold limit this many times more slowly
+/// than work does. So a queue of a few seconds keeps its order.
+const OWN_WAIT_DISCOUNT: u32 = 8;
+
 /// Some calls of one connection that are to lose their locks and their places in the wait queues.
 /// The gateway answers their open queries, and then calls [`Scheduler::evict`].
 #[derive(Clone, Debug)]
@@ -62,16 +66,27 @@ impl Scheduler {
 
     /// The calls that are past their hold limit or idle timeout.
     pub fn expired(&mut self, last_heard: impl Fn(ConnId) -> Time, now: Time) -> Vec<Eviction> {
-        let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());
+        let mut keys_in_use = BTreeMap::<ConnId, u128>::new();
+        for call in self.calls.values().filter(|call| call.locks.open_requests == 0) {
+            *keys_in_use.entry(call.conn).or_default() |= call.locks.keys;
+        }
+        let mut silent = BTreeSet::new();
+        let mut overrun = BTreeMap::<ConnId, BTreeSet<Priority>>::new();
         for (&claimed, call) in &mut self.calls {
             let (is_in_body, answered) = (call.locks.open_requests == 0, call.locks.last_answered);
             if is_in_body && now - answered.max(last_heard(call.conn)) > call.idle_timeout {
                 silent.insert(call.conn);
             }
-            // Time in which the call is kept waiting does not count.
-            if (is_in_body || now - answered < timing::KEEPALIVE) && call.charge(timing::KEEPALIVE)
-            {
-                overrun.insert((claimed, call.conn));
+            // Time in which other connections keep the call waiting does not count.
+            let worked = if is_in_body || now - answered < timing::KEEPALIVE {
+                timing::KEEPALIVE
+            } else if keys_in_use.get(&call.conn).is_some_and(|keys| keys & call.locks.keys != 0) {
+                timing::KEEPALIVE / OWN_WAIT_DISCOUNT
+            } else {
+                continue;
+            };
+            if call.charge(worked) {
+                overrun.entry(call.conn).or_default().insert(claimed);
             }
         }
         // A silent worker's queued calls are evicted too. Otherwise each would hold up its wait
@@ -81,12 +96,12 @@ impl Scheduler {
         for (&claimed, &Call { conn, idle_timeout, .. }) in &self.calls {
             if silent.contains(&conn)
                 && now - last_heard(conn) > idle_timeout
-                && !overrun.contains(&(claimed, conn))
+                && !overrun.get(&conn).is_some_and(|calls| calls.contains(&claimed))
             {
                 idle.entry(conn).or_default().insert(claimed);
             }
         }
-        let overrun = overrun.into_iter().map(|(it, conn)| (conn, [it].into(), Cause::HoldLimit));
+        let overrun = overrun.into_iter().map(|(conn, calls)| (conn, calls, Cause::HoldLimit));
         let idle = idle.into_iter().map(|(conn, calls)| (conn, calls, Cause::IdleTimeout));
         overrun.chain(idle).map(|(conn, calls, cause)| Eviction { conn, calls, cause }).collect()
     }

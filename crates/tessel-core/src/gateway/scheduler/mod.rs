@@ -114,9 +114,10 @@ impl Scheduler {
         now: Time,
     ) {
         for (host, query) in queries {
-            if let count @ 1.. = query.asks().iter().filter(|ask| wants_lock(ask)).count() {
+            let mut locking = query.asks().iter().filter(|ask| wants_lock(ask)).peekable();
+            if locking.peek().is_some() {
                 let call = self.activate(conn, (claimed, attempt), &mut transport.clock, now);
-                call.ask_for_locks(*host, count);
+                locking.for_each(|ask| call.ask_for_lock(*host, ask.key));
             }
         }
         let Some(call) = self.calls.get_mut(&claimed) else { return };
