@@ -221,8 +221,8 @@ fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
 }
 
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
-/// from two disks that are older than those elections. Returns the call.
-fn park_across_override(world: &mut World) -> usize {
+/// from two disks that are older than those elections. `end` stops the host's nodes. Returns the call.
+fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
     commit(world, 4, [Set(B)]);
     world.run_for(ms(500));
     for node in [THREE, FOUR] {
@@ -237,7 +237,7 @@ fn park_across_override(world: &mut World) -> usize {
     }
     let (call, before) = (park(world, 6), term(world));
     for node in [TWO, THREE, FOUR] {
-        world.inflict(Fault::Kill(node));
+        world.inflict(end(node));
     }
     for node in [THREE, FOUR] {
         world.inflict(Fault::Restart(node, Comeback::OldAnyway));
@@ -257,11 +257,22 @@ fn park_across_override(world: &mut World) -> usize {
 fn a_parked_call_wakes_after_an_override_has_lowered_its_hosts_term() {
     for writer in [6, 7] {
         let world = &mut ready(8);
-        let call = park_across_override(world);
+        let call = park_across_override(world, Fault::Kill);
         commit(world, writer, [Set(B)]);
         world.run_for(ms(1000));
         assert!(has_rerun(world, call), "worker {writer}'s commit did not wake the call");
     }
+}
+
+/// The old leader's machine says nothing as it goes, and the gateway has nothing to send it.
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_after_a_power_cut_and_an_override() {
+    let world = &mut ready(8);
+    let call = park_across_override(world, Fault::PowerOff);
+    commit(world, 7, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.
