@@ -103,6 +103,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
 - [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).
 - [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).
+- [Wakes are late while a node is cut off from all its peers](bug-parked-on-a-node-that-is-cut-off.md). **Open.**
 - [A parked call is not woken after a power cut and an override](bug-no-wake-after-a-power-cut-and-an-override.md). **Open.**
 - [Wakes are late while a node loses its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**

@@ -185,6 +185,17 @@ fn calls_behind_a_broken_link_end_though_the_other_links_lose_messages() {
     });
 }
 
+/// No relay can help, but the worker reaches every node, and host 2 has all its replicas.
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
+    let world = &mut ready(5);
+    let call = park(world, 4);
+    (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
+    world.run_for(ms(1000));
+    assert_woken_by_a_commit(world, call);
+}
+
 /// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
 /// commit changes many keys that its calls are parked on, so the news of it is such a message.
 #[test]
