@@ -185,6 +185,17 @@ fn calls_behind_a_broken_link_end_though_the_other_links_lose_messages() {
     });
 }
 
+/// No relay can help, but the worker reaches every node, and host 2 has all its replicas.
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
+    let world = &mut ready(5);
+    let call = park(world, 4);
+    (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
+    world.run_for(ms(1000));
+    assert_woken_by_a_commit(world, call);
+}
+
 /// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
 /// commit changes many keys that its calls are parked on, so the news of it is such a message.
 #[test]
@@ -221,8 +232,8 @@ fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
 }
 
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
-/// from two disks that are older than those elections. Returns the call.
-fn park_across_override(world: &mut World) -> usize {
+/// from two disks that are older than those elections. `end` stops the host's nodes. Returns the call.
+fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
     commit(world, 4, [Set(B)]);
     world.run_for(ms(500));
     for node in [THREE, FOUR] {
@@ -237,7 +248,7 @@ fn park_across_override(world: &mut World) -> usize {
     }
     let (call, before) = (park(world, 6), term(world));
     for node in [TWO, THREE, FOUR] {
-        world.inflict(Fault::Kill(node));
+        world.inflict(end(node));
     }
     for node in [THREE, FOUR] {
         world.inflict(Fault::Restart(node, Comeback::OldAnyway));
@@ -257,11 +268,22 @@ fn park_across_override(world: &mut World) -> usize {
 fn a_parked_call_wakes_after_an_override_has_lowered_its_hosts_term() {
     for writer in [6, 7] {
         let world = &mut ready(8);
-        let call = park_across_override(world);
+        let call = park_across_override(world, Fault::Kill);
         commit(world, writer, [Set(B)]);
         world.run_for(ms(1000));
         assert!(has_rerun(world, call), "worker {writer}'s commit did not wake the call");
     }
+}
+
+/// The old leader's machine says nothing as it goes, and the gateway has nothing to send it.
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_parked_call_wakes_after_a_power_cut_and_an_override() {
+    let world = &mut ready(8);
+    let call = park_across_override(world, Fault::PowerOff);
+    commit(world, 7, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.
