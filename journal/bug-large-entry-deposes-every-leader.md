@@ -16,7 +16,9 @@ with the same result. The timeout follows round trips, but one long stall barely
 
 A replica counts the terms that ended with an entry of over 512 KiB on its way. From the second on, each doubles its
 election timeout, up to 19 s, until 30 s pass without one (`replica/patience.rs`, `ElectionsWaitForLargeEntries`).
-The simulator's commit now ends by the ninth term. The turns themselves are no shorter.
+The simulator's commit now ends by the ninth term. The turns themselves are no shorter, so the test of real processes
+still needs CPU: with a fortieth of one core it passed 4 runs of 4 with or without the fix, and with under a hundredth it
+ran out of time either way.
 
 ## What it cost
 
