@@ -8,7 +8,7 @@ value that it had read was long overwritten. That run's whole history was not ke
 
 ## The cause
 
-The replay's order was wrong, and a story now gives the same shape with every promise kept. Host 1 learns the outcome
+That order is not the serial one, and a story gives the same shape with every promise kept. Host 1 learns the outcome
 by recovery, applies the commit and goes on. The commit's own gateway still lacks host 2's vote, and gets it from a new
 leader, which votes afresh and higher. So the worker is told a later timestamp than host 1 used. Programs never see it.
 
@@ -28,3 +28,4 @@ Nothing was changed. The simulator's checkers already replay each commit at its 
 ## The test
 
 `a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place`, in `lab/sim/tests/stories/timestamps.rs`.
+With `ReadWaitsForIntents` off, its reader sees half of the commit, and the story checks that this is noticed.
