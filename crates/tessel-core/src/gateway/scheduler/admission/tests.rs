@@ -276,7 +276,7 @@ fn a_host_that_asks_about_a_lock_is_not_taken_to_be_down() {
         rig.now = rig.now + 10 * MS;
         rig.gateway.poll(&mut detector, rig.now);
     }
-    let priority = Priority { drawn: Timestamp(rig.last), session: SessionId(LIGHT.0) };
+    let priority = Priority { drawn: Timestamp(rig.last), session: Secret(LIGHT.0).session() };
     rig.reply(A, RequestId::default(), Reply::Holding(vec![priority]));
     rig.gateway.take_outgoing(rig.now, &mut out);
     let leave = host::Request::Leave(priority);
