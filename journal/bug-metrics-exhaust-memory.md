@@ -4,10 +4,10 @@
 that kept the name past 2 GiB, and then the next leader. A long key above many handles did the same.
 
 **The cause.** A scrape searches from the names for queues, and keeps a path for each handle. A
-map's key that is itself a map is shown as JSON text, whose quotes doubled at each level. Each
+map's key that is itself a map was shown as JSON text, whose quotes doubled at each level. Each
 handle also had its own copy of its path, however long that was.
 
-**The fix.** The search follows no key that has a map or a list as a key within it, and no path that
+**The fix.** Such a key is now shown as pairs, with no quoting. The search follows no path that
 takes more than 2 KiB. It checks its deadline after each page, and a node runs at most two searches
 at once.
 

@@ -264,23 +264,11 @@ fn find_in_variable(path: &Path, value: &Value, found: &mut Vec<Reached>) {
 
 /// Finds the handles in `value`, which is at `path`. The path ends up as it was.
 fn find_handles(path: &mut Path, value: &Dynamic, found: &mut Vec<Reached>) {
-    /// JSON shows a key that is not text as text. If that key has such keys itself, its quotes are
-    /// escaped again, and so double at each level.
-    fn has_plain_keys(value: &Dynamic) -> bool {
-        match value {
-            Dynamic::Array(items) => items.iter().all(has_plain_keys),
-            Dynamic::Map(fields) => fields
-                .iter()
-                .all(|(key, it)| !key.is_map() && !key.is_array() && has_plain_keys(it)),
-            _ => true,
-        }
-    }
     if path.weight() > MAX_PATH_BYTES {
         return;
     }
     let mut descend = |key: &Dynamic, inner: &Dynamic| {
-        let may_refer = matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..));
-        if may_refer && has_plain_keys(key) {
+        if matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..)) {
             path.steps.push(Step::Key(to_json(key)));
             find_handles(path, inner, found);
             path.steps.pop();
@@ -356,6 +344,6 @@ fn no_value_gives_its_handles_large_paths() {
     };
     let nested =
         |depth| (0..depth).fold("k".into(), |key, _| Dynamic::Map(vec![(key, Dynamic::Nil)]));
-    assert_eq!([0, 1, 2, 20].map(|depth| found_under(nested(depth))), [1, 1, 0, 0]);
+    assert_eq!([0, 1, 2, 40].map(|depth| found_under(nested(depth))), [1, 1, 1, 0]);
     assert_eq!([500, 500_000].map(|len| found_under("k".repeat(len).into())), [1, 0]);
 }
