@@ -20,3 +20,4 @@ handles on missing variables of the same host are adopted while the one body is 
 
 **Tests.** The story `a_handle_that_is_sent_before_its_variable_is_committed_keeps_it`, with and
 without a failover. It also checks that the silent worker keeps no later garbage.
+`known_issue_an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones` is expected to fail.

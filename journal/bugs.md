@@ -36,7 +36,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
-- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md). Beyond 262,144 at once, it is **open**.
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients
@@ -154,6 +154,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
+
 ### Checks and suspicions
 
 - [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.

@@ -95,6 +95,20 @@ fn a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
     });
 }
 
+/// Worker 1 adopts as many variables that never come to exist as a host remembers.
+#[test]
+#[should_panic(expected = "was deleted at")]
+fn known_issue_an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones() {
+    holds(3, |world| {
+        send_before_commit(world, |world| {
+            let missing = (0..1 << 18).map(|serial| VarId { host: HostId(2), maker: 7, serial });
+            let _holds = world.adopt(1, &Vec::from_iter(missing));
+            world.run_for(ms(5000));
+            Ok(())
+        })
+    });
+}
+
 /// Three variables stand for a work queue on host 1. Worker 2 reads the queue at host 2, and so is
 /// enrolled only there. It then takes the dead letters and drops the queue, while its gateway's word
 /// of that adoption is held up.
