@@ -17,7 +17,9 @@ Counting queries in that limit was rejected. A query may wait for a lock long af
 then keep out the commit that it is waiting for.
 
 **The cost.** Each request that does not fit costs a small round trip every 10 to 50 ms until it does. Reads this
-wide can still make a starved node's turns so long that it loses its lead, which is a separate fault.
+wide can still make a starved node's turns so long that it loses its lead, which is a separate fault. With the nodes
+and readers all on six cores, the 96 reads ended a second after the link was made fast. On four cores they took 53 s
+more, and on two, eight had not ended a minute later. No link broke in any of those runs.
 
 **The tests.** `requests_that_overflow_their_stream_are_handed_back_and_the_link_lasts`, in `pieces/tests.rs`, and
 `a_request_that_its_link_had_no_room_for_is_sent_again_after_a_pause`, in `gateway/transport/tests.rs`.

@@ -14,9 +14,14 @@ A slow commit looks the same as an outage, and a call that gave way to every slo
 came after the query must have lasted as long as the query had waited by then. Likewise the gateway waits twice as long
 each time before it releases that call's locks again.
 
+At first a query gave up its locks only once at any instant, so that two could not keep waking each other. But the sweep
+that made it yield also dropped any plain read of `x`. That had the query tried again, and it took `y` back for good. Now
+every attempt gives the locks up, and it is the waking of their waiters that is put off, by 10 ms.
+
 **The cost.** `Reply::Stuck` is a new message between nodes. Other keys are held up for one to two seconds at the start
 of an outage. A call that gave up its locks may lose one more attempt.
 
-**The tests.** The three that end in `keeps_no_other_lock`, in `lab/sim/tests/stories/outages.rs`, and
-`a_query_outlasts_a_stream_of_slow_commits_on_its_two_keys`, in `host/tests.rs`. A test there of a gateway that stops
-answering pings had relied on the bug. Its query now waits for an older call's lock, and not for an intent.
+**The tests.** The four that end in `keeps_no_other_lock`, in `lab/sim/tests/stories/outages.rs`. In `host/tests.rs`,
+`a_stuck_query_keeps_no_other_lock_though_a_read_waits_beside_it` and
+`a_query_outlasts_a_stream_of_slow_commits_on_its_two_keys`. A test there of a gateway that stops answering pings had
+relied on the bug. Its query now waits for an older call's lock, and not for an intent.

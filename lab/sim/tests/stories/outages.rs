@@ -93,6 +93,26 @@ fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_other_lock() {
     });
 }
 
+/// The calls that wait beside a stuck rerun have it tried again, and so take its locks again.
+#[test]
+fn a_stream_of_reruns_that_wait_for_an_undecided_commit_keeps_no_other_lock() {
+    for other in [BESIDE_A, ELSEWHERE] {
+        during_outage(&[Set(A)], |world, Outage { writer, workers }| {
+            for _ in 0..80 {
+                world.call(workers[0], [Append(other), Set(A)]);
+                world.call(workers[0], [Append(other), Sleep(ms(10)), Append(A)]);
+                let began = world.now();
+                let call = world.call(writer, [Append(other)]);
+                while the_call(world, call).end.is_none() {
+                    assert!(world.now() - began < ms(2500), "{other:?} was held up");
+                    world.run_for(ms(80));
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
 fn another_call_starts_beside_blocked_ones(blocked: usize) {
     during_outage(&[Set(A)], |world, Outage { workers: [worker, _], .. }| {
         (0..blocked).for_each(|_| _ = world.call(worker, [Read(A)]));
@@ -106,6 +126,22 @@ fn another_call_starts_beside_blocked_ones(blocked: usize) {
 #[test]
 fn calls_that_wait_for_an_undecided_commit_use_no_credits() {
     another_call_starts_beside_blocked_ones(2000);
+}
+
+/// A connection's room in bytes runs out long before its number of requests does.
+#[test]
+#[should_panic(expected = "the blocked reads kept a wide call from ending")]
+fn known_issue_wide_reads_that_are_blocked_stop_no_other_wide_call() {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, _], .. }| {
+        let keys = |first, count| Vec::from_iter((first..first + count).map(|at| A.var.at(at)));
+        assert!(ends_within(world, ms(100), worker, &[ReadMany(keys(4050, 20))]));
+        (0..200).for_each(|_| _ = world.call(worker, [ReadMany(keys(0, 4000))]));
+        world.run_for(ms(2000));
+        assert!(ends_within(world, ms(500), worker, &[Append(ELSEWHERE)]));
+        let has_ended = ends_within(world, ms(1000), worker, &[ReadMany(keys(4050, 20))]);
+        assert!(has_ended, "the blocked reads kept a wide call from ending");
+        Ok(())
+    });
 }
 
 #[test]

@@ -111,7 +111,9 @@ impl Leases {
         let (mut suspects, pause) = (BTreeSet::new(), 2 * detector.timeout(now));
         for (&priority, lease) in &mut self.leases {
             let suspected_at = lease.suspected_at.take();
-            if lease.locks.is_empty() || now - lease.since < timing::MIN_TIMEOUT {
+            // A lock that is granted during a grace does not begin that grace again.
+            let is_new = suspected_at.is_none() && now - lease.since < timing::MIN_TIMEOUT;
+            if lease.locks.is_empty() || is_new {
                 continue;
             }
             let due =

@@ -27,6 +27,8 @@ pub mod random;
 mod read;
 mod stuck;
 
+use std::collections::VecDeque;
+
 use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Priority, VarId};
 
@@ -52,6 +54,8 @@ pub struct Scheduler {
     pub large: LargeCommits,
     /// The keys whose waiters may now be able to proceed.
     notified: Vec<Key>,
+    /// The keys to notify in a moment, and when.
+    notified_later: VecDeque<(Time, Key)>,
     messages: Vec<(Asker, Reply)>,
 }
 
@@ -171,6 +175,9 @@ impl Scheduler {
         if self.large.is_ready() {
             return Time(0);
         }
-        self.barriers.next_timer().min(self.leases.next_timer()).min(self.waiters.next_timer())
+        let notify_at = self.notified_later.front().map_or(Time::NEVER, |&(at, _)| at);
+        (self.barriers.next_timer().min(notify_at))
+            .min(self.leases.next_timer())
+            .min(self.waiters.next_timer())
     }
 }

@@ -32,10 +32,15 @@ impl Scheduler {
         }
         let WaitingQuery { asker, priority, wait, .. } = query;
         self.messages.push((asker, Reply::Stuck));
-        // Two stuck queries could otherwise keep waking each other, within one turn.
-        if self.leases.try_yield(priority, view.now) {
-            for (key, access) in self.leases.remove_other_locks(priority, wait.key()) {
+        // Each attempt takes the locks again, so each must give them up. But two stuck queries could
+        // keep waking each other within one turn, so only the first wakes anyone at once.
+        let is_first = self.leases.try_yield(priority, view.now);
+        for (key, access) in self.leases.remove_other_locks(priority, wait.key()) {
+            if is_first {
                 self.unlock(priority, key, access);
+            } else {
+                self.locks.unlock(key, access, priority);
+                self.notified_later.push_back((view.now + timing::SWEEP_INTERVAL, key));
             }
         }
     }
