@@ -6,6 +6,7 @@
 //!   pieces that are ahead of it, in every buffer along the way, to about 50 ms of the link's time.
 //! - Large messages wait in *streams*: one for each host's log, one for requests, one for replies and
 //!   one for the rest. Each stream keeps its order, and the streams take turns, a piece each.
+//! - A request or a reply that takes a detour is treated as if it had no envelope.
 //! - A small append joins its stream if that is not empty, so appends keep their order.
 //! - A waiting message is not yet encoded, so it shares its values with the host's state.
 //! - No message is lost while the link lasts. A repeat of a message that is still waiting is sent
@@ -29,8 +30,7 @@ use std::num::Wrapping;
 use std::ops::Bound;
 
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::host::{FromHost, Reply, Request, ToHost};
-use tessel_wire::peer::{Carried, Envelope, PeerMessage};
+use tessel_wire::peer::PeerMessage;
 
 use self::stream::{Stream, StreamId};
 use self::window::Window;
@@ -77,30 +77,8 @@ impl Pieces {
             self.next_out += 1;
             return Ok(());
         }
-        match (self.streams.entry(id).or_default().push(id, message), message) {
-            // A read's answer may be megabytes, though its request was a few bytes. So hand the
-            // read back instead of breaking the link. It is safe to repeat.
-            (
-                Err(Overrun),
-                PeerMessage::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }),
-            ) => self.send(&PeerMessage::FromHost(FromHost { reply: Reply::Busy, ..*it }), out),
-            // Any request but a commit is safe to repeat too. A probe goes in its place, and the
-            // answer to that hands it back. A broken link would have them all sent again at once.
-            (Err(Overrun), PeerMessage::ToHost(it)) if it.id != Default::default() => {
-                self.send(&PeerMessage::ToHost(ToHost { request: Request::Probe, ..*it }), out)
-            }
-            (Err(Overrun), PeerMessage::Envelope(envelope)) => match &envelope.carried {
-                Carried::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }) => {
-                    let carried = Carried::FromHost(FromHost { reply: Reply::Busy, ..*it });
-                    self.send(
-                        &PeerMessage::Envelope(Envelope { carried, ..**envelope }.into()),
-                        out,
-                    )
-                }
-                _ => Err(Overrun),
-            },
-            (pushed, _) => pushed,
-        }
+        let pushed = self.streams.entry(id).or_default().push(id, message);
+        pushed.or_else(|Overrun| self.send(&stream::stand_in(message).ok_or(Overrun)?, out))
     }
 
     /// Whether [`Self::poll`] has anything to write. Only `send` and `receive` can make this true.

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
-use tessel_wire::peer::{Carried, PeerMessage};
+use tessel_wire::peer::{Carried, Envelope, PeerMessage};
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{RequestId, Term, frame};
+use tessel_wire::{NodeId, RequestId, Term, frame};
 
 use super::Overrun;
 
@@ -20,14 +20,11 @@ impl StreamId {
     const OTHERS: Self = Self(3 << 32);
 
     pub fn of(message: &PeerMessage) -> Self {
-        match message {
-            PeerMessage::Replica(host, _) => Self(host.0.into()),
-            PeerMessage::ToHost(_) => Self::REQUESTS,
-            PeerMessage::FromHost(_) => Self::REPLIES,
-            PeerMessage::Envelope(it) if matches!(it.carried, Carried::FromHost(_)) => {
-                Self::REPLIES
-            }
-            _ => Self::OTHERS,
+        match (Content::of(message), message) {
+            (Content::Request(_), _) => Self::REQUESTS,
+            (Content::Reply(_), _) => Self::REPLIES,
+            (Content::Other, PeerMessage::Replica(host, _)) => Self(host.0.into()),
+            (Content::Other, _) => Self::OTHERS,
         }
     }
 
@@ -42,6 +39,35 @@ impl StreamId {
     }
 }
 
+/// What a message holds, whether or not it is in an envelope.
+enum Content<'a> {
+    Request(&'a ToHost),
+    Reply(&'a FromHost),
+    Other,
+}
+
+impl<'a> Content<'a> {
+    fn of(message: &'a PeerMessage) -> Self {
+        match message {
+            PeerMessage::ToHost(it) => Self::Request(it),
+            PeerMessage::FromHost(it) => Self::Reply(it),
+            PeerMessage::Envelope(envelope) => match &envelope.carried {
+                Carried::ToHost(it) => Self::Request(it),
+                Carried::FromHost(it) => Self::Reply(it),
+                _ => Self::Other,
+            },
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The sender and the receiver of a message that is in an envelope.
+type Ends = Option<(NodeId, NodeId)>;
+
+fn ends(message: &PeerMessage) -> Ends {
+    if let PeerMessage::Envelope(it) = message { Some((it.from, it.to)) } else { None }
+}
+
 /// Whether `message`, however small, must not overtake the messages in its stream.
 ///
 /// A follower rejects an append that overtakes another, and the leader would send both again. Every
@@ -53,31 +79,54 @@ pub fn keeps_order(message: &PeerMessage) -> bool {
 /// A commit cannot be handed back safely, and its gateway limits how many it sends. So a stream takes
 /// one however many other requests are waiting.
 fn is_commit(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::ToHost(ToHost { request: Request::Commit(_), .. }))
+    matches!(Content::of(message), Content::Request(ToHost { request: Request::Commit(_), .. }))
+}
+
+/// The small message that goes in place of one that its stream has no room for, and hands the
+/// request back to its gateway. A broken link would have all requests sent again at once.
+pub fn stand_in(message: &PeerMessage) -> Option<PeerMessage> {
+    let carried = match Content::of(message) {
+        // A read's answer may be megabytes, though its request was a few bytes. It is safe to repeat.
+        Content::Reply(it @ FromHost { reply: Reply::Answer(_), .. }) => {
+            Carried::FromHost(FromHost { reply: Reply::Busy, ..*it })
+        }
+        // Any request but a commit is safe to repeat too. The answer to the probe hands it back.
+        Content::Request(it) if it.id != RequestId::default() => {
+            Carried::ToHost(ToHost { request: Request::Probe, ..*it })
+        }
+        _ => return None,
+    };
+    Some(match (ends(message), carried) {
+        (Some((from, to)), carried) => PeerMessage::Envelope(Envelope { from, to, carried }.into()),
+        (None, Carried::ToHost(it)) => PeerMessage::ToHost(it),
+        (None, Carried::FromHost(it)) => PeerMessage::FromHost(it),
+        (None, _) => unreachable!("only a request or a reply has a stand-in"),
+    })
 }
 
 /// What makes two messages the same for their receiver, for the kinds that a sender may repeat.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Identity {
-    Request(RequestId),
-    Answer(RequestId, Term),
+    Request(Ends, RequestId),
+    Answer(Ends, RequestId, Term),
     Chunk { link: u64, term: Term, snapshot: u64, number: u64 },
 }
 
 impl Identity {
     fn of(message: &PeerMessage) -> Option<Self> {
-        match message {
+        match (Content::of(message), message) {
             // A commit is never repeated, but a status query about it may use the same id.
-            PeerMessage::ToHost(ToHost { request: Request::Commit(_), .. }) => None,
-            PeerMessage::ToHost(ToHost { id, .. }) => {
-                (*id != RequestId::default()).then_some(Self::Request(*id))
+            _ if is_commit(message) => None,
+            (Content::Request(ToHost { id, .. }), _) => {
+                (*id != RequestId::default()).then_some(Self::Request(ends(message), *id))
             }
-            PeerMessage::FromHost(FromHost { id, term, reply: Reply::Answer(_), .. }) => {
-                Some(Self::Answer(*id, *term))
+            (Content::Reply(FromHost { id, term, reply: Reply::Answer(_), .. }), _) => {
+                Some(Self::Answer(ends(message), *id, *term))
             }
-            &PeerMessage::Replica(_, Message::Linked { link, term, body: Body::Chunk(ref it) }) => {
-                Some(Self::Chunk { link, term, snapshot: it.stream, number: it.number })
-            }
+            (
+                _,
+                &PeerMessage::Replica(_, Message::Linked { link, term, body: Body::Chunk(ref it) }),
+            ) => Some(Self::Chunk { link, term, snapshot: it.stream, number: it.number }),
             _ => None,
         }
     }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_wire::host::{Request, ToHost};
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Entry, Point};
+use tessel_wire::peer::{Carried, Envelope};
 use tessel_wire::replica::{Body, Chunk, Message};
 use tessel_wire::{Answer, Found, HostId, RequestId, Seen, Term, Timestamp, TxId, Value, limits};
 
@@ -173,4 +174,32 @@ fn requests_that_overflow_their_stream_are_handed_back_and_the_link_lasts() {
     (1..=fitting + 1).for_each(|id| end.send(&large(id), &mut out).unwrap());
     let told = frame::take::<(u8, PeerMessage)>(&mut &out[..], SMALL_BYTES).unwrap().unwrap().1;
     assert_eq!(told, request(fitting + 1, Request::Probe));
+}
+
+fn enclose(from: u32, to: u32, message: PeerMessage) -> PeerMessage {
+    let PeerMessage::ToHost(it) = message else { panic!("not a request") };
+    let (from, to) = (tessel_wire::NodeId(from), tessel_wire::NodeId(to));
+    PeerMessage::Envelope(Box::new(Envelope { from, to, carried: Carried::ToHost(it) }))
+}
+
+#[test]
+fn so_are_requests_that_take_a_detour() {
+    let (mut end, mut out) = (Pieces::default(), Vec::new());
+    let tx = TxId::new(Timestamp(1), tessel_wire::SessionId(1), [HostId(1)]);
+    let large = |id| enclose(1, 2, request(id, Request::Forget(vec![tx; limits::BATCH])));
+    let fitting = (64_usize << 20).div_ceil(frame::encoded_len(&large(1))) as u64;
+    (1..=fitting + 1).for_each(|id| end.send(&large(id), &mut out).unwrap());
+    let told = frame::take::<(u8, PeerMessage)>(&mut &out[..], SMALL_BYTES).unwrap().unwrap().1;
+    assert_eq!(told, enclose(1, 2, request(fitting + 1, Request::Probe)));
+}
+
+#[test]
+fn a_request_that_takes_a_detour_repeats_only_one_between_the_same_nodes() {
+    let mut pipe = Pipe::new(1000, 0);
+    let tx = TxId::new(Timestamp(1), tessel_wire::SessionId(1), [HostId(1)]);
+    let bare = request(1, Request::Forget(vec![tx; 10_000]));
+    let mut sent = vec![bare.clone()];
+    sent.extend([(1, 2), (1, 3), (4, 2)].map(|(from, to)| enclose(from, to, bare.clone())));
+    sent.iter().chain(&sent).for_each(|message| pipe.send(message));
+    assert!(pipe.drain() == sent);
 }
