@@ -4,11 +4,11 @@
 //! their own tests, and their messages are left out.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_sim::Step::Read;
+use tessel_sim::Step::{AwaitChange, Read, Set};
 use tessel_sim::{Fault, Order, World, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{HostId, NodeId, Standing, VarId};
@@ -57,6 +57,29 @@ fn a_large_cluster_finds_a_node_absent_within_a_minute() {
     lost.into_iter().for_each(|node| world.inflict(Fault::PowerOff(node)));
     world.run_for(ms(55_000));
     assert_eq!(world.map().absent, lost.into());
+}
+
+/// A leader has news for a dead node, and so keeps looking for a way round to it. Each node that it
+/// asks needs a link to it, and dials the dead node.
+#[test]
+fn only_a_few_nodes_are_asked_to_relay_to_a_dead_one() {
+    let (mut world, key) = (World::ready(80, 1, 1).unwrap(), VarId::root(HostId(40)).at(0));
+    let writer = world.start_worker(NodeId(40));
+    world.call(0, [AwaitChange(key)]);
+    world.run_for(ms(500));
+    world.inflict(Fault::PowerOff(NodeId(1)));
+    let callers = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = callers.clone();
+    world.hold(move |packet| {
+        if packet.to == NodeId(1) && matches!(packet.message, PeerMessage::Envelope(_)) {
+            noted.borrow_mut().insert(packet.from);
+        }
+        false
+    });
+    world.complete(writer, [Set(key)]).unwrap();
+    world.run_for(ms(20_000));
+    let callers = callers.borrow().len();
+    assert!((2..=12).contains(&callers), "{callers} nodes called the dead one");
 }
 
 #[test]

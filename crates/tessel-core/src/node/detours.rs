@@ -30,6 +30,9 @@ use crate::{Time, timing};
 
 /// How many relays are tried at a time.
 const RELAYS_TRIED: usize = 3;
+/// How many of the peer's neighbours take turns at that. If every member did, one dead node would
+/// have all the others link to each other, and dial it.
+const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
 
 /// See the [module](self). A path is named by its first node, which is the peer itself if it is direct.
 #[derive(Default)]
@@ -80,12 +83,12 @@ impl Node {
                     self.turn(peer, path, Carried::Turn, now)
                 }
                 None if search.call_at <= now => {
-                    // The peer's neighbours come first, since they already have links to it.
+                    // The peer's neighbours are tried, since they are likely to have links to it.
                     let map = self.gateway.map().clone();
                     let first = map.members.range(..peer).count() + search.relays_tried;
                     let others = map.others_from(first % map.members.len().max(1), peer);
                     let relays = others.filter(|&it| it != self.id).take(RELAYS_TRIED);
-                    search.relays_tried += RELAYS_TRIED;
+                    search.relays_tried = (search.relays_tried + RELAYS_TRIED) % NEIGHBOURS_TRIED;
                     search.call_at = timing::back_off(search.since, timeout, now);
                     for path in Vec::from_iter(relays.chain([peer])) {
                         self.signal(peer, path, Carried::Call);
