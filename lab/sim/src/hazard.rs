@@ -63,6 +63,8 @@ pub enum Hazard {
     OriginalWakes,
     /// Nodes are slow to save their maps, often as one joins, and may lose power meanwhile.
     SlowMaps,
+    /// The link between two nodes is cut, one way or both, for long enough that they go round it.
+    BrokenLink,
 }
 
 impl Hazard {
@@ -134,6 +136,16 @@ impl Strike<'_> {
                 let mut sides = [vec![node], self.dice.some_of(&self.world.nodes())];
                 sides.rotate_left(self.dice.below(2));
                 let [senders, hearers] = sides;
+                self.spell(Fault::Cut(senders, hearers), Fault::Heal);
+            }
+            Hazard::BrokenLink => {
+                let both = vec![node, other];
+                let (senders, hearers) = match self.dice.below(4) {
+                    0 => (vec![node], vec![other]),
+                    1 => (vec![other], vec![node]),
+                    _ => (both.clone(), both),
+                };
+                self.lasts += self.dice.span(ms(300), ms(6000));
                 self.spell(Fault::Cut(senders, hearers), Fault::Heal);
             }
             Hazard::Weather => self.storm(None, &[0.0, 0.02, 0.1, 0.3]),

@@ -63,6 +63,8 @@ pub struct Options {
     pub stops: bool,
     /// Whether most faults start a second process as a node whose first still lives.
     pub twins: bool,
+    /// Half of the faults break the link between just two nodes.
+    pub links: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -88,6 +90,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
+    let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.loses_clocks = options.twins;
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));

@@ -53,6 +53,9 @@ struct Arguments {
     /// Make most faults start a second process as a node whose first still lives
     #[arg(long, conflicts_with_all = ["hours", "stops"])]
     twins: bool,
+    /// Make half of the faults break the link between just two nodes
+    #[arg(long, conflicts_with = "hours")]
+    links: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -79,6 +82,7 @@ fn main() -> ExitCode {
         sponsors: arguments.sponsors,
         stops: arguments.stops,
         twins: arguments.twins,
+        links: arguments.links,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -129,6 +129,13 @@ impl Plan {
         Self { lull: dice.span(ms(200), ms(2500)), length: self.length + ms(1000), ..self }
     }
 
+    /// Makes single broken links half of the faults, on enough nodes for one to be a relay.
+    pub fn with_broken_links(mut self, dice: &mut Dice) -> Self {
+        self.hardware.nodes = self.hardware.nodes.max(dice.pick(&[3, 4, 5]));
+        self.hazards.extend(vec![Hazard::BrokenLink; self.hazards.len().max(1)]);
+        Self { lull: dice.span(ms(100), ms(800)), length: self.length + ms(1000), ..self }
+    }
+
     /// A run of hours at the default collection period, in which a fault may last an hour.
     pub fn draw_hours(dice: &mut Dice) -> Self {
         let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));

@@ -99,6 +99,11 @@ fn so_do_they_when_nodes_also_come_and_go_and_are_slow_to_save_their_maps() {
     check_seeds(Options { twins: true, reshapes: true, ..Options::default() }, &paths);
 }
 
+#[test]
+fn so_do_they_when_single_links_break() {
+    check_seeds(Options { links: true, ..Options::default() }, &["commit relayed"]);
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

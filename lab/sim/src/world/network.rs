@@ -10,9 +10,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::node::Input;
-use tessel_wire::host::{Reply, Request, Vote};
+use tessel_wire::host::{Reply, Request, ToHost, Vote};
 use tessel_wire::log::{Entry, Mutation};
-use tessel_wire::peer::PeerMessage;
+use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::reclaim::{self, Body};
 use tessel_wire::replica;
 use tessel_wire::{NodeId, Refusal, Timestamp, frame};
@@ -198,6 +198,12 @@ impl World {
         if self.process(to).is_none() {
             self.network.gaps.insert((from, to));
             return;
+        }
+        if let PeerMessage::Envelope(envelope) = &message
+            && (envelope.to == to && envelope.from != from)
+            && let Carried::ToHost(ToHost { request: Request::Commit(_), .. }) = envelope.carried
+        {
+            self.probes.hit("commit relayed");
         }
         let has_gap = self.network.gaps.remove(&(from, to));
         if has_gap {
