@@ -16,9 +16,20 @@ other choice. It would need constant probes, and would not help a program that i
 **The cost.** The messages between nodes have a new kind, `Envelope`. A node that waits for a dead peer sends
 four more small messages at most every 50 ms, and soon every 400 ms. Each turn makes the commits that are on
 their way between the two nodes resolve as after a broken link. A detour adds a hop, and is reviewed every 5 s.
-It goes through only one node, so a worker whose node has no neighbour in common with the leader still has to
-move, which takes over 5 s. `tessel status` does not show a detour, though both nodes log it.
+It goes through only one node, among the nine that follow the silent end in the map. So a worker whose node has no such
+relay to the leader still has to move, which takes over 5 s. `tessel status` does not show a detour, though both
+nodes log it. A link that has become slow, or keeps failing, may be left and taken again at every review.
+
+**Three flaws in the first version.**
+
+- The search went through every member in turn, so among 80 nodes all 79 ended up dialling one dead node. It now
+  keeps to nine (`only_a_few_nodes_are_asked_to_relay_to_a_dead_one` in `lab/sim/tests/scale.rs`).
+- Too many large requests in envelopes broke the link, and repeats were sent twice. They now follow the rules for
+  bare ones (`so_are_requests_that_take_a_detour` and the next test in `pieces/tests.rs`).
+- An idle detour outlasts the fault, and the gateway ignored its own link meanwhile. So it missed the leader's death,
+  and [was not woken after an override](bug-no-wake-after-an-override.md). It now probes the leader
+  (`so_does_one_that_was_parked_through_a_relay`).
 
 **The test.** `a_parked_call_wakes_behind_a_broken_link` in `lab/sim/tests/wakeups.rs` cuts the link each way
 and both ways, among three nodes and five. The tests after it kill the relay, mend the link, and lose the
-detour's own messages.
+detour's own messages. Seeds with `--links` check every promise of safety amid such cuts.

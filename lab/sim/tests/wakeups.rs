@@ -185,6 +185,50 @@ fn calls_behind_a_broken_link_end_though_the_other_links_lose_messages() {
     });
 }
 
+/// Seeds excuse a late call while any link is cut. Here one link stays cut, while brief faults make
+/// its ends turn from path to path. Once those are over, no call may be left waiting.
+#[test]
+fn calls_and_wakes_behind_a_broken_link_outlast_brief_faults_on_every_path() {
+    for seed in 0..200 {
+        let (world, mut dice) =
+            (&mut World::ready(5, 5, seed).unwrap(), fastrand::Rng::with_seed(seed));
+        let (parked, change_at) = (park(world, 4), dice.u8(..12));
+        break_link(world, [FIVE, TWO]);
+        let mut calls = Vec::new();
+        for step in 0..12 {
+            let (node, other) = (NodeId(dice.u32(1..=5)), [TWO, FIVE][dice.usize(..2)]);
+            let weather =
+                Weather { loss: 0.1, lateness: 0.3, delay: ms(600), ..Weather::default() };
+            let (fault, ending) = match dice.u8(..6) {
+                0 => (Fault::Cut(vec![node], vec![other]), Fault::Heal),
+                1 => (Fault::Cut(vec![other], vec![node]), Fault::Heal),
+                2 => (Fault::Pause(node), Fault::Resume(node)),
+                3 if node != FIVE => {
+                    (Fault::PowerOff(node), Fault::Restart(node, Comeback::Intact))
+                }
+                4 => (Fault::Weather(weather), Fault::Weather(Weather::default())),
+                _ => (Fault::Heal, Fault::Heal),
+            };
+            world.inflict(fault);
+            calls.extend((step == change_at).then(|| world.call(1, [Set(B)])));
+            calls.extend(
+                (dice.u8(..3) == 0).then(|| world.call(4, [Append(A), Append(B.var.at(1))])),
+            );
+            world.run_for(ms(dice.u64(10..500)));
+            world.inflict(ending);
+            break_link(world, [FIVE, TWO]);
+            world.run_for(ms(dice.u64(1..300)));
+        }
+        world.run_for(ms(2000));
+        for call in calls.into_iter().chain([parked]) {
+            let end = world.history().calls[call].end.clone();
+            assert!(matches!(end, Some((_, End::Done))), "seed {seed}, call {call}: {end:?}");
+        }
+        let parked = park(world, 4);
+        assert_woken_by_a_commit(world, parked);
+    }
+}
+
 /// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
 /// commit changes many keys that its calls are parked on, so the news of it is such a message.
 #[test]
@@ -262,6 +306,20 @@ fn a_parked_call_wakes_after_an_override_has_lowered_its_hosts_term() {
         world.run_for(ms(1000));
         assert!(has_rerun(world, call), "worker {writer}'s commit did not wake the call");
     }
+}
+
+/// The link is mended once the call has parked. An idle detour stays, but the gateway must still heed
+/// what its own link says of the leader's death.
+#[test]
+fn so_does_one_that_was_parked_through_a_relay() {
+    let world = &mut ready(8);
+    commit(world, 6, [Set(B)]);
+    break_link(world, [NodeId(7), TWO]);
+    world.inflict_after(ms(12_900), Fault::Heal);
+    let call = park_across_override(world, Fault::Kill);
+    commit(world, 7, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
 }
 
 /// The old leader's machine says nothing as it goes, and the gateway has nothing to send it.

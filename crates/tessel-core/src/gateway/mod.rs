@@ -169,12 +169,25 @@ impl Gateway {
 
     /// Repeats what may have been lost on the link to `node`, which may also have died.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
-        // A leader that comes from an old disk does not know that this node has watches, and so
-        // will not announce itself.
-        let mut watched = self.transport.hosts_led_by(node);
-        watched.retain(|&host| self.parking.is_watching(host));
+        let watched = self.watched_hosts_led_by(node);
         self.transport.handle_broken_link(node, is_dead, now);
         watched.into_iter().for_each(|host| self.transport.sound_out(host, now));
+    }
+
+    /// The link to `node` has broken while a detour was in use. Nothing was lost, but `node` may have
+    /// died.
+    pub fn doubt_leader(&mut self, node: NodeId, now: Time) {
+        for host in self.watched_hosts_led_by(node) {
+            self.transport.sound_out(host, now);
+        }
+    }
+
+    /// The hosts to look for if `node` dies. A leader that comes from an old disk does not know that
+    /// this node has watches, and so will not announce itself.
+    fn watched_hosts_led_by(&self, node: NodeId) -> Vec<HostId> {
+        let mut watched = self.transport.hosts_led_by(node);
+        watched.retain(|&host| self.parking.is_watching(host));
+        watched
     }
 
     /// Takes in how long a round trip to `node` has just spent in queues.

@@ -330,6 +330,8 @@ impl Node {
         self.leave_relay(peer, now);
         if self.detours.path_to(peer) == peer {
             self.handle_broken_path(peer, is_dead, now);
+        } else {
+            self.gateway.doubt_leader(peer, now);
         }
     }
 
