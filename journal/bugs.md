@@ -36,7 +36,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
-- [A handle that is sent to another process before its variable is committed may not keep it](bug-handle-sent-before-its-commit.md). **Open.**
+- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients
 
@@ -88,7 +89,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
-- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). **Open.**
+- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection; for many, it is **Open.**
+- [The demo's test failed on a busy machine](bug-demo-test-and-backlog.md)
+- [A test expected that a commit is never refused](bug-raw-commit-refused-in-a-test.md)
 - [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
 
 ### Starting, joining and removing nodes
@@ -151,6 +154,13 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
+### Checks and suspicions
+
+- [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.
+- [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
+- [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
+- [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
+- [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).
 
 ## Simulator seeds
 
