@@ -12,7 +12,14 @@ session itself, and it did not. Rust was safe, because its handle shares the que
 unacknowledged. This is the rule `QueueWaitsForDeadLetters`. A closed connection that holds the
 queue takes the hold on the dead letters too, since it may be the only one that is sure of the queue.
 
-**Cost.** A session does not know a variable's kind, so it treats any variable as such a queue. A drop
-can therefore wait for an unrelated adoption at the same host, usually until the next heartbeat.
+At first this missed dead letters that an attempt held already, as a claim of a job's last try does.
+The handle on them was then no adoption, and if that attempt was never confirmed they were deleted.
+So the session now adopts such a hold before it drops the queue.
 
-**Tests.** The story `a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters`.
+**Cost.** A session does not know a variable's kind, so it treats any variable as such a queue. A drop
+can therefore wait for an unrelated adoption at the same host, usually until the next heartbeat, or
+cause one. It never waits for a hold that is unused, or a run of those would go two to a heartbeat.
+
+**Tests.** The stories `a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters` and
+`a_work_queue_is_held_for_dead_letters_that_a_parked_call_held_first`, and
+`unused_adoptions_do_not_wait_for_each_other`.

@@ -117,6 +117,26 @@ fn a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters() {
     });
 }
 
+/// As above, but nothing is held up. Worker 1 takes the dead letters while one of its calls holds
+/// them, as a claim of a job's last try does. That call is parked, and is never confirmed.
+#[test]
+fn a_work_queue_is_held_for_dead_letters_that_a_parked_call_held_first() {
+    needs(Rule::QueueWaitsForDeadLetters, 3, |world| {
+        let elsewhere = VarId::root(HostId(3)).at(0);
+        let [_, _, root] = [make(world, 0, 1)?, make(world, 0, 1)?, make(world, 0, 1)?];
+        transact(world, 0, [Tie(0, 2), Pass(2, B), Pass(0, elsewhere), Discard(1), Discard(2)])?;
+        transact(world, 1, [Grab(B)])?;
+        world.call(1, [AwaitChange(elsewhere)]);
+        world.run_for(ms(20));
+        world.send_handles(0, 1);
+        transact(world, 0, [Set(elsewhere), Set(B), Discard(0)])?;
+        transact(world, 1, [Discard(0)])?;
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(root), Residence::Gone);
+        Ok(())
+    });
+}
+
 /// Forks worker 1, and stops the child before it has run at all.
 fn fork_and_stop(world: &mut World) -> usize {
     let child = world.fork_worker(1, ms(1000));

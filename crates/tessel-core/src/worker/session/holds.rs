@@ -64,6 +64,10 @@ pub struct Holds {
     held: FxHashMap<VarId, Arc<()>>,
     /// Those of `held` that came from attempts, none of which has committed or been confirmed.
     unconfirmed: FxHashSet<VarId>,
+    /// Those of `held` that got a handle while they were unconfirmed, and that may be the dead
+    /// letters of a work queue in `held`. Such a handle may have come from the queue's, and not from
+    /// an attempt.
+    derived: FxHashSet<VarId>,
     /// The variables in `held` that this session created, and that no commit can have brought into
     /// existence yet.
     uncommitted: FxHashSet<VarId>,
@@ -87,6 +91,7 @@ impl Holds {
             enrolments: Enrolments::new(holder),
             held: FxHashMap::default(),
             unconfirmed: FxHashSet::default(),
+            derived: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
             children: Vec::new(),
@@ -128,6 +133,8 @@ impl Holds {
         let hold = self.take(var);
         if is_new {
             self.adopt_held(var);
+        } else if self.unconfirmed.contains(&var) && self.is_in_use(WorkQueue::root_of(var)) {
+            self.derived.insert(var);
         }
         hold
     }
@@ -214,10 +221,9 @@ impl Holds {
         (holder.connection, holder.node) = (holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
-        let unused = self.held.extract_if(|&var, count| may_drop(var, count, &self.enrolments));
-        Vec::from_iter(unused).into_iter().for_each(|it| self.enrolments.forget(it.0));
-        self.uncommitted.retain(|var| self.held.contains_key(var));
-        self.unconfirmed.retain(|var| self.held.contains_key(var));
+        for var in Vec::from_iter(self.held.keys().copied()) {
+            self.drop_if_spare(var);
+        }
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
         self.enrolments.reconnect(welcome.sponsors);
@@ -271,21 +277,37 @@ impl Holds {
             self.unused.sort_unstable();
         }
         let mut dropped = self.unused.split_off(self.unused.len().saturating_sub(DROPS));
-        let is_spare =
-            |var| self.held.get(&var).is_some_and(|it| may_drop(var, it, &self.enrolments));
-        dropped.retain(|&var| is_spare(var));
-        for var in &dropped {
-            self.held.remove(var);
-            self.uncommitted.remove(var);
-            self.unconfirmed.remove(var);
-            self.enrolments.forget(*var);
-        }
+        dropped.retain(|&var| self.drop_if_spare(var));
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
             self.uncommitted.shrink_to_fit();
             self.unconfirmed.shrink_to_fit();
+            self.derived.shrink_to_fit();
         }
         dropped
+    }
+
+    /// Drops the hold on `var` if nothing relies on it, and returns whether it did.
+    fn drop_if_spare(&mut self, var: VarId) -> bool {
+        if self.held.get(&var).is_none_or(is_used) {
+            return false;
+        }
+        // The session does not know a variable's kind, so it treats any as a work queue.
+        let dead_letters = WorkQueue { root: var, max_tries: 0 }.dead_letters();
+        if self.is_in_use(dead_letters) && Rule::QueueWaitsForDeadLetters.kept() {
+            if self.derived.contains(&dead_letters) {
+                self.adopt_if_unconfirmed(dead_letters);
+            }
+            if self.enrolments.is_adopted(dead_letters) {
+                return false;
+            }
+        }
+        self.held.remove(&var);
+        self.uncommitted.remove(&var);
+        self.unconfirmed.remove(&var);
+        self.derived.remove(&var);
+        self.enrolments.forget(var);
+        true
     }
 
     /// Drops every hold that no child relies on. Returns the messages for the gateway.
@@ -318,14 +340,6 @@ fn is_used(count: &Arc<()>) -> bool {
     Arc::strong_count(count) > 1
 }
 
-/// Whether nothing relies on a hold. The session does not know a variable's kind, so it treats any
-/// as a work queue whose dead letters may be waiting for their host.
-fn may_drop(var: VarId, count: &Arc<()>, enrolments: &Enrolments) -> bool {
-    let dead_letters = WorkQueue { root: var, max_tries: 0 }.dead_letters();
-    let must_wait = enrolments.is_adopted(dead_letters) && Rule::QueueWaitsForDeadLetters.kept();
-    !is_used(count) && !must_wait
-}
-
 #[test]
 fn drops_are_told_a_few_at_a_time_and_spare_what_is_held_again() {
     let var = |serial| VarId { host: tessel_wire::HostId(1), maker: 1, serial };
@@ -343,6 +357,14 @@ fn drops_are_told_a_few_at_a_time_and_spare_what_is_held_again() {
     assert_eq!([beat(&mut holds), beat(&mut holds)], [0, DROPS]);
     let _again = holds.take(var(0));
     assert_eq!([(); 4].map(|()| beat(&mut holds)), [DROPS, DROPS, 999 - 3 * DROPS, 0]);
+}
+
+#[test]
+fn unused_adoptions_do_not_wait_for_each_other() {
+    let var = |serial| VarId { host: tessel_wire::HostId(1), maker: 1, serial };
+    let mut holds = Holds::new(SessionId(1), Process::default());
+    (0..1000).for_each(|serial| drop(holds.adopt(var(serial))));
+    assert_eq!(holds.drop_some().len(), DROPS);
 }
 
 #[test]
