@@ -33,3 +33,20 @@ fn large_commits_wait_for_room_on_their_connection() {
     world.run_for(ms(3000));
     assert_eq!(count_done(&world, &calls), count);
 }
+
+/// The wait for the lock is near the time after which a call goes to the back for waiting behind its
+/// own worker. A call that does get the lock must still have time for its body.
+#[test]
+fn a_long_queue_of_one_workers_calls_commits_as_fast_as_a_short_one() {
+    let commits = |tasks: usize| {
+        let mut world = World::ready(3, 3, 0).unwrap();
+        (0..tasks).for_each(|_| world.repeat(1, [Read(A), Sleep(ms(200)), Set(A)], ms(60_000)));
+        world.run_for(ms(60_000));
+        let calls = Vec::from_iter(0..world.history().calls.len());
+        count_done(&world, &calls)
+    };
+    let short = commits(10);
+    for (tasks, long) in [30, 45, 60].map(|tasks| (tasks, commits(tasks))) {
+        assert!(long * 10 > short * 9, "{tasks} tasks made {long} commits, and ten made {short}");
+    }
+}

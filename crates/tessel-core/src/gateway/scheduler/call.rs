@@ -9,8 +9,9 @@
 //!   No machine or link is therefore too slow to commit.
 //! - The call may work with locks for its **hold limit**. After that the call loses its locks and
 //!   gets a new, young priority, and the limit quadruples. So any body that ends can commit, and
-//!   other calls go first meanwhile. Waiting for a key that another call of the same connection is
-//!   working with counts in part, or each of a worker's queued calls would get the limit in turn.
+//!   other calls go first meanwhile. The same happens to a call that waits several times that long for
+//!   keys that other calls of its connection are working with, or each of a worker's queued calls would
+//!   get the limit in turn. The two times are not added up, so a wait leaves a body its full limit.
 //!
 //! A call that is stuck behind an undecided transaction yields its locks at other hosts. That
 //! transaction may only be slow, so each time the call waits twice as long before it yields again.
@@ -26,6 +27,10 @@ use crate::gateway::activity::CallSummary;
 use crate::io::ConnId;
 use crate::{Time, timing};
 
+/// For how many hold limits a call may wait behind its own connection's calls. So a queue of a few
+/// seconds keeps its order.
+const OWN_WAIT_LIMITS: u32 = 8;
+
 #[derive(Clone, Debug)]
 pub struct Call {
     /// The connection that sent its last query.
@@ -38,6 +43,8 @@ pub struct Call {
     hold_limit: Duration,
     /// How much of the hold limit it has used.
     held: Duration,
+    /// How long it has waited behind its own connection's calls, with this hold limit.
+    queued: Duration,
     /// How long it may be stuck before it yields its locks.
     patience: Duration,
     /// Whether a batch has had to commit without it.
@@ -81,6 +88,7 @@ impl Call {
             idle_timeout: timing::INITIAL_IDLE_TIMEOUT,
             hold_limit: timing::INITIAL_HOLD_LIMIT,
             held: Duration::ZERO,
+            queued: Duration::ZERO,
             patience: Duration::ZERO,
             is_too_slow_to_batch: false,
             locks: Locks::new(now),
@@ -138,10 +146,17 @@ impl Call {
         self.held > self.hold_limit
     }
 
+    /// Counts time in which the call has waited behind its own connection's calls. Returns whether
+    /// that has gone on for too long.
+    pub fn charge_wait(&mut self, waited: Duration) -> bool {
+        self.queued += waited;
+        self.queued > self.hold_limit * OWN_WAIT_LIMITS
+    }
+
     /// Gives a call that has overrun its hold limit a new `priority`, and a longer limit.
     pub fn demote(&mut self, priority: Priority) {
-        (self.priority, self.hold_limit, self.held) =
-            (priority, self.hold_limit * 4, Duration::ZERO);
+        (self.priority, self.hold_limit) = (priority, self.hold_limit * 4);
+        (self.held, self.queued) = (Duration::ZERO, Duration::ZERO);
     }
 
     pub fn summary(&self, claimed: Priority) -> CallSummary<'_> {

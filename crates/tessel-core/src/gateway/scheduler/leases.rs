@@ -19,10 +19,6 @@ use crate::gateway::transport::Transport;
 use crate::io::ConnId;
 use crate::{Clock, Time, timing};
 
-/// Waiting behind its own connection's calls uses up a call's hold limit this many times more slowly
-/// than work does. So a queue of a few seconds keeps its order.
-const OWN_WAIT_DISCOUNT: u32 = 8;
-
 /// Some calls of one connection that are to lose their locks and their places in the wait queues.
 /// The gateway answers their open queries, and then calls [`Scheduler::evict`].
 #[derive(Clone, Debug)]
@@ -79,14 +75,13 @@ impl Scheduler {
                 silent.insert(call.conn);
             }
             // Time in which other connections keep the call waiting does not count.
-            let worked = if is_in_body || now - answered < timing::KEEPALIVE {
-                timing::KEEPALIVE
-            } else if keys_in_use.get(&call.conn).is_some_and(|keys| keys & call.locks.keys != 0) {
-                timing::KEEPALIVE / OWN_WAIT_DISCOUNT
+            let is_over = if is_in_body || now - answered < timing::KEEPALIVE {
+                call.charge(timing::KEEPALIVE)
             } else {
-                continue;
+                keys_in_use.get(&call.conn).is_some_and(|keys| keys & call.locks.keys != 0)
+                    && call.charge_wait(timing::KEEPALIVE)
             };
-            if call.charge(worked) {
+            if is_over {
                 overrun.entry(call.conn).or_default().insert(claimed);
             }
         }
