@@ -20,11 +20,16 @@ The simulator's commit now ends by the ninth term. The turns themselves are no s
 still needs CPU: with a fortieth of one core it passed 4 runs of 4 with or without the fix, and with under a hundredth it
 ran out of time either way.
 
+At first, terms that ended for other reasons counted too. Under a stream of large commits, pausing the leader every 9 s
+made failovers ever slower. So a term does not count if an entry of about that size has been applied since the last
+such term.
+
 ## What it cost
 
 For those 30 s, a leader of that host that falls silent is replaced later. One whose process dies is still replaced
 at once. No format changed.
 
-## The test
+## The tests
 
-`elections_wait_for_large_entries`, in `lab/sim/tests/stories/large.rs`.
+`elections_wait_for_large_entries` and `failovers_stay_quick_while_large_entries_get_through`, in
+`lab/sim/tests/stories/large.rs`.

@@ -288,8 +288,10 @@ impl Replica {
         if leader_state.is_cut_off(self.timeout_ticks)
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
-            if self.raft.store().has_large_entry_after(self.raft.raft_log.committed) {
-                self.patience.note_wasted(self.term());
+            let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
+            let uncommitted = (committed + 1..=log.end().index).map(|index| log.entry(index));
+            if let Some(bytes) = super::log::largest(uncommitted) {
+                self.patience.note_wasted(self.term(), bytes);
             }
             // Tell the followers, if they can still hear this leader, so that they need not wait
             // for their own timeout.

@@ -31,8 +31,13 @@ pub struct Log {
 
 const LARGE_BYTES: usize = 512 << 10;
 
-pub fn is_large(entry: &Entry) -> bool {
+fn is_large(entry: &Entry) -> bool {
     entry.data.len() > LARGE_BYTES
+}
+
+/// The size of the largest of `entries`, if it is large.
+pub fn largest<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<usize> {
+    entries.into_iter().filter(|entry| is_large(entry)).map(|entry| entry.data.len()).max()
 }
 
 /// About how much memory an entry takes.

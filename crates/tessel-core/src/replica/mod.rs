@@ -428,9 +428,9 @@ impl Replica {
         let current = term == self.term();
         if let Body::Append { entries, .. } = &body
             && term < self.term()
-            && entries.iter().any(log::is_large)
+            && let Some(bytes) = log::largest(entries)
         {
-            self.patience.note_wasted(term);
+            self.patience.note_wasted(term, bytes);
         }
         match body {
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
@@ -508,6 +508,7 @@ impl Replica {
             if self.awaits_fetch {
                 return;
             }
+            self.patience.note_applied(self.raft.store().entry(index).data.len());
             self.raft.commit_apply(index);
             self.raft.mut_store().note_applied(index);
             self.hash_if_asked();

@@ -4,8 +4,9 @@
 //! A node handles a large entry in one turn of its event loop. On a slow enough machine that turn
 //! outlasts the election timeout, so the entry costs its leader the term, and arrives too late to
 //! be accepted. The next leader would fare no better. So from the second such term on, each doubles
-//! the timeout, until an entry gets through. A leader that is known to have died is still replaced
-//! at once.
+//! the timeout, until an entry gets through. A term does not count if an entry of about that size
+//! has got through since the last one, because the timeout is then long enough, and something else
+//! ended the term. A leader that is known to have died is still replaced at once.
 
 use tessel_wire::Term;
 
@@ -21,16 +22,25 @@ pub struct Patience {
     /// How many terms have recently ended with a large entry on its way, and the last that did.
     wasted_terms: u32,
     last_wasted: Term,
-    /// The ticks since this replica learnt of that one.
+    /// The ticks since this replica last counted such a term.
     calm_ticks: usize,
+    /// The size of the largest entry that it has applied since it learnt of `last_wasted`.
+    proven_bytes: usize,
 }
 
 impl Patience {
-    /// Notes that `term` ended before one of its large entries had arrived.
-    pub fn note_wasted(&mut self, term: Term) {
+    /// Notes that `term` ended before a large entry of `bytes` had arrived.
+    pub fn note_wasted(&mut self, term: Term, bytes: usize) {
         if term > self.last_wasted && Rule::ElectionsWaitForLargeEntries.kept() {
-            *self = Self { wasted_terms: self.wasted_terms + 1, last_wasted: term, calm_ticks: 0 };
+            if bytes > self.proven_bytes + self.proven_bytes / 8 {
+                (self.wasted_terms, self.calm_ticks) = (self.wasted_terms + 1, 0);
+            }
+            (self.last_wasted, self.proven_bytes) = (term, 0);
         }
+    }
+
+    pub fn note_applied(&mut self, bytes: usize) {
+        self.proven_bytes = self.proven_bytes.max(bytes);
     }
 
     pub fn tick(&mut self) {

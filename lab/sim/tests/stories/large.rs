@@ -173,17 +173,18 @@ fn probe_is_sent_once() {
     assert!(Rule::ProbeIsSentOnce.broken_in(copies_resent) > 0);
 }
 
+fn term_if_large(packet: &Packet) -> Option<Term> {
+    let PeerMessage::Replica(_, Message::Linked { term, body, .. }) = &packet.message else {
+        return None;
+    };
+    let Body::Append { entries, .. } = body else { return None };
+    entries.iter().any(|entry| entry.data.len() > limits::VALUE_BYTES).then_some(*term)
+}
+
 /// The machines are so slow that a node stands still for 1.5 s over each large entry: either the
 /// leader as it sends the entry, or the followers as they take it in.
 #[test]
 fn elections_wait_for_large_entries() {
-    fn term_if_large(packet: &Packet) -> Option<Term> {
-        let PeerMessage::Replica(_, Message::Linked { term, body, .. }) = &packet.message else {
-            return None;
-        };
-        let Body::Append { entries, .. } = body else { return None };
-        entries.iter().any(|entry| entry.data.len() > limits::VALUE_BYTES).then_some(*term)
-    }
     let commits = |is_leader_slow: bool| {
         let mut world = World::ready(3, 3, 1).unwrap();
         world.run_for(ms(500));
@@ -208,6 +209,27 @@ fn elections_wait_for_large_entries() {
     for is_leader_slow in [true, false] {
         assert!(commits(is_leader_slow));
         assert!(!Rule::ElectionsWaitForLargeEntries.broken_in(|| commits(is_leader_slow)));
+    }
+}
+
+/// Each leader in turn is paused with a large entry on its way, which the next leader commits.
+#[test]
+fn failovers_stay_quick_while_large_entries_get_through() {
+    let mut world = World::ready(3, 3, 1).unwrap();
+    world.run_for(ms(500));
+    for failover in 1..=7 {
+        let leader = world.leader(A.host()).unwrap();
+        let worker = leader.0 as usize % 3;
+        world.hold(move |packet| packet.from == leader && term_if_large(packet).is_some());
+        let call = world.call(worker, [Fill(A, limits::VALUE_BYTES), Fill(A.var.at(1), 1000)]);
+        world.run_for(ms(50));
+        assert!(!world.held().is_empty());
+        world.inflict(Fault::Pause(leader));
+        world.run_for(ms(1000));
+        assert!(the_call(&world, call).end.is_some(), "failover {failover} took over a second");
+        world.release();
+        world.inflict(Fault::Resume(leader));
+        world.run_for(ms(8000));
     }
 }
 
