@@ -16,10 +16,15 @@ At first this missed dead letters that an attempt held already, as a claim of a 
 The handle on them was then no adoption, and if that attempt was never confirmed they were deleted.
 So the session now adopts such a hold before it drops the queue.
 
+It also missed a session that forked and then ended. That kept only what the child had inherited, so
+the queue went, and the dead letters were deleted under the child's handle. Now it keeps the queue too,
+if the host may not have heard of the dead letters.
+
 **Cost.** A session does not know a variable's kind, so it treats any variable as such a queue. A drop
 can therefore wait for an unrelated adoption at the same host, usually until the next heartbeat, or
 cause one. It never waits for a hold that is unused, or a run of those would go two to a heartbeat.
 
-**Tests.** The stories `a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters` and
-`a_work_queue_is_held_for_dead_letters_that_a_parked_call_held_first`, and
+**Tests.** The stories `a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters`,
+`a_work_queue_is_held_for_dead_letters_that_a_parked_call_held_first` and
+`a_work_queue_is_held_for_dead_letters_that_a_child_inherits`, and
 `unused_adoptions_do_not_wait_for_each_other`.

@@ -158,6 +158,36 @@ fn fork_and_stop(world: &mut World) -> usize {
     child
 }
 
+/// Worker 1 takes the dead letters, drops the queue, forks and exits. Their host hears of the dead
+/// letters from neither process: the parent's word is held up, or a parked call held them first.
+#[test]
+fn a_work_queue_is_held_for_dead_letters_that_a_child_inherits() {
+    fn story(world: &mut World, is_parked: bool) -> Verdict {
+        let elsewhere = VarId::root(HostId(3)).at(0);
+        for _ in 0..3 {
+            make(world, 0, 1)?;
+        }
+        transact(world, 0, [Tie(0, 2), Pass(2, B), Pass(0, elsewhere), Discard(1), Discard(2)])?;
+        transact(world, 1, [Grab(B)])?;
+        if is_parked {
+            world.call(1, [AwaitChange(elsewhere)]);
+            world.run_for(ms(20));
+        } else {
+            world.hold(|packet| matches!(packet.collecting(), Some(reclaim::Request::Enrol(_))));
+        }
+        world.send_handles(0, 1);
+        transact(world, 1, [Discard(0)])?;
+        fork_and_stop(world);
+        world.inflict(Fault::ExitWorker(1));
+        transact(world, 0, [Set(elsewhere), Set(B), Discard(0)])?;
+        world.run_for(PROMISED);
+        world.release();
+        Ok(())
+    }
+    needs(Rule::QueueWaitsForDeadLetters, 3, |world| story(world, true));
+    needs(Rule::QueueWaitsForDeadLetters, 3, |world| story(world, false));
+}
+
 #[test]
 fn fork_keeps_holds() {
     needs(Rule::ForkKeepsHolds, 2, |world| {

@@ -325,10 +325,14 @@ impl Holds {
         }
         // Without a goodbye the gateway keeps the remaining holds, until a node finds that the
         // children have gone.
-        children
-            .iter()
-            .flat_map(|child| &child.inherited)
-            .for_each(|(var, _)| _ = held.remove(var));
+        for &(var, _) in children.iter().flat_map(|child| &child.inherited) {
+            held.remove(&var);
+            // These may be dead letters that only their work queue's hold is sure to keep.
+            let is_unheard = self.derived.contains(&var) || self.enrolments.is_adopted(var);
+            if is_unheard && Rule::QueueWaitsForDeadLetters.kept() {
+                held.remove(&WorkQueue::root_of(var));
+            }
+        }
         let dropped: Vec<_> = held.into_keys().collect();
         let take = |vars: &[VarId]| Request::Holds { taken: vars.into(), dropped: Vec::new() };
         let drop = |vars: &[VarId]| Request::Holds { taken: Vec::new(), dropped: vars.into() };
