@@ -16,7 +16,11 @@ each time before it releases that call's locks again.
 
 At first a query gave up its locks only once at any instant, so that two could not keep waking each other. But the sweep
 that made it yield also dropped any plain read of `x`. That had the query tried again, and it took `y` back for good. Now
-every attempt gives the locks up, and it is the waking of their waiters that is put off, by 10 ms.
+every attempt gives the locks up, and it is the waking of their waiters that is put off, by up to 10 ms.
+
+Those later wakings were first kept in a list. Three stuck queries of one call, each of which took the others' keys, then
+made twice as many every 10 ms, without limit. They are now a set of keys
+(`stuck_queries_of_one_call_do_not_wake_each_other_ever_more_often`). Such queries are still tried every 10 ms.
 
 **The cost.** `Reply::Stuck` is a new message between nodes. Other keys are held up for one to two seconds at the start
 of an outage. A call that gave up its locks may lose one more attempt.

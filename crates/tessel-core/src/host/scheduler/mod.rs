@@ -27,7 +27,7 @@ pub mod random;
 mod read;
 mod stuck;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Priority, VarId};
@@ -54,8 +54,9 @@ pub struct Scheduler {
     pub large: LargeCommits,
     /// The keys whose waiters may now be able to proceed.
     notified: Vec<Key>,
-    /// The keys to notify in a moment, and when.
-    notified_later: VecDeque<(Time, Key)>,
+    /// When to notify some more keys, and those keys. They are a set because one notification can
+    /// cause several later ones, which would otherwise multiply.
+    notified_later: Option<(Time, BTreeSet<Key>)>,
     messages: Vec<(Asker, Reply)>,
 }
 
@@ -175,7 +176,7 @@ impl Scheduler {
         if self.large.is_ready() {
             return Time(0);
         }
-        let notify_at = self.notified_later.front().map_or(Time::NEVER, |&(at, _)| at);
+        let notify_at = self.notified_later.as_ref().map_or(Time::NEVER, |&(at, _)| at);
         (self.barriers.next_timer().min(notify_at))
             .min(self.leases.next_timer())
             .min(self.waiters.next_timer())

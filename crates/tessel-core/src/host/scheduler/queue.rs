@@ -226,8 +226,9 @@ impl Scheduler {
     /// it sends it again, and the request's priority restores its position.
     pub fn expire(&mut self, detector: &mut Detector, view: View) {
         let now = view.now;
-        let due = self.notified_later.partition_point(|&(at, _)| at <= now);
-        self.notified.extend(self.notified_later.drain(..due).map(|(_, key)| key));
+        if let Some((_, keys)) = self.notified_later.take_if(|(at, _)| *at <= now) {
+            self.notified.extend(keys);
+        }
         if std::mem::take(&mut self.waiters.has_waited_long) {
             detector.note_contention(now);
         }

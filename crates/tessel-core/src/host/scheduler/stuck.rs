@@ -7,6 +7,8 @@
 //! The transaction may only be slow. So an intent that came after the query must have lasted as long
 //! as the query had waited by then, and no stream of slow commits can starve it.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::host::Reply;
 use tessel_wire::{Access, Priority};
 
@@ -40,7 +42,8 @@ impl Scheduler {
                 self.unlock(priority, key, access);
             } else {
                 self.locks.unlock(key, access, priority);
-                self.notified_later.push_back((view.now + timing::SWEEP_INTERVAL, key));
+                let at = view.now + timing::SWEEP_INTERVAL;
+                self.notified_later.get_or_insert((at, BTreeSet::new())).1.insert(key);
             }
         }
     }
