@@ -132,6 +132,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).
 - [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).
 - [Wakes are late while a node is cut off from all its peers](bug-parked-on-a-node-that-is-cut-off.md). **Open.**
+- [A relay that is far from the leader in the map is never found](bug-distant-relay-is-not-found.md). **Open.**
 - [A parked call is not woken after a power cut and an override](bug-no-wake-after-a-power-cut-and-an-override.md). **Open.**
 - [Wakes are late while a node loses its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
@@ -159,6 +160,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 
 - [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.
 - [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
+- [A slow large entry goes on deposing leaders while quick ones of its size get through](bug-slow-entry-among-quick-ones.md). **Open.**
 - [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
 - [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
 - [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).

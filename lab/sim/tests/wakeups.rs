@@ -152,6 +152,22 @@ fn a_parked_call_wakes_though_its_relay_fails() {
     }
 }
 
+/// Node 1 is cut off from all its peers but one. Only the nine that follow the leader are asked to relay.
+#[test]
+#[should_panic(expected = "the distant relay was not found")]
+fn known_issue_a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
+    let wakes_through = |relay: u32| {
+        let world = &mut ready(13);
+        let call = park(world, 0);
+        (2..=13).filter(|&it| it != relay).for_each(|it| break_link(world, [1, it].map(NodeId)));
+        commit(world, 1, [Set(B)]);
+        world.run_for(ms(1000));
+        has_rerun(world, call)
+    };
+    assert!(wakes_through(9));
+    assert!(wakes_through(12), "the distant relay was not found");
+}
+
 #[test]
 fn a_detour_ends_once_the_link_is_mended() {
     let world = &mut ready(5);

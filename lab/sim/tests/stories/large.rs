@@ -212,6 +212,39 @@ fn elections_wait_for_large_entries() {
     }
 }
 
+/// A leader stands still for 1.5 s over one commit's entry, as it may if the entry has many keys.
+/// Other entries are nearly as large, and cost it nothing.
+#[test]
+#[should_panic(expected = "the slow entry went on deposing leaders")]
+fn known_issue_a_slow_entry_commits_beside_quick_ones_of_its_size() {
+    let commits = |quick_bytes: usize, seed: u64| {
+        let mut world = World::ready(3, 3, seed).unwrap();
+        world.run_for(ms(500));
+        for worker in 0..3 {
+            let steps = [Fill(A.var.at(10 + worker as u64), quick_bytes), Sleep(ms(20))];
+            world.repeat(worker, steps, ms(25_000));
+        }
+        world.hold(|packet| term_if_large(packet).is_some());
+        let call = world.call(2, [Fill(A, limits::VALUE_BYTES), Fill(A.var.at(1), 1000)]);
+        let (limit, mut stalled_in) = (world.now() + ms(25_000), Term(0));
+        while the_call(&world, call).end.is_none() && world.step(limit) {
+            let Some(packet) = world.held().pop() else { continue };
+            let term = term_if_large(&packet).unwrap();
+            if std::mem::replace(&mut stalled_in, term) != term {
+                world.inflict(Fault::Pause(packet.from));
+                world.run_for(ms(1500));
+                world.inflict(Fault::Resume(packet.from));
+                world.run_for(ms(20));
+            }
+            world.pass(packet);
+        }
+        matches!(the_call(&world, call).end, Some((_, End::Done)))
+    };
+    assert!((0..3).all(|seed| commits(limits::VALUE_BYTES / 4, seed)));
+    let all_commit = (0..3).all(|seed| commits(limits::VALUE_BYTES * 15 / 16, seed));
+    assert!(all_commit, "the slow entry went on deposing leaders");
+}
+
 /// Each leader in turn is paused with a large entry on its way, which the next leader commits.
 #[test]
 fn failovers_stay_quick_while_large_entries_get_through() {
