@@ -21,6 +21,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what the fi
 - [An old folder at a new address was locked out](bug-old-folder-at-a-new-address.md).
 - [An old folder of a whole `--nodes` machine served old data](bug-old-folder-of-a-whole-machine.md).
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
+- [The directory waited for a node that had been removed](bug-directory-waits-for-a-removed-node.md).
 - [A node can be superseded by its own dead run](bug-superseded-by-a-dead-run.md). **Open.**
 
 ### Handles

@@ -195,6 +195,8 @@ rules! {
     DismissedAreIgnored,
     /// A placement controller that cannot hear most of the cluster marks no node as absent.
     MinorityMovesNothing,
+    /// A leaving node is dropped only once two of the directory's replicas have saved the map that moved its replicas.
+    DepartureIsSavedTwice,
 
     // Reclaiming.
 

@@ -24,8 +24,8 @@ pub enum PeerMessage {
     Reclaim(reclaim::Message),
     /// From the directory's leader. Gets `Present`.
     RollCall,
-    /// The epoch of the sender's map, and the configurations by which its hosts have finished
-    /// moving.
+    /// The epoch of the map on the sender's disk, and the configurations by which its hosts have
+    /// finished moving.
     Present(u64, Vec<(HostId, Configuration)>),
     Timing(Timing),
     /// The sender's run, and the receiver's as far as the sender knows.

@@ -5,7 +5,7 @@ use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Comeback, Fault, Order, World, catching, ms};
-use tessel_wire::{HostId, Key, NodeId, VarId};
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const ONE: NodeId = NodeId(1);
@@ -216,4 +216,42 @@ fn a_replica_outlives_a_crash_before_its_host_is_in_the_saved_map() {
         replicas.iter().for_each(|&node| world.inflict(Fault::PowerOff(node)));
         Ok(())
     });
+}
+
+/// Node 1 leaves, and only the directory's leader can save its map. All the directory's replicas then
+/// lose power, and the leader comes back with a disk from before the departure.
+#[test]
+fn a_dropped_node_is_not_awaited_after_a_power_cut_and_an_old_disk() {
+    let story = |seed| {
+        catching(|| {
+            let world = &mut World::ready(4, 4, seed)?;
+            let staying = [TWO, THREE, NodeId(4)];
+            world.run_for(ms(100));
+            for node in staying {
+                world.inflict(Fault::BackUp(node));
+            }
+            staying[1..].iter().for_each(|&node| world.inflict(Fault::StallMap(node, ms(60_000))));
+            world.inflict(Fault::Order(Order::Stand(ONE, Standing::Leaving)));
+            world.run_for(ms(3000));
+            if world.map().has_dismissed(ONE) {
+                // The operator takes the machine away.
+                world.inflict(Fault::Isolate(ONE));
+            }
+            staying.iter().for_each(|&node| world.inflict(Fault::PowerOff(node)));
+            world.inflict(Fault::Restart(TWO, Comeback::Old));
+            for &node in &staying[1..] {
+                world.inflict(Fault::Restart(node, Comeback::Intact));
+            }
+            world.run_until("a leader", |world| world.leader(HostId::DIRECTORY).is_some())?;
+            world.judge(Fences::MayStay)
+        })
+    };
+    for seed in 0..16 {
+        story(seed).unwrap_or_else(|it| panic!("with the rule on, seed {seed}: {it}"));
+    }
+    let is_stuck = |seed| {
+        let verdict = Rule::DepartureIsSavedTwice.broken_in(|| story(seed));
+        verdict.is_err_and(|it| it.evidence.contains("waited in vain for a leader"))
+    };
+    assert!((0..16).any(is_stuck), "the rule made no difference");
 }

@@ -38,6 +38,8 @@ pub struct PlacementController {
     /// Absent nodes that have answered.
     returned: BTreeSet<NodeId>,
     arrivals: BTreeMap<HostId, Configuration>,
+    /// The epoch of the map that each node last said was on its disk.
+    saved_epochs: BTreeMap<NodeId, u64>,
     /// The epoch of a map that was found to need no change.
     approved: u64,
     /// How many times it has called the roll.
@@ -48,7 +50,14 @@ pub struct PlacementController {
 
 impl PlacementController {
     /// Takes in an answer to a roll call.
-    pub fn hear(&mut self, from: NodeId, arrivals: Vec<(HostId, Configuration)>, map: &ClusterMap) {
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        saved_epoch: u64,
+        arrivals: Vec<(HostId, Configuration)>,
+        map: &ClusterMap,
+    ) {
+        self.saved_epochs.insert(from, saved_epoch);
         self.missed.remove(&from);
         self.returned.extend(map.absent.get(&from));
         self.arrivals.extend(arrivals);
@@ -64,14 +73,16 @@ impl PlacementController {
     }
 
     /// Returns the nodes to call now. Between roll calls, these are only the nodes that may have
-    /// finished a move.
+    /// finished a move, or saved the map that lets a leaving node go.
     pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
         let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
         let is_alone = map.members.len() == 1;
         if now < self.next_roll || is_alone {
             let idle_until = if is_alone { Time::NEVER } else { self.next_roll };
             self.next_look = if is_busy { now + timing::PLACEMENT_INTERVAL } else { idle_until };
-            return map.moves.values().map(|under_way| under_way.to[0]).collect();
+            let has_spent = map.standings.keys().any(|&node| map.is_spent(node));
+            let savers = map.holders(HostId::DIRECTORY).filter(|_| has_spent);
+            return map.moves.values().map(|under_way| under_way.to[0]).chain(savers).collect();
         }
         self.next_roll = now + timing::ROLL_CALL_INTERVAL;
         self.next_look = now + timing::PLACEMENT_INTERVAL;
@@ -89,9 +100,8 @@ impl PlacementController {
         self.missed.keys().copied().collect()
     }
 
-    /// Returns what the map should become, if it should change. `is_saved` says whether `map` is on
-    /// this node's disk.
-    pub fn review(&mut self, map: &ClusterMap, is_saved: bool) -> Option<ClusterMap> {
+    /// Returns what the map should become, if it should change.
+    pub fn review(&mut self, map: &ClusterMap) -> Option<ClusterMap> {
         let absent = self.absent(map);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
         let has_news = absent != map.absent || !self.arrivals.is_empty();
@@ -104,6 +114,7 @@ impl PlacementController {
             placement::arrive(&mut next, host, &configuration);
         }
         // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
+        let is_saved = self.is_saved(map);
         let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
         let is_early = next.standings.keys().any(must_stay);
         if !is_early {
@@ -113,6 +124,16 @@ impl PlacementController {
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
         self.approved = if changed || is_early { 0 } else { map.epoch };
         changed.then_some(next)
+    }
+
+    /// Whether two of the directory's replicas, or its only one, have `map` on their disks. One of
+    /// them then still has it, though the other comes back with an old disk.
+    fn is_saved(&self, map: &ClusterMap) -> bool {
+        let holders = map.holders(HostId::DIRECTORY).filter(|&node| !map.has_dismissed(node));
+        let holders = BTreeSet::from_iter(holders);
+        let savers = holders.iter().filter(|node| self.saved_epochs.get(node) >= Some(&map.epoch));
+        let needed = if Rule::DepartureIsSavedTwice.kept() { 2 } else { 1 };
+        savers.count() >= holders.len().min(needed)
     }
 
     fn absent(&mut self, map: &ClusterMap) -> BTreeSet<NodeId> {
@@ -159,7 +180,7 @@ fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent(
         (ClusterMap { members, ..ClusterMap::default() }, PlacementController::default());
     for roll in 0..2 * MISSED_CALLS {
         let called = controller.call_roll(&map, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
-        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, Vec::new(), &map));
+        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new(), &map));
         assert_eq!(controller.absent(&map).len(), 0, "after {roll} calls");
     }
 }

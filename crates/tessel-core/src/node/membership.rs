@@ -57,8 +57,8 @@ impl Node {
         }
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
-        controller.hear(self.id, arrivals, map);
-        let next = controller.review(map, self.saved_epoch == map.epoch);
+        controller.hear(self.id, self.saved_epoch, arrivals, map);
+        let next = controller.review(map);
         for node in controller.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
             self.outbox.send(node, PeerMessage::RollCall);
         }
@@ -99,19 +99,19 @@ impl Node {
 
     pub(super) fn answer_roll_call(&mut self, from: NodeId) {
         self.share_unrecorded(from);
-        self.outbox.send(from, PeerMessage::Present(self.map().epoch, self.arrivals()));
+        self.outbox.send(from, PeerMessage::Present(self.saved_epoch, self.arrivals()));
     }
 
     pub(super) fn handle_present(
         &mut self,
         from: NodeId,
-        epoch: u64,
+        saved_epoch: u64,
         arrivals: Vec<(HostId, Configuration)>,
         now: Time,
     ) {
-        self.compare_epochs(from, epoch);
+        self.compare_epochs(from, saved_epoch);
         if let Some(controller) = &mut self.controller {
-            controller.hear(from, arrivals, self.gateway.map());
+            controller.hear(from, saved_epoch, arrivals, self.gateway.map());
             if self.gateway.map().absent.contains(&from) {
                 controller.notify(now);
             }
