@@ -5,6 +5,7 @@
 //! timestamp is shown only once a bound at or above it is durable, and a new leader starts above it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tessel_wire::Timestamp;
 use tessel_wire::log::Mutation;
@@ -12,7 +13,7 @@ use tessel_wire::log::Mutation;
 use crate::host::Step;
 use crate::rules::Rule;
 use crate::state::Position;
-use crate::{Clock, Time};
+use crate::{Clock, Time, timing};
 
 /// How far ahead of the clock the bound is set. A busy host logs a new one when half of this is used.
 const HEADROOM: u64 = 1_000_000;
@@ -22,6 +23,8 @@ pub struct HostClock {
     timestamp: Timestamp,
     /// The cluster's time. Keeping up with it makes different hosts' validity intervals overlap.
     cluster: Clock,
+    /// When this leader began, or last saw the cluster's time leap ahead.
+    steady_since: Time,
     first: Timestamp,
     durable_bound: Timestamp,
     /// The bounds that are logged but not yet durable.
@@ -36,8 +39,15 @@ impl HostClock {
         let durable_bound = step.state().timestamp_bound();
         let first = if Rule::ClockUnderBound.kept() { durable_bound.next() } else { Timestamp(1) };
         let (cluster, pending_bounds, unflushed) = Default::default();
-        let mut clock =
-            Self { timestamp: first, cluster, first, durable_bound, pending_bounds, unflushed };
+        let mut clock = Self {
+            timestamp: first,
+            cluster,
+            steady_since: step.now,
+            first,
+            durable_bound,
+            pending_bounds,
+            unflushed,
+        };
         clock.raise(first, step);
         clock
     }
@@ -56,7 +66,17 @@ impl HostClock {
         self.cluster.read(now)
     }
 
+    /// How long ago the cluster's time was `timestamp`, as far as this leader has seen time pass.
+    pub fn age(&self, timestamp: Timestamp, now: Time) -> Duration {
+        let apparent = self.cluster_time(now).0.saturating_sub(timestamp.0);
+        Duration::from_micros(apparent).min(now - self.steady_since)
+    }
+
     pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
+        let leap = timestamp.0.saturating_sub(self.cluster_time(now).0);
+        if Duration::from_micros(leap) > timing::FENCE_LIFETIME {
+            self.steady_since = now;
+        }
         self.cluster.observe(timestamp, now);
     }
 
@@ -82,7 +102,7 @@ impl HostClock {
 
     pub fn raise(&mut self, timestamp: Timestamp, step: &mut Step) {
         self.timestamp = self.timestamp.max(timestamp);
-        self.cluster.observe(timestamp, step.now);
+        self.observe(timestamp, step.now);
         self.extend_bound(timestamp, step);
     }
 

@@ -10,8 +10,6 @@
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So
 //!   a leader acts on the absence of a record, its own or another host's, only after a read index.
 
-use std::time::Duration;
-
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Key, Timestamp, TxId};
@@ -150,11 +148,10 @@ impl Participant {
 
     /// If the watermark refuses this transaction, the watermark is held still for twice the
     /// transaction's age. A large commit may wait that long for a slow link, and its rerun would
-    /// otherwise be too old again.
+    /// otherwise be too old again. A leap of the cluster's time does not count towards that age.
     pub(super) fn allow_for_rerun(&mut self, id: TxId, step: &Step) {
         if id.born < step.state().watermark() {
-            let age = self.clock.cluster_time(step.now).0.saturating_sub(id.born.0);
-            let allowance = Duration::from_micros(age.saturating_mul(2));
+            let allowance = 2 * self.clock.age(id.born, step.now);
             let until = step.now + allowance.min(timing::MAX_WATERMARK_PAUSE);
             self.keep_fences_until = self.keep_fences_until.max(until);
         }
