@@ -171,6 +171,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
 - [A slow large entry goes on deposing leaders while quick ones of its size get through](bug-slow-entry-among-quick-ones.md). **Open.**
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
+- [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.
 - [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
 - [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
 - [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).

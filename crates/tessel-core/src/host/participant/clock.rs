@@ -13,18 +13,23 @@ use tessel_wire::log::Mutation;
 use crate::host::Step;
 use crate::rules::Rule;
 use crate::state::Position;
-use crate::{Clock, Time, timing};
+use crate::{Clock, Time};
 
 /// How far ahead of the clock the bound is set. A busy host logs a new one when half of this is used.
 const HEADROOM: u64 = 1_000_000;
+/// An advance of the cluster's time by more than this at once is a leap, and not time that has passed.
+const LEAP: u64 = HEADROOM / 2;
+const LEAPS_KEPT: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct HostClock {
     timestamp: Timestamp,
     /// The cluster's time. Keeping up with it makes different hosts' validity intervals overlap.
     cluster: Clock,
-    /// When this leader began, or last saw the cluster's time leap ahead.
-    steady_since: Time,
+    /// When this leader began.
+    began: Time,
+    /// From where to where the cluster's time has lately leapt.
+    leaps: VecDeque<(Timestamp, Timestamp)>,
     first: Timestamp,
     durable_bound: Timestamp,
     /// The bounds that are logged but not yet durable.
@@ -42,7 +47,8 @@ impl HostClock {
         let mut clock = Self {
             timestamp: first,
             cluster,
-            steady_since: step.now,
+            began: step.now,
+            leaps: VecDeque::new(),
             first,
             durable_bound,
             pending_bounds,
@@ -69,15 +75,20 @@ impl HostClock {
     /// How long ago the cluster's time was `timestamp`, as far as this leader has seen time pass.
     pub fn age(&self, timestamp: Timestamp, now: Time) -> Duration {
         let apparent = self.cluster_time(now).0.saturating_sub(timestamp.0);
-        Duration::from_micros(apparent).min(now - self.steady_since)
+        let leapt = self.leaps.iter().map(|&(from, to)| to.0.saturating_sub(from.max(timestamp).0));
+        Duration::from_micros(apparent.saturating_sub(leapt.sum())).min(now - self.began)
     }
 
     pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
-        let leap = timestamp.0.saturating_sub(self.cluster_time(now).0);
-        if Duration::from_micros(leap) > timing::FENCE_LIFETIME {
-            self.steady_since = now;
-        }
+        let from = self.cluster_time(now);
         self.cluster.observe(timestamp, now);
+        let to = self.cluster_time(now);
+        if to.0.saturating_sub(from.0) > LEAP {
+            if self.leaps.len() == LEAPS_KEPT {
+                self.leaps.pop_front();
+            }
+            self.leaps.push_back((from, to));
+        }
     }
 
     /// Returns the end of a read's validity interval. The clock catches up with the cluster's time

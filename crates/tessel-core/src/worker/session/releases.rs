@@ -13,8 +13,9 @@ use tessel_wire::worker::{Receipt, Request};
 use crate::{Time, timing};
 
 /// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
-/// its speed.
-const MAX_KEPT: usize = 4_000;
+/// its speed. An overloaded node may still lose a release a second after it was sent, so this is more
+/// than a second's commits of a worker that floods.
+const MAX_KEPT: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Releases {
@@ -60,4 +61,22 @@ impl Releases {
     pub fn disconnected(&mut self) {
         self.sent = 0;
     }
+}
+
+#[test]
+fn a_seconds_releases_of_a_flood_are_all_repeated() {
+    use tessel_wire::{Secret, Timestamp, TxId};
+
+    const FLOOD: u32 = 30_000;
+    let (mut releases, secret, hosts) = (Releases::default(), Secret(1), [HostId(1)]);
+    for number in 0..FLOOD {
+        let now = Time(0) + std::time::Duration::from_secs(1) * number / FLOOD;
+        let timestamp = Timestamp(number.into());
+        let id = TxId::new(timestamp, secret.session(), hosts);
+        releases.note_service(now);
+        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
+        assert_eq!(releases.take_unsent().count(), 1);
+    }
+    releases.disconnected();
+    assert_eq!(releases.take_unsent().count(), FLOOD as usize);
 }
