@@ -9,7 +9,7 @@ But it kept at most 4,000, which a flood sends in a fifth of a second. An overlo
 a commit forgotten. If it died meanwhile, the hosts kept the older records until they gave the worker up as gone. No
 answer was wrong.
 
-**The fix.** A worker keeps up to 65,536.
+**The fix.** A worker keeps up to 65,536. In 30 more runs, most of them with seeds that had failed, no replica kept over 263.
 
 **What it cost.** A worker that commits over 1,300 times a second keeps more receipts, up to about 5 MB, and sends them
 all again when it reconnects. A release can still be lost, if its host is down for over three seconds and its node then
