@@ -14,6 +14,7 @@ old stopped the sweep for the whole minute.
 A first fix counted only the time since the last leap. Repeated leaps then starved a slow commit.
 
 **What it cost.** A commit that is slower than the watermark may need one more attempt, just after a failover.
+Fences can still last for 65 s if the cluster's time advances in many steps of under half a second, or in over 128 leaps.
 
 **The tests.** `a_commit_from_before_a_leap_of_the_clock_keeps_no_fences` and
 `a_slow_commit_gets_through_though_the_clock_keeps_leaping`, in `host/tests.rs`.

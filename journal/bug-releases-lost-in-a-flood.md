@@ -15,4 +15,7 @@ answer was wrong.
 all again when it reconnects. A release can still be lost, if its host is down for over three seconds and its node then
 dies. Only an acknowledgement would end that.
 
+The repeats are not paced. If all 65,536 are of commits across hosts, they take 0.2 to 0.5 s of the gateway's time. Three
+such workers at once can fill a host's backlog, so that it answers `Busy` until that has drained.
+
 **The test.** `a_seconds_releases_of_a_flood_are_all_repeated`, in `worker/session/releases.rs`.
