@@ -27,6 +27,7 @@ from pathlib import Path
 import faults
 import joins
 import judge
+import languages
 import load
 import twins
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
@@ -134,6 +135,14 @@ class Run:
         self.workers[number] = Worker(number, role, machine, process)
         self.record("hired", worker=number, role=role, machine=machine.ip)
         return self.workers[number]
+
+    def hire_languages(self):
+        """Starts two workers in each language: one on a node's machine, and one elsewhere."""
+        return [
+            self.hire(language, machine)
+            for n, language in enumerate(self.options.languages)
+            for machine in (self.machines[n % self.options.nodes], self.machines[-1 - n % 2])
+        ]
 
     def fire(self, worker):
         code = worker.process.poll()
@@ -390,7 +399,8 @@ class Run:
         """A run with only those steps whose outcome does not depend on the machine's speed."""
         with load.persist(tessel.connect, self.cluster.addresses()) as t:
             load.persist(load.create_world, t)
-        self.await_workers("ready", [self.hire("mixed", machine) for machine in self.machines])
+        workers = [self.hire("mixed", machine) for machine in self.machines]
+        self.await_workers("ready", workers + self.hire_languages())
         self.probe_security()
         self.cause_trouble(self.trouble_workers)
         self.await_workers("stop", self.workers.values())
@@ -431,9 +441,11 @@ class Run:
             ("crowd", [remote[0]] * options.crowd),
             ("bystander", [local[-1]] * options.crowd),
             ("handles", [local[0], remote[1]] * options.handles),
+            ("pager", [remote[0]] * options.pages),
         ]:
             for machine in machines:
                 self.hire(role, machine)
+        self.hire_languages()
         for core in sorted(os.sched_getaffinity(0))[:16]:
             threading.Thread(target=self.measure_stalls, args=(core,), daemon=True).start()
         threading.Thread(target=self.measure_cores, daemon=True).start()
@@ -543,6 +555,17 @@ def parse_options():
     parser.add_argument(
         "--handles", action="store_true", help="add programs that close, fork and exit with handles"
     )
+    parser.add_argument(
+        "--pages",
+        action="store_true",
+        help="add a worker that goes through a changing map by pages",
+    )
+    parser.add_argument(
+        "--languages",
+        type=lambda names: languages.LANGUAGES if names == "all" else names.split(","),
+        default=[],
+        help=f"add workers that use these clients: all, or some of {','.join(languages.LANGUAGES)}",
+    )
     parser.add_argument("--tls", action="store_true", help="use certificates, and test their roles")
     parser.add_argument(
         "--clocks",
@@ -563,6 +586,8 @@ def parse_options():
     options = parser.parse_args()
     if unknown := set(options.scenarios) - set(DECKS):
         parser.error(f"there is no such scenario or fault: {unknown}")
+    if unknown := set(options.languages) - set(languages.LANGUAGES):
+        parser.error(f"there is no client in: {unknown}")
     return options
 
 

@@ -472,14 +472,17 @@ def one_state(record):
 
 def results(record):
     for call in (call for call in record.calls.values() if call.end):
-        record.examined["S11"] += 1
+        record.examined["S11"] += "hooks" in call.end
         if call.outcome == "ok" and call.end["token"] != call.token:
             yield (
                 "S4",
                 f"{record.describe(call)} returned the result of {call.end['token']}, which was "
                 "not its last attempt",
             )
-        if call.end["hooks"] != ([call.token] if call.outcome == "ok" else []):
+        # The actions of another language's calls are compared at the end, by their worker.
+        if "hooks" in call.end and call.end["hooks"] != (
+            [call.token] if call.outcome == "ok" else []
+        ):
             yield (
                 "S11",
                 f"{record.describe(call)} ended as {call.outcome}, and ran `after_commit` for "

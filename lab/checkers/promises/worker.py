@@ -16,9 +16,11 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 import handles
+import languages
 import load
 from load import persist
 
@@ -34,16 +36,13 @@ role, number, seed, folder, addresses = (
 )
 journal = os.open(folder / f"worker{number}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 stopping, serials, TASKS_EACH = threading.Event(), itertools.count(), 32
-CROWD = 12_000
+CROWD, LASTING_KEYS = 12_000, 3000
 is_timed = os.environ["TIMED"] == "1"
 
 
 def record(event, **fields):
-    os.write(
-        journal,
-        json.dumps(dict(event=event, at=time.monotonic(), worker=number, **fields)).encode()
-        + b"\n",
-    )
+    line = json.dumps(dict(event=event, at=time.monotonic(), worker=number) | fields)
+    os.write(journal, line.encode() + b"\n")
 
 
 def reach(stage, **fields):
@@ -357,6 +356,46 @@ def run_programs(name, other_cluster):
         record("expected", promise=handles.PROGRAMS[name], complaint=complaint)
 
 
+def go_through_pages(t, world):
+    """Goes through a map by pages, each in its own call, while its other keys come and go."""
+    rng = random.Random(f"{seed} {number}")
+    table = persist(t.atomically, lambda tx: tx.map(host=world.hosts[number % len(world.hosts)]))
+    persist(t.atomically, lambda tx: [table.insert(tx, key, 1) for key in range(LASTING_KEYS)])
+
+    def toggle(tx, keys):
+        for key in keys:
+            table.remove(tx, key) or table.insert(tx, key, 1)
+
+    while not stopping.wait(0.2):
+        seen, cursor = Counter(), None
+        while True:
+            page, cursor = persist(t.atomically, table.page, cursor)
+            seen.update(key for key, _ in page)
+            if cursor is None:
+                break
+            persist(t.atomically, toggle, rng.sample(range(-1000, 0), 50))
+        wrong = {key: seen[key] for key in range(LASTING_KEYS) if seen[key] != 1}
+        complaint = f"these keys were seen so many times: {wrong}" if wrong else None
+        record("expected", promise="S12", complaint=complaint)
+
+
+def use_language(t, world, natives):
+    """Runs four tasks through one language's client. The untimed check has no parked calls."""
+    client = languages.Client(role, addresses, t, world, f"loan{number}")
+    tasks = [
+        languages.Task(client, native, record, lambda: f"{number}.{next(serials)}", stopping)
+        for native in itertools.islice(natives, 4)
+    ]
+    jobs = [task.work for task in tasks[1:]] + [tasks[0].park] * is_timed
+    threads = [threading.Thread(target=job) for job in jobs]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    record("expected", promise="S11", complaint=client.complaint_about_actions())
+    client.insist("forget", "lent")
+
+
 def main():
     threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
     t = persist(tessel.connect, addresses)
@@ -376,6 +415,10 @@ def main():
     elif role == "handles":
         other = tessel.open(folder / "scratch" / f"other{number}", listen="127.0.0.1:0")
         jobs = [(run_programs, name, other.address) for name in handles.PROGRAMS]
+    elif role == "pager":
+        jobs = [(go_through_pages, t, world)]
+    elif role in languages.LANGUAGES:
+        jobs = [(use_language, t, world, new)]
     else:
         count, job = {
             "mixed": (6, "work"),
