@@ -120,6 +120,15 @@ impl Connection {
         })
     }
 
+    /// Has the variable's host log that this connection holds it.
+    fn enrol_hold(&self, reference: &Reference, timeout: f64) -> PyResult<Task> {
+        let handle = reference.handle.clone();
+        self.ask(Some(timeout), |tessel| async move {
+            tessel::binding::enrol_hold(&tessel, &handle).await?;
+            Ok(Reply::Value(Dynamic::Nil))
+        })
+    }
+
     /// See [`holds::release_ancestors`]. Call it once this connection has enrolled.
     fn release_ancestors(&self) -> PyResult<()> {
         holds::release_ancestors(self.session()?.tessel()?.cluster());

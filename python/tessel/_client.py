@@ -16,7 +16,7 @@ import weakref
 from abc import abstractmethod
 from collections.abc import Callable, Iterable
 
-from . import _native
+from . import _arrival, _native
 from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Misuse, Stopped
 from ._handle import Handle, reference_of
@@ -38,7 +38,7 @@ COMMITTED = "committed"
 #: exec, or to fork again, are gone before. A forked child's handles are safe however long it takes.
 _CHILD_CONNECTS_SECONDS = 1.0
 
-_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+_clients: weakref.WeakSet[Client] = _arrival.clients
 _arrived: dict[object, Client] = {}
 #: The process that has arranged to close its connections as it exits, if it needs to.
 _hooked_child = 0

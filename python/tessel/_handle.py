@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Generator
 
+from ._arrival import DEPARTURE, Arrival, Departure
 from ._errors import WrongType
 from ._native import Reference
 from ._typing import Any, TypeVar
@@ -59,7 +60,10 @@ class Handle:
         return f"<{type(self).__name__} {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), (self._reference, self._types)
+        return type(self), (self._reference, self._types), DEPARTURE
+
+    def __setstate__(self, arrival: Arrival | Departure) -> None:
+        arrival.add(self._reference)
 
     def __deepcopy__(self: H, memo: object) -> H:
         return self

@@ -197,6 +197,12 @@ pub async fn enrol(tessel: &Tessel) -> Result<(), Error> {
     tessel.link().worker.enrol_holds().await.map_err(Error::from_core)
 }
 
+/// Waits until the variable's host has heard that `tessel` holds it.
+pub async fn enrol_hold(tessel: &Tessel, handle: &AnyHandle) -> Result<(), Error> {
+    let var = handle.id_in(tessel.cluster())?.var;
+    tessel.link().worker.enrol_hold(var).await.map_err(Error::from_core)
+}
+
 /// Has a process's connections keep their variables for a child that is about to be forked.
 ///
 /// The parent makes one before the fork, and drops it after. The child inherits a share of its

@@ -88,6 +88,16 @@ impl Worker {
         Ok(())
     }
 
+    /// As [`Self::enrol_holds`], for the hold on `var` alone. It sends nothing if that is sure already.
+    pub async fn enrol_hold(&self, var: VarId) -> Result<(), Error> {
+        if !self.session().holds.enrolments.is_adopted(var) {
+            return Ok(());
+        }
+        self.ready().await?;
+        let priority = self.update(|session, now| session.names.priority(now));
+        self.enrol_adopted(var.host, priority, 1).await
+    }
+
     /// Has `host` acknowledge the holds that have been adopted on its variables so far.
     pub(super) async fn enrol_adopted(
         &self,
