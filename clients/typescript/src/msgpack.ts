@@ -19,15 +19,32 @@ const SHORT_STRING = 31;
 /** The key of the method that gives a handle's stored bytes. */
 export const packed = Symbol("packed");
 
+/** Where a value has floats that are whole: it is one, or has them under these keys or indexes. */
+export type Floats = number | Map<unknown, Floats>;
+
+/** Those of each array, object and `Map` that was read with any. */
+const floatsIn = new WeakMap<object, Map<unknown, Floats>>();
+
+/** Those of the reply that was decoded last. */
+export const latest: { floats?: Floats } = {};
+
+/** A value that is written over one that had these floats. */
+export class Over {
+  constructor(
+    readonly value: unknown,
+    readonly floats?: Floats,
+  ) {}
+}
+
 /** Encodes values into a buffer that grows. */
 export class Writer {
   bytes = Buffer.allocUnsafeSlow(4096);
   length = 0;
 
-  value(value: unknown, depth = 0): void {
+  value(value: unknown, depth = 0, floats?: Floats): void {
     switch (typeof value) {
       case "number":
-        return Number.isSafeInteger(value) && !Object.is(value, -0)
+        return Number.isSafeInteger(value) && !Object.is(value, -0) && value !== floats
           ? this.#integer(value)
           : void this.#room(0xcb, 8).writeDoubleBE(value, this.length - 8);
       case "bigint":
@@ -38,7 +55,7 @@ export class Writer {
         return void this.#room(value ? 0xc3 : 0xc2, 0);
       case "undefined":
       case "object":
-        return value == null ? void this.#room(0xc0, 0) : this.#object(value, depth + 1);
+        return value == null ? void this.#room(0xc0, 0) : this.#object(value, depth + 1, floats);
       default:
         throw new TesselError("BadValue", `a ${typeof value} cannot be stored`);
     }
@@ -48,10 +65,12 @@ export class Writer {
     this.#header(0x90, 0xdd, length);
   }
 
-  #object(value: object, depth: number): void {
+  #object(value: object, depth: number, replaced?: Floats): void {
     if (depth > MAX_DEPTH) {
       throw new TesselError("BadValue", "the value holds itself, or is nested too deeply");
     }
+    if (value instanceof Over) return this.value(value.value, depth, value.floats);
+    const floats = floatsIn.get(value) ?? (replaced instanceof Map ? replaced : undefined);
     if (packed in value) {
       const bytes = (value[packed] as () => Uint8Array)();
       this.#room(0xc7, 2 + HANDLE_BYTES).set(bytes, this.length - HANDLE_BYTES);
@@ -59,13 +78,16 @@ export class Writer {
       this.bytes[this.length - HANDLE_BYTES - 1] = HANDLE_EXTENSION;
     } else if (Array.isArray(value)) {
       this.arrayHeader(value.length);
-      for (const item of value) this.value(item, depth);
+      for (let i = 0; i < value.length; i++) this.value(value[i], depth, floats?.get(i));
     } else if (value instanceof Uint8Array) {
       this.#sized(0xc6, value.length).set(value, this.length - value.length);
     } else {
       const entries = entriesOf(value);
       this.#header(0x80, 0xdf, entries.length);
-      for (const part of entries.flat()) this.value(part, depth);
+      for (const [key, item] of entries) {
+        this.value(key, depth);
+        this.value(item, depth, floats?.get(key));
+      }
     }
   }
 
@@ -141,6 +163,9 @@ function entriesOf(value: object): [unknown, unknown][] {
 
 /** Decodes what the native library wrote, which is always well formed. */
 export class Reader {
+  /** The whole floats of the value that was decoded last. */
+  floats?: Floats;
+
   constructor(
     private readonly bytes: Buffer,
     private offset: number,
@@ -150,6 +175,7 @@ export class Reader {
   value(): unknown {
     const bytes = this.bytes;
     const marker = bytes[this.offset++]!;
+    this.floats = undefined;
     if (marker < 0x80) return marker;
     if (marker < 0x90) return this.#map(marker - 0x80);
     if (marker < 0xa0) return this.#array(marker - 0x90);
@@ -161,8 +187,8 @@ export class Reader {
       case 0xc2: return false;
       case 0xc3: return true;
       case 0xc4: case 0xc5: case 0xc6: return this.#binary(this.#unsigned(marker - 0xc4));
-      case 0xca: return bytes.readFloatBE(this.#skip(4));
-      case 0xcb: return bytes.readDoubleBE(this.#skip(8));
+      case 0xca: return this.#float(bytes.readFloatBE(this.#skip(4)));
+      case 0xcb: return this.#float(bytes.readDoubleBE(this.#skip(8)));
       case 0xcc: case 0xcd: case 0xce: return this.#unsigned(marker - 0xcc);
       case 0xcf: return exact(bytes.readBigUInt64BE(this.#skip(8)));
       case 0xd0: return bytes.readInt8(this.#skip(1));
@@ -184,6 +210,17 @@ export class Reader {
     return this.bytes.readUIntBE(this.#skip(1 << order), 1 << order);
   }
 
+  #float(value: number): number {
+    if (Number.isSafeInteger(value)) this.floats = value;
+    return value;
+  }
+
+  #noted<T extends object>(value: T, floats?: Map<unknown, Floats>): T {
+    if (floats) floatsIn.set(value, floats);
+    this.floats = floats;
+    return value;
+  }
+
   #string(length: number): string {
     return this.bytes.toString("utf8", this.#skip(length), this.offset);
   }
@@ -194,17 +231,28 @@ export class Reader {
 
   #array(length: number): unknown[] {
     const items = [];
-    while (items.length < length) items.push(this.value());
-    return items;
+    let floats: Map<unknown, Floats> | undefined;
+    for (let i = 0; i < length; i++) {
+      items.push(this.value());
+      if (this.floats !== undefined) (floats ??= new Map()).set(i, this.floats);
+    }
+    return this.#noted(items, floats);
   }
 
   /** A plain object if every key is a string, and otherwise a `Map`. */
   #map(length: number): unknown {
     const entries: [unknown, unknown][] = [];
-    while (entries.length < length) entries.push([this.value(), this.value()]);
-    if (entries.every(([key]) => typeof key === "string")) return Object.fromEntries(entries);
+    let floats: Map<unknown, Floats> | undefined;
+    while (entries.length < length) {
+      const key = this.value();
+      entries.push([key, this.value()]);
+      if (this.floats !== undefined) (floats ??= new Map()).set(key, this.floats);
+    }
+    if (entries.every(([key]) => typeof key === "string")) {
+      return this.#noted(Object.fromEntries(entries), floats);
+    }
     const map = new Map(entries);
-    if (map.size === length) return map;
+    if (map.size === length) return this.#noted(map, floats);
     throw new TesselError("WrongType", "the value has keys that are equal in JavaScript");
   }
 

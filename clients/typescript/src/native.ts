@@ -6,7 +6,7 @@ import { Socket } from "node:net";
 import { fileURLToPath } from "node:url";
 import koffi from "koffi";
 import { TesselError, errorOf } from "./errors.js";
-import { Reader, Writer } from "./msgpack.js";
+import { Reader, Writer, latest } from "./msgpack.js";
 
 const ABI_VERSION = 1;
 const NO_CLIENT = -1;
@@ -64,8 +64,10 @@ function submit(client: number, token: number, request: readonly unknown[]): unk
 export function readReply(bytes: Buffer, offset: number): unknown {
   const reader = new Reader(bytes, offset + 1, decoding.handle);
   const kind = reader.value();
-  if (kind === null) return reader.value();
-  throw errorOf(kind as string, reader.value() as string);
+  const value = reader.value();
+  if (kind !== null) throw errorOf(kind as string, value as string);
+  latest.floats = reader.floats;
+  return value;
 }
 
 function checked(status: number): number {

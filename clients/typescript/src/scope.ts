@@ -1,6 +1,7 @@
 // Keeping count of a body's operations, so that one that was never awaited fails the attempt.
 
 import { TesselError } from "./errors.js";
+import { FloatsRead } from "./floats.js";
 import type { Connection, Waiter } from "./native.js";
 import { noteUnwinding } from "./unwinding.js";
 
@@ -24,19 +25,23 @@ export class Scope {
   forgotten = false;
   #requests = 0;
   #hasFailed = false;
+  readonly #floats: FloatsRead;
 
   constructor(
     readonly connection: Connection,
     readonly call: number,
     readonly number: number,
     private readonly outer?: Scope,
-  ) {}
+  ) {
+    this.#floats = outer ? outer.#floats : new FloatsRead();
+  }
 
   /** Makes a request that never waits. */
   now<T>(verb: string, ...args: unknown[]): T {
     this.#requests++;
     try {
-      return this.connection.now([verb, this.call, this.number, ...args]);
+      const sent = this.#floats.restore(verb, args);
+      return this.connection.now([verb, this.call, this.number, ...sent]);
     } catch (error) {
       throw this.noted(error);
     }
@@ -52,8 +57,12 @@ export class Scope {
 
   /** Makes a request that may wait. Its result is what `convert` makes of the reply. */
   ask<T>(verb: string, args: readonly unknown[], convert?: (reply: any) => T): Promise<T> {
-    const operation = this.#begin(convert);
-    this.connection.start([verb, this.call, this.number, ...args], operation);
+    const operation = this.#begin<T>((reply) => {
+      this.#floats.note(verb, args, reply);
+      return convert ? convert(reply) : reply;
+    });
+    const sent = this.#floats.restore(verb, args);
+    this.connection.start([verb, this.call, this.number, ...sent], operation);
     operation.started();
     return operation;
   }
