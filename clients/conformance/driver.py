@@ -1,6 +1,7 @@
 """Runs the conformance suite's expressions on the Python package. README.md defines them."""
 
 import asyncio
+import dataclasses
 import gc
 import inspect
 import json
@@ -14,6 +15,34 @@ import tessel.aio
 
 class Thrown(Exception):
     """An error that a body raises itself."""
+
+
+@dataclasses.dataclass
+class Stock:
+    """The record that `older` reads."""
+
+    count: int
+    parts: list["Stock"]
+
+
+async def older(tx, source, target):
+    match source:
+        case tessel.TVar():
+            stock = await source.of(Stock).read(tx)
+        case tessel.TMap():
+            stock = await source.of(int, Stock).wait_for(tx, 0)
+        case _:
+            stock = await source.of(Stock).take(tx)
+    stock = dataclasses.replace(stock, count=stock.count + 1)
+    match target:
+        case tessel.TVar():
+            target.of(Stock).write(tx, stock)
+        case tessel.TMap():
+            await target.of(int, Stock).insert(tx, 0, stock)
+        case tessel.TBag():
+            target.of(Stock).put(tx, stock)
+        case _:
+            target.add(tx, stock.count)
 
 
 class Driver:
@@ -177,6 +206,7 @@ FUNCTIONS = {
     "after_commit": lambda tx, note: tx.after_commit(Driver.notes.append, note),
     "failing_action": lambda tx: tx.after_commit(fail, tx),
     "increase": lambda tx, var, amount: var.modify(tx, lambda value: value + amount),
+    "older": older,
     "wait_out": lambda tx, delay: delay.wait(tx),
     "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),
     "read_vars": lambda tx, *cells: tx.read_many(cells),

@@ -187,7 +187,12 @@ func (c *Client) cancel(token uint64) {
 // request submits a request, calls submitted if it is not nil, and waits for the reply.
 func (c *Client) request(token uint64, submitted func(), result any, verb string, ids []uint64, arguments []any) error {
 	e := exchanges.Get().(*exchange)
-	defer exchanges.Put(e)
+	defer e.release()
+	return c.exchange(e, token, submitted, result, verb, ids, arguments)
+}
+
+// exchange is request, with the buffers of e.
+func (c *Client) exchange(e *exchange, token uint64, submitted func(), result any, verb string, ids []uint64, arguments []any) error {
 	if err := e.write(verb, ids, arguments); err != nil {
 		return err
 	}

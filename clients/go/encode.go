@@ -273,6 +273,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())
 	}
+	e.noteWritten(v.Type())
 	pointer := reflect.New(v.Type())
 	if marshaler, ok := pointer.Interface().(encoding.TextMarshaler); ok {
 		pointer.Elem().Set(v)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -77,6 +78,9 @@ type exchange struct {
 	room    [replyRoom]byte
 	reply   bytes.Reader
 	decoder *msgpack.Decoder
+	// The attempt's record of skipped fields, if there is an attempt, and the structs in the request.
+	unknown *unknown
+	written []reflect.Type
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -86,6 +90,11 @@ var exchanges = sync.Pool{New: func() any {
 	e.encoder, e.decoder = msgpack.NewEncoder(&e.request), msgpack.NewDecoder(&e.reply)
 	return e
 }}
+
+func (e *exchange) release() {
+	e.unknown, e.written = nil, e.written[:0]
+	exchanges.Put(e)
+}
 
 // write encodes a request, whose first arguments are the ids.
 func (e *exchange) write(verb string, ids []uint64, arguments []any) error {
@@ -132,9 +141,10 @@ func (e *exchange) read(reply []byte, result any) error {
 }
 
 // readReply decodes a reply that came inside another.
-func readReply(reply []byte, result any) error {
+func (tx *Tx) readReply(reply []byte, result any) error {
 	e := exchanges.Get().(*exchange)
-	defer exchanges.Put(e)
+	defer e.release()
+	e.unknown = &tx.unknown
 	return e.read(reply, result)
 }
 
@@ -144,7 +154,7 @@ func askProcess(result any, verb string, arguments ...any) error {
 		return err
 	}
 	e := exchanges.Get().(*exchange)
-	defer exchanges.Put(e)
+	defer e.release()
 	if err := e.write(verb, nil, arguments); err != nil {
 		return err
 	}

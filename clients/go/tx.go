@@ -25,14 +25,15 @@ type Tx struct {
 
 // An attempt is one run of a body.
 type attempt struct {
-	client *Client
-	call   uint64
-	ctx    context.Context
-	scope  uint64
-	number int
-	reason string
-	ended  atomic.Bool
-	locks  sync.Map // From a variable's packed handle to its *variableLock.
+	client  *Client
+	call    uint64
+	ctx     context.Context
+	scope   uint64
+	number  int
+	reason  string
+	ended   atomic.Bool
+	locks   sync.Map // From a variable's packed handle to its *variableLock.
+	unknown unknown
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.
@@ -220,7 +221,15 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 		return fmt.Errorf("%w: an operation needs the tx of a transaction", ErrMisuse)
 	}
 	c := tx.client
-	return c.request(c.tokens.Add(1), nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
+	e := exchanges.Get().(*exchange)
+	defer e.release()
+	e.unknown = &tx.unknown
+	err := c.exchange(e, c.tokens.Add(1), nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
+	// This follows the request because an insert reads the value that it replaces.
+	if why := tx.unknown.objection(e.written); why != "" {
+		return tx.do(nil, "refuse", why)
+	}
+	return err
 }
 
 func get[T any](tx *Tx, verb string, arguments ...any) (result T, err error) {

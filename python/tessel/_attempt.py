@@ -52,7 +52,7 @@ class Attempt(Variables):
         self._ended = False
         self._thread = threading.get_ident()
         #: The variables whose record was read with unknown fields, and the class it was read as.
-        self._read_with_unknown: dict[Handle, type] = {}
+        self._read_with_unknown: dict[Handle | type, type] = {}  # And such pydantic models.
 
     @property
     def reason(self) -> Literal["first", "conflict", "woken"]:

@@ -3,12 +3,17 @@
 A newer program may have added them, and an older one must not drop them when it writes the record
 back. Such a record is read as an instance of a subclass that is made for it and holds those fields.
 They live in the class because that is all that `dataclasses.replace` carries over.
+
+A pydantic model has no such place, so an attempt that has read one without some of its fields is
+not allowed to write that model.
 """
 
 from __future__ import annotations
 
 import operator
 
+from ._errors import Misuse
+from ._running import running
 from ._typing import Any
 
 
@@ -39,6 +44,40 @@ def layout_of(record: Any) -> dict[Any, Any]:
 def class_of(value: Any) -> Any:
     """Its class as the program declared it."""
     return type(value).__base__ if layout_of(value) else type(value)
+
+
+def note_model(kind: Any, stored: dict[Any, Any]) -> None:
+    """Notes in the running attempt if reading `stored` as this pydantic model skips a field."""
+    tx = running.get()
+    if tx is None or kind.model_config.get("extra") == "allow":
+        return
+    # A validator or serializer of the whole model sees every field, and may give them other names.
+    hooks = kind.__pydantic_decorators__
+    sees_all = any(it.info.mode != "after" for it in hooks.model_validators.values())
+    if not sees_all and not hooks.model_serializers and stored.keys() - kind.model_fields.keys():
+        tx._read_with_unknown[kind] = kind
+
+
+def check_models(value: Any) -> None:
+    """Fails if `value` has a model of a class that the running attempt read without a field."""
+    tx = running.get()
+    if tx is None or not tx._read_with_unknown:
+        return
+    if type(value) in tx._read_with_unknown:
+        raise Misuse(
+            f"this would drop the stored fields that {type(value).__qualname__} does not have; "
+            'keep them with `extra="allow"`, or drop them by writing its `model_dump()` to `.of()`'
+        )
+    if isinstance(value, dict):
+        parts: Any = value.values()
+    elif isinstance(value, (list, tuple, set, frozenset)):
+        parts = value
+    elif hasattr(value, "__pydantic_root_model__"):
+        parts = vars(value).values()
+    else:
+        parts = (getattr(value, name, None) for name in getattr(value, "__dataclass_fields__", ()))
+    for part in parts:
+        check_models(part)
 
 
 def _without_unknown(value: Any) -> Any:

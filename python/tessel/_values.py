@@ -17,7 +17,7 @@ from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
 from ._typing import Any
-from ._unknown import class_of, layout_of, with_unknown
+from ._unknown import check_models, class_of, layout_of, note_model, with_unknown
 
 _COLLECTIONS = (list, tuple, set, frozenset)
 _CONCRETE: dict[Any, type] = {
@@ -54,6 +54,7 @@ def simplify(value: Any) -> Any:
     if codec := codec_for(kind):
         return codec.encode(value)
     if _is_model(kind):
+        check_models(value)
         return value.model_dump(by_alias=False, round_trip=True)
     if _is_dataclass(kind):
         return layout_of(value) | {name: getattr(value, name) for name in _fields(kind)}
@@ -381,6 +382,7 @@ def _revive_model(value: Any, kind: Any) -> Any:
         value = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
         value = {name: prepared(it, name) for name, it in stored.items()}
+        note_model(kind, stored)
     try:
         return kind.model_validate(value, by_alias=False, by_name=True)
     except ValueError as error:

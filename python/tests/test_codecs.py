@@ -196,3 +196,19 @@ def test_a_union_inside_a_model_gives_back_its_member_or_is_refused(t):
     assert t.atomically(t.var(Boxed[UUID](item=ID)).read).item == ID
     clear = pydantic.create_model("Clear", action=ship | Refund)(action=Refund())
     assert t.atomically(t.var(clear).read) == clear
+
+
+def test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks(t):
+    old = pydantic.create_model("Old", count=int)
+    outer = pydantic.create_model("Outer", parts=list[old])
+    newer = {"count": 1, "note": "new"}
+    for kind, stored in ((old, newer), (outer, {"parts": [newer]})):
+        var = t.var(stored)
+        assert isinstance(t.atomically(var.of(kind).read), kind)
+        with pytest.raises(tessel.Misuse, match="would drop"):
+            t.atomically(var.of(kind).modify, lambda it: it.model_copy())
+        assert t.atomically(var.of().read) == stored
+
+    var = t.var(newer)
+    t.atomically(lambda tx: var.of().write(tx, var.of(old).read(tx).model_dump()))
+    assert t.atomically(var.of(old).modify, lambda it: it) == old(count=1)

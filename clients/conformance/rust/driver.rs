@@ -12,8 +12,8 @@ use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 use tessel::binding::Mark;
 use tessel::{
-    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, TVar,
-    Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, Kind, TBag, TCounter, TMap,
+    TVar, Tessel, Tx, binding,
 };
 use tessel_ffi::{Arguments, Fault, operations, reply};
 use tokio::sync::mpsc;
@@ -22,6 +22,13 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const NIL: Dynamic = Dynamic::Nil;
+
+/// The record that `older` reads.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Stock {
+    count: i64,
+    parts: Vec<Stock>,
+}
 
 /// An error that a body raises itself.
 #[derive(Debug, thiserror::Error)]
@@ -219,6 +226,23 @@ impl<'a> Place<'a> {
             "increase" => {
                 let (var, amount): (TVar<i64>, i64) = (args.handle()?.cast()?, args.number()?);
                 nil(var.modify(self.tx(), |value| value + amount).await?)
+            }
+            "drop_unknown_fields" => nil(self.tx().drop_unknown_fields()),
+            "older" => {
+                let (tx, from, to) = (self.tx(), args.handle()?, args.handle()?);
+                let mut stock: Stock = match from.kind() {
+                    Kind::Var => from.cast::<TVar<_>>()?.read(tx).await?,
+                    Kind::Map => from.cast::<TMap<u8, _>>()?.wait_for(tx, 0).await?,
+                    _ => from.cast::<TBag<_>>()?.take(tx).await?,
+                };
+                stock.count += 1;
+                match to.kind() {
+                    Kind::Var => to.cast::<TVar<Stock>>()?.write(tx, &stock)?,
+                    Kind::Map => drop(to.cast::<TMap<u8, Stock>>()?.insert(tx, 0, &stock).await?),
+                    Kind::Bag => to.cast::<TBag<Stock>>()?.put(tx, &stock)?,
+                    _ => to.cast::<TCounter>()?.add(tx, stock.count)?,
+                }
+                NIL
             }
             "wait_out" => {
                 nil(driver(|it| it.delays[values[0].as_u64().unwrap() as usize]).wait(self.tx())?)

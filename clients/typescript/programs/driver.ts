@@ -122,6 +122,13 @@ const functions: Table = {
   after_commit: ({ tx }, note) => tx.afterCommit(() => notes.push(note)),
   failing_action: ({ tx }) => tx.afterCommit(() => Promise.reject(Object.create(null))),
   increase: ({ tx }, variable, amount) => variable.modify(tx, (value: number) => value + amount),
+  older: async ({ tx }, from, to) => {
+    const old = await (from.read?.(tx) ?? from.waitFor?.(tx, 0) ?? from.take(tx));
+    const stock = { ...old, count: old.count + 1 };
+    if (to.insert) await to.insert(tx, 0, stock);
+    else if (to.add) to.add(tx, stock.count);
+    else (to.write ?? to.put).call(to, tx, stock);
+  },
   wait_out: ({ tx }, delay) => delay.wait(tx),
   read_vars: ({ tx }, ...cells) => tx.readMany(cells),
   read_counters: ({ tx }, ...cells) => tx.readMany(cells),

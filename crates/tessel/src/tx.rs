@@ -18,6 +18,7 @@ use tessel_wire::{HostId, Shape, Value, VarId};
 use crate::handle::holding;
 use crate::kinds::Directories;
 use crate::operation::InUse;
+use crate::unknown::{self, Unknown};
 use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
@@ -57,6 +58,7 @@ pub(crate) struct Notes {
     pub(crate) now: Option<Instant>,
     /// When the first of the delays that it found running ends.
     pub(crate) alarm: Option<Instant>,
+    pub(crate) unknown: Unknown,
 }
 
 type Action = Box<dyn FnOnce() + Send>;
@@ -199,6 +201,16 @@ impl Tx {
         self.operation("`Tx::read_many`", async move { E::read_all(self, ids?).await })
     }
 
+    /// Lets the rest of this attempt drop the stored fields that its types do not have.
+    ///
+    /// A newer program may have added fields to a record. An attempt can read it without them, but
+    /// if it then writes that record, here or elsewhere, the call fails with [`Error::Misuse`]. Call
+    /// this first to remove a field on purpose. To keep such fields, give the struct a field
+    /// `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>`.
+    pub fn drop_unknown_fields(&self) {
+        self.core.alone(|| self.notes.lock().unknown.may_drop = true);
+    }
+
     /// Why this attempt runs.
     pub fn reason(&self) -> Reason {
         self.reason
@@ -248,15 +260,43 @@ impl Tx {
     }
 
     pub(crate) fn encode(&self, value: &impl Serialize) -> Result<Value> {
-        value::encode(value, self.welcome.cluster)
+        self.encode_over(value, None)
+    }
+
+    /// Encodes a value that is to be stored, in place of one in `over` if that is given. It fails the
+    /// attempt if that would drop [unknown fields](unknown).
+    pub(crate) fn encode_over(&self, value: &impl Serialize, over: Option<VarId>) -> Result<Value> {
+        let value = value::encode(value, self.welcome.cluster)?;
+        if !unknown::may_have_fields(&value) {
+            return Ok(value);
+        }
+        // A probe may make handles, which locks the session. So the notes are not locked meanwhile.
+        let objection = self.core.alone(|| {
+            let mut unknown = std::mem::take(&mut self.notes.lock().unknown);
+            let objection = || unknown.objection(&value, over);
+            let objection = holding::decoding_for(self.core.worker(), objection);
+            self.notes.lock().unknown = unknown;
+            objection
+        });
+        match objection {
+            None => Ok(value),
+            Some(why) => {
+                self.core.fail(worker::Error::Refused(why.clone()));
+                Err(Error::Misuse(why))
+            }
+        }
     }
 
     /// Decodes a value that was found in `id`. This connection holds the handles in it.
     pub(crate) fn decode<T: DeserializeOwned>(&self, value: &Value, id: Id) -> Result<T> {
-        match value.refs() {
+        let decoded = match value.refs() {
             [] => value::decode(value, id),
             _ => holding::decoding_for(self.core.worker(), || value::decode(value, id)),
+        }?;
+        if unknown::may_skip::<T>(value) {
+            self.notes.lock().unknown.note::<T>(id.var, value);
         }
+        Ok(decoded)
     }
 
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {

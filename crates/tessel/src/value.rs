@@ -5,6 +5,9 @@
 //! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
 
 use std::any::type_name;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use rmp::Marker;
 use serde::Serialize;
@@ -18,6 +21,8 @@ use crate::{AnyHandle, Error, Id, Result, bloat};
 
 /// How many arrays and maps may enclose any part of a value.
 const DEPTH: usize = 128;
+/// A map with more entries than this is not taken for a record.
+const FIELDS: usize = 1024;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 enum Flaw {
@@ -86,6 +91,26 @@ fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
     Ok(walk.handles)
 }
 
+/// The keys of a map, each as it is encoded, sorted.
+pub(crate) type Keys = Arc<[Vec<u8>]>;
+
+/// Where a map is in a value's bytes.
+pub(crate) struct StoredMap {
+    pub(crate) start: usize,
+    /// Where each entry's key is, and where the entry ends. There is at least one.
+    pub(crate) entries: Vec<(Range<usize>, usize)>,
+}
+
+/// The maps in a value that could be records, by their sorted keys. Of several that have the same
+/// keys, it gives the first.
+pub(crate) fn maps_in(bytes: &[u8]) -> BTreeMap<Keys, StoredMap> {
+    let mut found = BTreeMap::new();
+    // The value has been encoded or decoded, so it has no flaw.
+    _ = Walk::over(bytes).maps(bytes, &mut found);
+    let owned = |keys: Vec<&[u8]>| keys.into_iter().map(Vec::from).collect();
+    found.into_iter().map(|(keys, map)| (owned(keys), map)).collect()
+}
+
 /// A pass over encoded bytes that skips everything but handles.
 struct Walk<'a> {
     rest: &'a [u8],
@@ -122,6 +147,37 @@ impl<'a> Walk<'a> {
                 Ok(())
             }
         }
+    }
+
+    fn maps(
+        &mut self,
+        all: &'a [u8],
+        found: &mut BTreeMap<Vec<&'a [u8]>, StoredMap>,
+    ) -> Result<(), Flaw> {
+        let at = |walk: &Self| all.len() - walk.rest.len();
+        let start = at(self);
+        let count = match self.header()? {
+            Body::Bytes(len) => return self.take(len).map(drop),
+            Body::Extension(len) => return self.take(1 + len).map(drop),
+            Body::Items(count) => count,
+        };
+        if !matches!(all[start], 0x81..=0x8f | 0xde | 0xdf) || count > 2 * FIELDS {
+            return (0..count).try_for_each(|_| self.maps(all, found));
+        }
+        let mut entries = Vec::with_capacity(count / 2);
+        for _ in 0..count / 2 {
+            let key = at(self);
+            self.maps(all, found)?;
+            let key = key..at(self);
+            self.maps(all, found)?;
+            entries.push((key, at(self)));
+        }
+        let mut keys = Vec::from_iter(entries.iter().map(|(key, _)| &all[key.clone()]));
+        if keys.iter().any(|key| matches!(key[0], 0xa0..=0xbf | 0xd9..=0xdb)) {
+            keys.sort_unstable();
+            found.entry(keys).or_insert(StoredMap { start, entries });
+        }
+        Ok(())
     }
 
     fn header(&mut self) -> Result<Body, Flaw> {

@@ -212,7 +212,9 @@ func (p place) functions() map[string]any {
 		"increase": func(v tessel.Var[any], amount int64) error {
 			return v.Modify(p.tx, func(value any) any { return value.(int64) + amount })
 		},
-		"name.register": p.tx.Register,
+		"drop_unknown_fields": func() { p.tx.DropUnknownFields() },
+		"older":               func(from, to any) error { return older(p.tx, untyped(from), untyped(to)) },
+		"name.register":       p.tx.Register,
 		"name.replace": func(name string, v tessel.Variable) (any, error) {
 			previous, _, err := p.tx.Replace(name, v)
 			return previous, err
@@ -220,6 +222,37 @@ func (p place) functions() map[string]any {
 		"name.unregister": p.tx.Unregister,
 		"name.names":      p.tx.Names,
 	}
+}
+
+// A stock is the record that older reads.
+type stock struct {
+	Count int64   `tessel:"count"`
+	Parts []stock `tessel:"parts"`
+}
+
+func older(tx *tessel.Tx, from, to tessel.Handle) (err error) {
+	var s stock
+	switch from.Kind() {
+	case "var":
+		s, err = tessel.Var[stock]{Handle: from}.Read(tx)
+	case "map":
+		s, err = tessel.Map[int, stock]{Handle: from}.WaitFor(tx, 0)
+	default:
+		s, err = tessel.Bag[stock]{Handle: from}.Take(tx)
+	}
+	if err != nil {
+		return err
+	}
+	switch s.Count++; to.Kind() {
+	case "var":
+		return tessel.Var[stock]{Handle: to}.Write(tx, s)
+	case "map":
+		_, _, err = tessel.Map[int, stock]{Handle: to}.Insert(tx, 0, s)
+		return err
+	case "bag":
+		return tessel.Bag[stock]{Handle: to}.Put(tx, s)
+	}
+	return tessel.Counter{Handle: to}.Add(tx, s.Count)
 }
 
 // makers are the functions that take a tx and no target.

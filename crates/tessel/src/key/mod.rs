@@ -71,7 +71,8 @@ pub(crate) struct Places {
 impl Places {
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
-        let marked: Dynamic = tx.decode(&tx.encode(&marking::Marked::<_, true>(key))?, id)?;
+        let marked = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
+        let marked: Dynamic = tx.decode(&marked, id)?;
         let cluster = tx.welcome.cluster;
         let place = |marked: &Dynamic, form| -> Result<Place> {
             let key = in_form(cluster, marked, form)?;

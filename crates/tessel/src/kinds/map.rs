@@ -216,7 +216,10 @@ impl<V: Serialize> Slot<V> {
     fn store(&self, tx: &Tx, value: Option<&V>) -> Attempt<()> {
         let others = self.others.iter().map(|(key, value)| (key, value));
         let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
-        let stored = if entries.is_empty() { Value::default() } else { tx.encode(&entries)? };
+        let stored = match entries.is_empty() {
+            true => Value::default(),
+            false => tx.encode_over(&entries, Some(self.cell.var))?,
+        };
         Ok(tx.core.write(self.cell, stored)?)
     }
 }

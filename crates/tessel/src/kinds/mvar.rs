@@ -57,7 +57,8 @@ impl<T: Serialize> TMVar<T> {
 
     /// Fills it, in place of whatever it holds.
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> Attempt<()> {
-        Ok(tx.core.write(tx.admit(self)?.key(), tx.encode(value.borrow())?)?)
+        let id = tx.admit(self)?;
+        Ok(tx.core.write(id.key(), tx.encode_over(value.borrow(), Some(id.var))?)?)
     }
 }
 

@@ -54,7 +54,8 @@ impl<T> TVar<T> {
     where
         T: Serialize,
     {
-        Ok(tx.core.write(tx.admit(self)?.key(), tx.encode(value.borrow())?)?)
+        let id = tx.admit(self)?;
+        Ok(tx.core.write(id.key(), tx.encode_over(value.borrow(), Some(id.var))?)?)
     }
 
     /// Reads it, and writes what `change` makes of that.

@@ -9,6 +9,7 @@ import java.util.function.Function;
 final class Attempt {
   final int number;
   final String reason;
+  final UnknownFields unknown = new UnknownFields();
 
   private final Connection connection;
   private final long call;
@@ -35,7 +36,10 @@ final class Attempt {
     request[1] = call;
     request[2] = scope;
     System.arraycopy(arguments, 0, request, 3, arguments.length);
-    return connection.ask(call, connection.newToken(), result, request);
+    unknown.written.clear();
+    T reply = connection.askNoting(unknown, call, connection.newToken(), result, request);
+    // This follows the request because an insert reads the value that it replaces.
+    return unknown.objection() instanceof String why ? ask(Object.class, "refuse", why) : reply;
   }
 
   /** Returns the next attempt, or null if this one's result stands. */

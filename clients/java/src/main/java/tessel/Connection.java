@@ -25,11 +25,16 @@ final class Connection {
 
   /** Makes a request and waits for its reply. An interrupt cancels {@code job}, and is kept. */
   <T> T ask(long job, long token, Type result, Object... request) {
+    return askNoting(new UnknownFields(), job, token, result, request);
+  }
+
+  /** As {@link #ask}, and notes the records that are written, and the fields that are skipped. */
+  <T> T askNoting(UnknownFields unknown, long job, long token, Type result, Object[] request) {
     CompletableFuture<byte[]> completion = new CompletableFuture<>();
     waiting.put(token, completion);
     try {
-      byte[] reply = Native.submit(client, token, Encoder.request(request));
-      return Decoder.reply(reply == null ? await(completion, job) : reply, result);
+      byte[] reply = Native.submit(client, token, Encoder.storing(unknown.written, request));
+      return Decoder.reply(reply == null ? await(completion, job) : reply, result, unknown);
     } finally {
       waiting.remove(token);
       // The request's handles keep their variables until the attempt holds them.

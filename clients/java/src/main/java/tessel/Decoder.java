@@ -42,15 +42,17 @@ final class Decoder {
   interface Unknown {}
 
   private final Unpacker unpacker;
+  private final Map<Class<?>, Object> skipped;
 
-  private Decoder(byte[] bytes) {
+  private Decoder(byte[] bytes, UnknownFields unknown) {
+    skipped = unknown.skipped;
     unpacker = new Unpacker(bytes);
   }
 
   /** Returns the value of a reply, or throws its error. */
   @SuppressWarnings("unchecked")
-  static <T> T reply(byte[] reply, Type type) {
-    Decoder decoder = new Decoder(reply);
+  static <T> T reply(byte[] reply, Type type, UnknownFields unknown) {
+    Decoder decoder = new Decoder(reply, unknown);
     decoder.unpacker.next(); // The start of the array of two.
     if (decoder.unpacker.next() instanceof String kind) {
       throw TesselException.of(kind, (String) decoder.unpacker.next());
@@ -177,6 +179,7 @@ final class Decoder {
       if (index < 0 && shape.names().contains(Field.UNKNOWN)) {
         unknown.put(name, value(Object.class));
       } else if (index < 0) {
+        skipped.put(raw(type), name);
         unpacker.skip();
       } else {
         found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));

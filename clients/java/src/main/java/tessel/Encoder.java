@@ -31,14 +31,24 @@ final class Encoder {
   private final Packer packer = new Packer();
   private boolean isInKey;
 
-  private Encoder() {}
+  /** Gets the class of each record that is not part of a key. It may be null. */
+  private final Set<Class<?>> records;
 
-  static byte[] request(Object... items) {
-    return encode(Arrays.asList(items), 0);
+  private Encoder(Set<Class<?>> records) {
+    this.records = records;
   }
 
-  private static byte[] encode(Object value, int depth) {
-    Encoder encoder = new Encoder();
+  /** As {@link #request}, and adds to {@code records} the classes of those that it stores. */
+  static byte[] storing(Set<Class<?>> records, Object[] items) {
+    return encode(Arrays.asList(items), 0, records);
+  }
+
+  static byte[] request(Object... items) {
+    return encode(Arrays.asList(items), 0, null);
+  }
+
+  private static byte[] encode(Object value, int depth, Set<Class<?>> records) {
+    Encoder encoder = new Encoder(records);
     encoder.value(value, depth);
     return encoder.packer.toBytes();
   }
@@ -123,6 +133,9 @@ final class Encoder {
   }
 
   private void fields(Record fields, int depth) {
+    if (records != null && !isInKey) {
+      records.add(fields.getClass());
+    }
     RecordShape shape = RecordShape.of(fields.getClass());
     Map<Object, Object> stored = new LinkedHashMap<>();
     for (int i = 0; i < shape.names().size(); i++) {
@@ -142,7 +155,7 @@ final class Encoder {
   private static <T> List<T> sorted(Set<T> items, Function<T, Object> key, int depth) {
     record Keyed<T>(byte[] key, T item) {}
     return items.stream()
-        .map(item -> new Keyed<>(encode(key.apply(item), depth), item))
+        .map(item -> new Keyed<>(encode(key.apply(item), depth, null), item))
         .sorted((a, b) -> Arrays.compareUnsigned(a.key, b.key))
         .map(Keyed::item)
         .toList();

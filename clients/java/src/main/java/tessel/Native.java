@@ -70,7 +70,7 @@ final class Native {
   /** Makes a request that needs no connection. */
   static <T> T askProcess(Type result, Object... request) {
     try {
-      return Decoder.reply(submit(0, 0, Encoder.request(request)), result);
+      return Decoder.reply(submit(0, 0, Encoder.request(request)), result, new UnknownFields());
     } finally {
       Reference.reachabilityFence(request); // An array lasts until its element is held.
     }

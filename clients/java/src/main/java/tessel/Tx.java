@@ -103,6 +103,19 @@ public final class Tx {
     attempt.afterCommit(action);
   }
 
+  /**
+   * Lets the rest of this attempt drop the stored fields that its records do not have.
+   *
+   * <p>A newer program may have added fields to a record. An attempt can read it without them, but
+   * if it then writes a record of that class, here or elsewhere, the call fails with {@code
+   * MISUSE}. Call this first to remove a field on purpose. To keep such fields, see {@link
+   * Field#UNKNOWN}.
+   */
+  public void dropUnknownFields() {
+    ask(Object.class, "admit");
+    attempt.unknown.mayDrop = true;
+  }
+
   /** Reads variables in one round, whichever hosts they are on. All must hold the same type. */
   public <T> List<T> readVars(List<TVar<T>> vars) {
     Type content = vars.isEmpty() ? Object.class : vars.getFirst().content(0);
@@ -255,6 +268,10 @@ public final class Tx {
   /** The names that start with {@code prefix}. This conflicts with every change to any name. */
   public Map<String, Handle> names(String prefix) {
     return ask(Map.class, "name.names", prefix);
+  }
+
+  UnknownFields unknownFields() {
+    return attempt.unknown;
   }
 
   <T> T ask(Type result, String verb, Object... arguments) {

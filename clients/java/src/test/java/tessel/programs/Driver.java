@@ -41,6 +41,7 @@ import tessel.InDoubtException;
 import tessel.TArray;
 import tessel.TBag;
 import tessel.TBoundedBag;
+import tessel.TCounter;
 import tessel.TMap;
 import tessel.TQueue;
 import tessel.TSpreadArray;
@@ -223,10 +224,31 @@ public final class Driver {
                 throw new NoClassDefFoundError();
               });
       case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
+      case "drop_unknown_fields" -> tx.dropUnknownFields();
+      case "older" -> older(tx, (Handle) first, (Handle) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
     return null;
+  }
+
+  /** The record that {@code older} reads. */
+  public record Stock(long count, List<Stock> parts) {}
+
+  static void older(Tx tx, Handle from, Handle to) {
+    Stock old =
+        switch (from) {
+          case TVar<?> _ -> from.as(new TypeOf<TVar<Stock>>() {}).read(tx);
+          case TMap<?, ?> _ -> from.as(new TypeOf<TMap<Long, Stock>>() {}).waitFor(tx, 0L);
+          default -> from.as(new TypeOf<TBag<Stock>>() {}).take(tx);
+        };
+    Stock stock = new Stock(old.count() + 1, old.parts());
+    switch (to) {
+      case TVar<?> _ -> to.as(new TypeOf<TVar<Stock>>() {}).write(tx, stock);
+      case TMap<?, ?> _ -> to.as(new TypeOf<TMap<Long, Stock>>() {}).insert(tx, 0L, stock);
+      case TBag<?> _ -> to.as(new TypeOf<TBag<Stock>>() {}).put(tx, stock);
+      default -> ((TCounter) to).add(tx, stock.count());
+    }
   }
 
   /** Calls the method that has the name of the verb. */

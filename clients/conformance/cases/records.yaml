@@ -1,0 +1,38 @@
+# A newer program has stored a field, `note`, that the type of `older` does not have.
+
+- case: an older type reads a newer record, and rewrites one that it knows all of
+  steps:
+    - tx: [do, [let, v, [new.var, { count: 1, parts: [list], note: new }]], [let, c, [new.counter, 0]]]
+    - { tx: [do, [older, $v, $c], [counter.get, $c]], gives: 2 }
+    - tx: [var.write, $v, { count: 1, parts: [list] }]
+    - { tx: [do, [older, $v, $v], [var.read, $v]], gives: { count: 2, parts: [] } }
+
+- case: a write that would drop unknown fields is refused
+  except: { python: it keeps them, typescript: it keeps them }
+  steps:
+    - tx: &stocks
+        - do
+        - [let, new, { count: 1, parts: [list], note: new }]
+        - [let, v, [new.var, $new]]
+        - [let, outer, [new.var, { count: 1, parts: [list, { count: 0, parts: [list] }, $new] }]]
+        - [map.insert, [let, m, [new.map]], 0, $new]
+        - [bag.put, [let, b, [new.bag]], $new]
+    - { tx: [older, $v, $v], fails: Misuse }
+    - { tx: [try, [older, $v, $v]], fails: Misuse }
+    - { tx: [older, $outer, $outer], fails: Misuse }
+    - { tx: [older, $m, $m], fails: Misuse }
+    - { tx: [older, $b, [new.bag]], fails: Misuse }
+    - { tx: [older, $b, [new.var, 0]], fails: Misuse }
+    - tx: [list, [var.read, $v], [map.wait_for, $m, 0], [bag.take, $b]]
+      gives: [&new { count: 1, parts: [], note: new }, *new, *new]
+    - tx: [do, [drop_unknown_fields], [older, $v, $v]]
+    - { tx: [var.read, $v], gives: { count: 2, parts: [] } }
+    - { tx: [older, $m, $m], fails: Misuse }
+
+- case: unknown fields are written back with their record
+  except: { rust: it refuses, go: it refuses, java: it refuses }
+  steps:
+    - tx: *stocks
+    - tx: [do, [older, $v, $v], [older, $outer, $outer], [older, $m, $m], [older, $b, [let, other, [new.bag]]]]
+    - tx: [list, [var.read, $v], [map.wait_for, $m, 0], [bag.take, $other], [var.read, $outer]]
+      gives: [&kept { count: 2, parts: [], note: new }, *kept, *kept, { count: 2, parts: [{ count: 0, parts: [] }, *new] }]
