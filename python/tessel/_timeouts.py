@@ -1,39 +1,167 @@
-"""Keeping asyncio's timeouts from hiding a doubt.
+"""Keeping asyncio from hiding a doubt.
 
-They cancel a task, and turn its `CancelledError` into a `TimeoutError`, after which a program would
-make its call again. A call cannot ask who cancelled it, so this wraps the two places where asyncio
-does that. They behave as before unless the cancellation is an `InDoubt`.
+A call that is cancelled during its commit raises `Cancelled`, which must be a `CancelledError`. But
+asyncio's timeouts turn that into a `TimeoutError`, a `TaskGroup` discards it, and `gather` passes
+on the error of only one task. The program would then make its call again. A call cannot ask who
+cancelled it, so this wraps those places. They raise what they did before, unless there is a doubt.
 """
 
 from __future__ import annotations
 
 import asyncio
+import gc
 import sys
+from collections.abc import Iterable, Iterator
+from types import CoroutineType, FrameType, GeneratorType
 from typing import Any
 
-from ._errors import InDoubt
+from ._errors import InDoubt, Interruption
+
+#: For how many turns of the loop a cancelled `gather` lets the cancellation spread. It needs one or
+#: two to pass through each nested `TaskGroup` or `wait_for`.
+_TURNS = 32
+
+
+class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
+    """The task was cancelled while a commit was on the way. A handler for either catches it."""
+
+    __module__ = "tessel.aio"
+
+
+class _Tasks(list[Any]):
+    """The tasks that a wrapper is waiting for. A search for doubts finds them in its frame."""
 
 
 def show_doubts() -> None:
+    tasks: Any = asyncio.tasks
+    gathering = tasks._GatheringFuture
+    gathering.__await__ = gathering.__iter__ = _wrap_gathering(gathering.__await__)
     if timeout := getattr(asyncio, "Timeout", None):
-        timeout.__aexit__ = _wrap_exit(timeout.__aexit__)
+        timeout.__aexit__ = _wrap_timeout(timeout.__aexit__)
+    if group := getattr(asyncio, "TaskGroup", None):
+        group._abort = _wrap_abort(group._abort)
+        group.__aexit__ = _wrap_group(group.__aexit__)
     if sys.version_info < (3, 12):  # From then on, `wait_for` uses a `Timeout`.
-        tasks: Any = asyncio.tasks
         tasks._cancel_and_wait = _wrap_cancel(tasks._cancel_and_wait)
 
 
-def _doubt_in(error: BaseException | None) -> InDoubt | None:
-    """In Python 3.10 a task's own `CancelledError` is only the context of the one it gives."""
-    while isinstance(error, asyncio.CancelledError):
-        if isinstance(error, InDoubt):
-            return error
-        error = error.__context__
-    return None
+def _doubts(it: Any, seen: set[int]) -> Iterator[InDoubt]:
+    """The doubts in an error, or those that a task has ended with or is still unwinding from.
+
+    A cancelled task gives its own error only once, so this looks at the task without asking it.
+    """
+    if id(it) in seen:
+        return
+    seen.add(id(it))
+    inner: Iterable[Any] = ()
+    if isinstance(it, InDoubt):
+        yield it
+    elif isinstance(it, asyncio.CancelledError):
+        # In Python 3.10, a task's own error is only the context of the one that it gives.
+        inner = [it.__context__] if isinstance(it.__context__, asyncio.CancelledError) else ()
+    elif isinstance(it, BaseException):
+        inner = it.exceptions if _is_group(it) else ()  # type: ignore[attr-defined]
+    elif isinstance(it, _Tasks):
+        inner = it
+    elif isinstance(it, (CoroutineType, GeneratorType, FrameType)):
+        kinds = (Cancelled, _Tasks, CoroutineType, GeneratorType, FrameType)
+        inner = [part for part in gc.get_referents(it) if isinstance(part, kinds)]
+    elif asyncio.isfuture(it):
+        inner = [*getattr(it, "_children", ()), *_state_of(it)]
+    for part in inner:
+        yield from _doubts(part, seen)
 
 
-def _wrap_exit(original: Any) -> Any:
+def _state_of(task: Any) -> list[Any]:
+    if task.cancelled():
+        return [it for it in gc.get_referents(task) if isinstance(it, BaseException)]
+    names = ["_exception"] if task.done() else ["_coro", "_fut_waiter"]
+    return [getattr(task, name, None) for name in names]
+
+
+def _is_group(error: BaseException) -> bool:
+    return sys.version_info >= (3, 11) and isinstance(error, BaseExceptionGroup)  # noqa: F821
+
+
+def _ids_in(*places: Any) -> list[str]:
+    doubts = _doubts(_Tasks(places), set())
+    return list(dict.fromkeys(id for doubt in doubts for id in doubt.id.split()))
+
+
+def _raise_doubts(error: BaseException, *places: Any) -> None:
+    """Raises one doubt with every id in `places`, unless `error` shows them all already.
+
+    It still stops the task if `error` would have.
+    """
+    ids = _ids_in(error, *places)
+    if ids and not (isinstance(error, InDoubt) and error.id.split() == ids):
+        kind = Cancelled if isinstance(error, asyncio.CancelledError) else InDoubt
+        raise kind(" ".join(ids)) from error
+
+
+async def _spread(gathering: Any) -> None:
+    """A cancelled `gather` ends with its first task, when the others may not have heard yet."""
+    children = _Tasks(getattr(gathering, "_children", ()))
+    for _ in range(_TURNS):
+        if all(child.done() for child in children):
+            return
+        await asyncio.sleep(0)
+
+
+def _wrap_gathering(original: Any) -> Any:
+    def wait(gathering: Any) -> Any:
+        try:
+            results = yield from original(gathering)
+        except (Exception, asyncio.CancelledError) as error:
+            if gathering._cancel_requested or isinstance(error, asyncio.CancelledError):
+                try:
+                    yield from _spread(gathering).__await__()
+                except asyncio.CancelledError as again:
+                    _raise_doubts(again, error, gathering)
+                    raise
+                _raise_doubts(error, gathering)
+            raise
+        # With `return_exceptions`, a task that was cancelled by itself gives a new, plain error.
+        for index, child in enumerate(gathering._children):
+            if child.cancelled() and (ids := _ids_in(child)):
+                results[index] = Cancelled(" ".join(ids))
+        return results
+
+    return wait
+
+
+def _wrap_abort(original: Any) -> Any:
+    def abort(group: Any) -> None:
+        vars(group).setdefault("_tessel_aborted", _Tasks()).extend(group._tasks)
+        original(group)
+
+    return abort
+
+
+def _wrap_group(original: Any) -> Any:
+    async def exit(group: Any, *error: Any) -> Any:
+        aborted = vars(group).setdefault("_tessel_aborted", _Tasks())
+        try:
+            return await original(group, *error)
+        except asyncio.CancelledError as stop:
+            _raise_doubts(stop, error[1], aborted)
+            raise
+        except Exception as failures:
+            shown = _ids_in(failures)
+            if hidden := [InDoubt(id) for id in _ids_in(error[1], aborted) if id not in shown]:
+                errors: Any = failures
+                raise errors.derive([*errors.exceptions, *hidden]) from None
+            raise
+        finally:
+            aborted.clear()
+            del error  # Its traceback holds this frame.
+
+    return exit
+
+
+def _wrap_timeout(original: Any) -> Any:
     async def exit(timeout: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
-        if not (isinstance(error, InDoubt) and isinstance(error, asyncio.CancelledError)):
+        if not isinstance(error, Cancelled):
             return await original(timeout, kind, error, traceback)
         try:
             return await original(timeout, asyncio.CancelledError, error, traceback)
@@ -45,15 +173,17 @@ def _wrap_exit(original: Any) -> Any:
 
 def _wrap_cancel(original: Any) -> Any:
     async def cancel_and_wait(task: Any, *args: Any, **options: Any) -> None:
-        is_timeout = not isinstance(sys.exc_info()[1], asyncio.CancelledError)
-        await original(task, *args, **options)
+        kind = Cancelled if isinstance(sys.exc_info()[1], asyncio.CancelledError) else InDoubt
+        watched = _Tasks([task])
         try:
-            if task.cancelled():
-                task.result()
-        except asyncio.CancelledError as error:
-            if doubt := _doubt_in(error):
-                raise (InDoubt if is_timeout else type(doubt))(doubt.id) from doubt
-            if is_timeout:  # A task gives its own error only once, and `wait_for` would show it.
-                raise asyncio.TimeoutError from error
+            await original(task, *args, **options)
+            await _spread(task)
+        except asyncio.CancelledError as again:
+            _raise_doubts(again, watched)
+            raise
+        is_hidden = kind is Cancelled or task.cancelled() or hasattr(task, "_children")
+        if is_hidden and (ids := _ids_in(watched)):
+            _ = task.cancelled() or task.exception()  # Otherwise it is logged as never retrieved.
+            raise kind(" ".join(ids))
 
     return cancel_and_wait

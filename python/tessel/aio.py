@@ -30,13 +30,12 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
-from ._errors import InDoubt, Interruption
 from ._forgotten import arguments, on_dropped_coroutine, other_tasks, reachable, recent_coroutines
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
 from ._scope import Scope, Scopes
-from ._timeouts import show_doubts
+from ._timeouts import Cancelled, show_doubts
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -46,10 +45,6 @@ K = TypeVar("K")
 D = TypeVar("D")
 Later = Coroutine[Any, Any, T]
 Branch = Callable[["Tx"], Awaitable[T] | T]
-
-
-class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
-    """The task was cancelled while a commit was on the way. A handler for either catches it."""
 
 
 async def connect(address: Addresses | None = None) -> Tessel:

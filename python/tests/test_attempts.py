@@ -238,9 +238,8 @@ async def test_an_asyncio_timeout_does_not_hide_a_doubt(t, limit, cluster):
     assert waiter.cancelled()
 
 
-@pytest.mark.xfail(strict=True, raises=asyncio.TimeoutError)
 @asynchronous
-async def test_known_issue_a_cancelled_gather_does_not_hide_a_doubt(t, cluster):
+async def test_a_cancelled_gather_does_not_hide_a_doubt(t, cluster):
     call = await hanging_after_commit(t)
     with pytest.raises(tessel.InDoubt):
         await asyncio.wait_for(asyncio.gather(asyncio.Future(), call), 0.01)

@@ -1,0 +1,140 @@
+"""A doubt is passed on by a `gather` or a `TaskGroup` that has cancelled its call."""
+
+import asyncio
+
+import pytest
+from conftest import PATIENCE
+from test_aio import asynchronous
+from test_attempts import LIMITS, hanging_after_commit
+
+import tessel
+
+HAS_GROUPS = hasattr(asyncio, "TaskGroup")
+
+
+async def await_(work):
+    await work
+
+
+async def gathered(work):
+    await asyncio.gather(asyncio.Future(), work)
+
+
+async def gathered_with_exceptions(work):
+    await asyncio.gather(asyncio.Future(), work, return_exceptions=True)
+
+
+async def gathered_with_a_failure(work):
+    async def fail():
+        try:
+            await asyncio.Future()
+        finally:
+            raise KeyError
+
+    await asyncio.gather(fail(), await_(work))
+
+
+async def limited(work):
+    await asyncio.wait_for(work, PATIENCE)
+
+
+async def grouped(work):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(await_(work))
+        group.create_task(asyncio.sleep(PATIENCE))
+
+
+async def in_a_groups_body(work):
+    async with asyncio.TaskGroup():
+        await work
+
+
+async def turns():
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+
+WAYS = [gathered, gathered_with_exceptions, limited, *[grouped, in_a_groups_body] * HAS_GROUPS]
+
+
+async def started(work):
+    task = asyncio.ensure_future(work)
+    await turns()
+    return task
+
+
+@pytest.mark.parametrize("outer", [*WAYS, gathered_with_a_failure])
+@pytest.mark.parametrize("inner", WAYS)
+@asynchronous
+async def test_a_doubt_passes_through_any_nesting(t, outer, inner, cluster):
+    for limit in LIMITS:
+        with pytest.raises(tessel.InDoubt) as raised:
+            await limit(await started(outer(inner(await hanging_after_commit(t)))), 0.001)
+        assert type(raised.value) is tessel.InDoubt and await t.resolve(raised.value.id)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@asynchronous
+async def test_a_cancellation_stays_one_and_shows_only_a_real_doubt(t, way, cluster):
+    empty = await t.counter(0)
+    for work, is_doubt in (await hanging_after_commit(t), True), (t.atomically(empty.take), False):
+        task = await started(way(work))
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await gathered(task)
+        assert task.cancelled() and isinstance(raised.value, tessel.InDoubt) == is_doubt
+
+
+@pytest.mark.parametrize("inner", WAYS)
+@asynchronous
+async def test_a_gather_shows_a_doubt_without_waiting_for_a_task_to_clean_up(t, inner, cluster):
+    may_end = asyncio.Event()
+
+    async def clean_up_after(work):
+        try:
+            await work
+        finally:
+            await may_end.wait()
+
+    slow = await started(clean_up_after(await hanging_after_commit(t)))
+    middle = await started(inner(slow))
+    with pytest.raises(tessel.InDoubt):
+        await asyncio.wait_for(await started(gathered(middle)), 0.001)
+    may_end.set()
+    await asyncio.wait([slow, middle])
+
+
+@asynchronous
+async def test_the_doubts_of_several_calls_are_all_shown(t, cluster, monkeypatch):
+    ids = iter(["first", "second"])
+
+    def give_up(call, stop):
+        if not isinstance(stop, tessel.InDoubt):
+            raise tessel.aio.Cancelled(next(ids))
+
+    monkeypatch.setattr(tessel.aio, "give_up", give_up)
+    calls = [await hanging_after_commit(t) for _ in range(2)]
+    with pytest.raises(tessel.InDoubt) as raised:
+        await asyncio.wait_for(asyncio.gather(*calls), 0.001)
+    assert sorted(raised.value.id.split()) == ["first", "second"]
+    with pytest.raises(tessel.Misuse):
+        await t.resolve(raised.value.id)
+
+
+@pytest.mark.skipif(not HAS_GROUPS, reason="`TaskGroup` came with Python 3.11")
+@asynchronous
+async def test_a_group_that_fails_shows_the_doubt_of_a_call_that_it_cancelled(t, cluster):
+    with pytest.raises(Exception) as raised:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(await_(await hanging_after_commit(t)))
+            await turns()
+            raise KeyError
+    assert list(map(type, raised.value.exceptions)) == [KeyError, tessel.InDoubt]
+
+
+@asynchronous
+async def test_a_gather_returns_the_doubt_of_a_call_that_was_cancelled_by_itself(t, cluster):
+    call = await hanging_after_commit(t)
+    call.cancel()
+    [result] = await asyncio.gather(call, return_exceptions=True)
+    assert isinstance(result, tessel.aio.Cancelled)
