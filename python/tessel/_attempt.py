@@ -41,7 +41,7 @@ class Attempt(Variables):
     composes with any other. It is for the thread that runs the body, and no other.
     """
 
-    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown", "_thread")
+    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown", "_thread", "_threads")
 
     #: What an operation returns that has nothing to return and no need to wait.
     _DONE: Any = None
@@ -51,6 +51,8 @@ class Attempt(Variables):
         self._actions: list[Callable[[], object]] = []
         self._ended = False
         self._thread = threading.get_ident()
+        #: For each thread that was given this `tx`, a function that says if its work has ended.
+        self._threads: list[Callable[[], bool]] = []
         #: The variables whose record was read with unknown fields, and the class it was read as.
         self._read_with_unknown: dict[Handle, type] = {}
 

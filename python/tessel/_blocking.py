@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+import time
 from collections.abc import Callable, Coroutine, Iterable
 
 from . import _native
@@ -11,6 +12,7 @@ from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
+from ._lending import pauses, watch_pools
 from ._running import running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -243,15 +245,20 @@ def _run_actions(tx: Tx) -> None:
 
 
 def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
+    watch_pools()
     token = running.set(tx)
     try:
         result = body(tx, *args, **kwargs)
         if isinstance(result, Coroutine):
             result.close()
             raise Misuse("an async body needs a connection from `tessel.aio`")
+        if tx._threads:
+            for seconds in pauses(tx):
+                time.sleep(seconds)
         return result, None
     except Exception as error:
         return None, error
     finally:
         tx._ended = True
+        tx._threads.clear()
         running.reset(token)

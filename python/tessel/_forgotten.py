@@ -7,16 +7,18 @@ from __future__ import annotations
 
 import asyncio
 import gc
+import inspect
 import warnings
+import weakref
 from collections.abc import Callable, Iterator
 from contextvars import Context
 from itertools import chain, compress, repeat
 from operator import is_
-from types import CoroutineType, FunctionType, ModuleType
+from types import CoroutineType, ModuleType
 from typing import Any
 
-#: How many objects a search looks at, so that its cost does not grow with the program's data.
-_SEARCH_LIMIT = 2000
+from ._lending import SEARCH_LIMIT, parts_of
+
 #: These lead to the whole program.
 _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
 
@@ -26,17 +28,52 @@ def reachable(*roots: object) -> Iterator[Any]:
     found, seen = list(roots), set(map(id, roots))
     for it in found:
         yield it
-        if len(found) >= _SEARCH_LIMIT or issubclass(type(it), _SHARED):
+        if len(found) >= SEARCH_LIMIT or issubclass(type(it), _SHARED):
             continue
-        is_function = type(it) is FunctionType
-        for other in _captured(it) if is_function else gc.get_referents(it)[:_SEARCH_LIMIT]:
+        for other in parts_of(it):
             if gc.is_tracked(other) and id(other) not in seen:
                 seen.add(id(other))
                 found.append(other)
 
 
-def _captured(function: Any) -> list[object]:
-    return [function.__closure__, function.__defaults__, function.__kwdefaults__]
+def is_unstarted(it: object) -> bool:
+    return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
+
+
+class Watch:
+    """Finds the unstarted coroutines that were made since it began, and some older ones.
+
+    To search the whole heap would take too long. The garbage collector's young generations are
+    small, and what leaves them while a watch is open is noted first.
+    """
+
+    __slots__ = ("_since",)
+
+    #: The last of a chain of `[coroutines, next]` pairs. A watch keeps those from its start on.
+    _latest: list[Any] = [(), None]
+    _open: set[Watch] = set()
+
+    def __init__(self) -> None:
+        self._since = Watch._latest
+        self._open.add(self)
+
+    def close(self) -> None:
+        self._open.remove(self)
+
+    def coroutines(self) -> list[Any]:
+        found, link = recent_coroutines(), self._since
+        while link := link[1]:
+            found += (weak() for weak in link[0])
+        return list(filter(is_unstarted, dict.fromkeys(found)))
+
+    @classmethod
+    def before_ageing(cls, phase: str, info: dict[str, int]) -> None:
+        if cls._open and phase == "start" and info["generation"]:
+            if aged := list(map(weakref.ref, filter(is_unstarted, recent_coroutines()))):
+                cls._latest[1] = cls._latest = [aged, None]
+
+
+gc.callbacks.append(Watch.before_ageing)
 
 
 def recent_coroutines() -> list[Any]:
@@ -55,12 +92,11 @@ def _coroutines_in(generation: int) -> list[Any]:
     return list(filter(None, chain(fill, search, map(list.clear, [objects]))))
 
 
-def arguments(coroutine: Any) -> Iterator[Any]:
-    """What an unstarted coroutine was called with, including its `*args` and `**kwargs`."""
-    frame = coroutine.cr_frame  # Another thread may have run it to its end.
-    for it in list(frame.f_locals.values()) if frame else ():
-        more = it if type(it) is tuple else list(it.values()) if type(it) is dict else ()
-        yield from (it, *more[:_SEARCH_LIMIT])
+def pending_callbacks() -> Iterator[tuple[Any, Context]]:
+    """The handle and the context of each callback that the loop has yet to run."""
+    loop = asyncio.get_running_loop()
+    for handle in [*getattr(loop, "_ready", ()), *getattr(loop, "_scheduled", ())]:
+        yield handle, handle._context
 
 
 def other_tasks() -> Iterator[tuple[Any, Context]]:

@@ -11,8 +11,8 @@ from __future__ import annotations
 import asyncio
 import gc
 import sys
-from collections.abc import Iterable, Iterator
-from types import CoroutineType, FrameType, GeneratorType
+from collections.abc import Generator, Iterable, Iterator
+from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
 from ._errors import InDoubt, Interruption
@@ -64,7 +64,7 @@ def _doubts(it: Any, seen: set[int]) -> Iterator[InDoubt]:
     elif isinstance(it, _Tasks):
         inner = it
     elif isinstance(it, (CoroutineType, GeneratorType, FrameType)):
-        kinds = (Cancelled, _Tasks, CoroutineType, GeneratorType, FrameType)
+        kinds = (asyncio.CancelledError, _Tasks, CoroutineType, GeneratorType, FrameType)
         inner = [part for part in gc.get_referents(it) if isinstance(part, kinds)]
     elif asyncio.isfuture(it):
         inner = [*getattr(it, "_children", ()), *_state_of(it)]
@@ -99,13 +99,14 @@ def _raise_doubts(error: BaseException, *places: Any) -> None:
         raise kind(" ".join(ids)) from error
 
 
-async def _spread(gathering: Any) -> None:
+@coroutine
+def _spread(gathering: Any) -> Generator[None, None, None]:
     """A cancelled `gather` ends with its first task, when the others may not have heard yet."""
     children = _Tasks(getattr(gathering, "_children", ()))
     for _ in range(_TURNS):
         if all(child.done() for child in children):
             return
-        await asyncio.sleep(0)
+        yield
 
 
 def _wrap_gathering(original: Any) -> Any:
@@ -115,7 +116,7 @@ def _wrap_gathering(original: Any) -> Any:
         except (Exception, asyncio.CancelledError) as error:
             if gathering._cancel_requested or isinstance(error, asyncio.CancelledError):
                 try:
-                    yield from _spread(gathering).__await__()
+                    yield from _spread(gathering)
                 except asyncio.CancelledError as again:
                     _raise_doubts(again, error, gathering)
                     raise
@@ -130,6 +131,11 @@ def _wrap_gathering(original: Any) -> Any:
     return wait
 
 
+def _plain(kind: Any) -> Any:
+    """Before Python 3.13, asyncio does not take a subclass of `CancelledError` for one."""
+    return asyncio.CancelledError if kind is Cancelled else kind
+
+
 def _wrap_abort(original: Any) -> Any:
     def abort(group: Any) -> None:
         vars(group).setdefault("_tessel_aborted", _Tasks()).extend(group._tasks)
@@ -139,34 +145,34 @@ def _wrap_abort(original: Any) -> Any:
 
 
 def _wrap_group(original: Any) -> Any:
-    async def exit(group: Any, *error: Any) -> Any:
+    async def exit(group: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
         aborted = vars(group).setdefault("_tessel_aborted", _Tasks())
         try:
-            return await original(group, *error)
+            return await original(group, _plain(kind), error, traceback)
         except asyncio.CancelledError as stop:
-            _raise_doubts(stop, error[1], aborted)
+            _raise_doubts(stop, error, aborted)
             raise
         except Exception as failures:
             shown = _ids_in(failures)
-            if hidden := [InDoubt(id) for id in _ids_in(error[1], aborted) if id not in shown]:
+            if hidden := [InDoubt(id) for id in _ids_in(error, aborted) if id not in shown]:
                 errors: Any = failures
                 raise errors.derive([*errors.exceptions, *hidden]) from None
             raise
         finally:
             aborted.clear()
-            del error  # Its traceback holds this frame.
+            del error, traceback  # They hold this frame.
 
     return exit
 
 
 def _wrap_timeout(original: Any) -> Any:
     async def exit(timeout: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
-        if not isinstance(error, Cancelled):
-            return await original(timeout, kind, error, traceback)
         try:
-            return await original(timeout, asyncio.CancelledError, error, traceback)
+            return await original(timeout, _plain(kind), error, traceback)
         except TimeoutError:
-            raise InDoubt(error.id) from error
+            if ids := _ids_in(error):
+                raise InDoubt(" ".join(ids)) from error
+            raise
 
     return exit
 

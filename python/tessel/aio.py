@@ -21,7 +21,6 @@ import asyncio
 import inspect
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from types import CoroutineType
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import tessel
@@ -30,9 +29,17 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
-from ._forgotten import arguments, on_dropped_coroutine, other_tasks, reachable, recent_coroutines
+from ._forgotten import (
+    Watch,
+    is_unstarted,
+    on_dropped_coroutine,
+    other_tasks,
+    pending_callbacks,
+    reachable,
+)
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
+from ._lending import holder_of, pauses, watch_pools
 from ._running import running
 from ._scope import Scope, Scopes
 from ._timeouts import Cancelled, show_doubts
@@ -306,7 +313,7 @@ async def _run_actions(tx: Tx) -> None:
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
-    token = running.set(tx)
+    token, watch = running.set(tx), Watch()
     try:
         # The body gets its own `Tx`, which nothing else refers to. A task can still be using the
         # attempt only if that object outlives the body, so most attempts need not search the loop's
@@ -316,34 +323,37 @@ async def _run(
         result = await _settle(body(lent, *args, **kwargs))
         del lent
         if leaked() is not None:
-            _count_kept(tx, result, body, args, kwargs)
+            for seconds in pauses(tx, lambda: _has_timer(tx)):
+                await asyncio.sleep(seconds)
+            _count_kept(tx, watch, result, body, args, kwargs)
         tx._scopes.require_finished()
         return result, None
     except Exception as error:
         return None, error
     finally:
         tx._ended = True
+        tx._threads.clear()
+        watch.close()
         running.reset(token)
 
 
-def _count_kept(tx: Tx, *roots: object) -> None:
+def _has_timer(tx: Tx) -> bool:
+    """Whether the body has left a callback with the loop, and given it `tx`."""
+    own = [handle for handle, context in pending_callbacks() if context.get(running) is tx]
+    return holder_of(tx, own, True) is not None
+
+
+def _count_kept(tx: Tx, watch: Watch, *roots: object) -> None:
     """Counts each task and unstarted coroutine that still has `tx` as an unfinished operation."""
-    kept = [it for it in reachable(*roots) if _is_unstarted(it) and _has(it, tx)]
-    # There is no telling which branch a recent coroutine is from. It may also be another body's,
-    # and share an object with this one, so only its own arguments count.
+    kept = [it for it in reachable(*roots) if is_unstarted(it) and _has(it, tx)]
+    # There is no telling which branch a recent coroutine is from. It may also be another body's.
     if not tx._scopes.has_abandoned:
-        for it in filter(_is_unstarted, recent_coroutines()):
-            if any(_is_twin(argument, tx) for argument in arguments(it)):
-                kept.append(it)
+        kept.append(holder_of(tx, filter(_is_helper, watch.coroutines()), False))
     for coroutine in filter(_is_helper, kept):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
     for coroutine, context in other_tasks():
         if context.get(running) is tx and _is_helper(coroutine) and _has(coroutine, tx):
             tx._scopes.start(f"`{coroutine.__qualname__}`", context)
-
-
-def _is_unstarted(it: object) -> bool:
-    return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
 
 
 def _is_helper(coroutine: Any) -> bool:
@@ -371,6 +381,7 @@ def _count_dropped(coroutine: Any, is_collected: bool) -> None:
 
 on_dropped_coroutine(_count_dropped)
 show_doubts()
+watch_pools()
 
 
 def __getattr__(name: str) -> Any:

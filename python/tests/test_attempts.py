@@ -102,9 +102,8 @@ def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
         building.result()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_forgotten_method_in_a_global_applies_nothing(t, cluster):
+async def test_a_forgotten_method_in_a_global_applies_nothing(t, cluster):
     source, target = await t.counter(10), await t.counter(0)
 
     def move(tx):
@@ -245,8 +244,7 @@ async def test_a_cancelled_gather_does_not_hide_a_doubt(t, cluster):
         await asyncio.wait_for(asyncio.gather(asyncio.Future(), call), 0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
+def test_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
     source, target, returned = t.counter(5), t.counter(0), threading.Event()
 
     def move(tx):

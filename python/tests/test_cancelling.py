@@ -49,6 +49,14 @@ async def in_a_groups_body(work):
         await work
 
 
+async def cancelled_anew(work):
+    try:
+        await work
+    except asyncio.CancelledError:
+        asyncio.current_task().cancel()
+        await asyncio.sleep(0)
+
+
 async def turns():
     for _ in range(10):
         await asyncio.sleep(0)
@@ -71,6 +79,13 @@ async def test_a_doubt_passes_through_any_nesting(t, outer, inner, cluster):
         with pytest.raises(tessel.InDoubt) as raised:
             await limit(await started(outer(inner(await hanging_after_commit(t)))), 0.001)
         assert type(raised.value) is tessel.InDoubt and await t.resolve(raised.value.id)
+
+
+@pytest.mark.parametrize("limit", LIMITS)
+@asynchronous
+async def test_a_timeout_shows_a_doubt_whose_cleaning_up_was_cancelled_too(t, limit, cluster):
+    with pytest.raises(tessel.InDoubt):
+        await limit(await started(cancelled_anew(await hanging_after_commit(t))), 0.001)
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -105,7 +120,7 @@ async def test_a_gather_shows_a_doubt_without_waiting_for_a_task_to_clean_up(t, 
 
 
 @asynchronous
-async def test_the_doubts_of_several_calls_are_all_shown(t, cluster, monkeypatch):
+async def test_the_doubts_of_several_calls_are_all_shown(t, monkeypatch, cluster):
     ids = iter(["first", "second"])
 
     def give_up(call, stop):

@@ -1,0 +1,134 @@
+"""Keeping an attempt from committing while work that was given its `tx` is unfinished.
+
+Only what a thread does later shows whether the body needed it. So the attempt waits for the thread.
+If that uses `tx` it is refused, which fails the attempt, and otherwise the attempt commits.
+"""
+
+from __future__ import annotations
+
+import functools
+import gc
+import sys
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import Context
+from types import CellType, FunctionType, MethodType, ModuleType, TracebackType
+
+from ._attempt import Attempt
+from ._running import running
+from ._typing import Any
+
+#: How long an attempt waits for the threads and timers that have its `tx`.
+_PATIENCE_SECONDS = 5.0
+_POLL_SECONDS = 0.001
+#: How many objects a search looks at, so that its cost does not grow with the program's data.
+SEARCH_LIMIT = 2000
+
+#: What a call is made of. To hand over one of these is to hand over its contents.
+_CALL_PARTS = (FunctionType, CellType, MethodType, functools.partial, tuple)
+#: These lead to the whole program, or have a `tx` only as a record of what was running.
+_OPAQUE = (type, ModuleType, Context, BaseException, TracebackType)
+
+_watches_pools = False
+
+
+def holder_of(tx: Attempt, roots: Iterable[object], is_its_own: bool) -> Any:
+    """One of `roots` that was given `tx`, or None.
+
+    The search passes only through objects that nothing else refers to. An object that the program
+    shares, such as a service with a `tx` attribute, may have been handed over for another purpose.
+    If the roots are known to be the body's own work, it also passes through shared closures.
+    """
+    pending = deque((root, root, True) for root in roots)
+    budget, probe = SEARCH_LIMIT + 8 * len(pending), object()
+    references: Counter[int] = Counter()
+    seen: set[int] = set()
+    while pending and budget > 0:
+        root, it, is_owned = pending.popleft()
+        parts = parts_of(it)
+        budget -= len(parts)
+        while parts:
+            part = parts.pop()
+            kind = type(part)
+            if issubclass(kind, Attempt) and getattr(part, "_native", None) is tx._native:
+                return root
+            if not gc.is_tracked(part) or issubclass(kind, _OPAQUE) or _is_future(kind):
+                continue
+            references[id(part)] += is_owned
+            if references[id(part)] == sys.getrefcount(part) - sys.getrefcount(probe):
+                pending.append((root, part, True))
+            elif is_its_own and kind in _CALL_PARTS and id(part) not in seen:
+                seen.add(id(part))
+                pending.append((root, part, kind is MethodType))
+    return None
+
+
+def parts_of(it: Any) -> list[Any]:
+    """What an object refers to, but not a function's globals."""
+    if type(it) is FunctionType:
+        return [it.__closure__, it.__defaults__, it.__kwdefaults__]
+    if type(it) is functools.partial:
+        return [it.func, it.args, *it.keywords.values()]
+    return gc.get_referents(it)[:SEARCH_LIMIT]
+
+
+def _is_future(kind: type) -> bool:
+    return hasattr(kind, "_asyncio_future_blocking")
+
+
+def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]:
+    """Yields seconds to sleep for, until no thread or timer has `tx`. Raises if one keeps it."""
+    deadline = time.monotonic() + _PATIENCE_SECONDS
+    while not all(has_ended() for has_ended in tx._threads) or has_timer():
+        tx._native.admit()
+        if time.monotonic() > deadline:
+            tx._native.refuse(
+                "the body returned while a thread or a timer still had its `tx`; "
+                "give those the values that they need, and not `tx`"
+            )
+        yield _POLL_SECONDS
+
+
+def _lender(*roots: object) -> Attempt | None:
+    """The running attempt, if `roots` have its `tx`."""
+    tx = running.get()
+    return tx if tx and not tx._ended and holder_of(tx, roots, True) is not None else None
+
+
+def _watch_threads() -> None:
+    original = threading.Thread.start
+
+    @functools.wraps(original)
+    def start(thread: threading.Thread) -> None:
+        tx = _lender(thread)
+        original(thread)
+        if tx:
+            tx._threads.append(lambda: not thread.is_alive())
+
+    threading.Thread.start = start  # type: ignore[method-assign, assignment]
+
+
+def watch_pools() -> None:
+    """Watches thread pools, once the program has loaded them. Others should not pay for that."""
+    global _watches_pools
+    if _watches_pools or "concurrent.futures" not in sys.modules:
+        return
+    _watches_pools = True
+    from concurrent.futures import ThreadPoolExecutor
+
+    original: Any = ThreadPoolExecutor.submit
+
+    @functools.wraps(original)
+    def submit(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+        tx = _lender(args, kwargs)
+        future = original(pool, *args, **kwargs)
+        if tx:
+            tx._threads.append(future.done)
+        return future
+
+    ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]
+
+
+_watch_threads()
