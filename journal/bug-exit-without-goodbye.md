@@ -1,23 +1,31 @@
 # A program that exits on a machine with no node can leak what it held
 
 **How it showed.** On a machine with no node, what a `multiprocessing` child held was never
-reclaimed, although the child had returned normally. The same is true of a Go program that exits
-with handles, and of a Rust, Java or TypeScript program that exits with its connection open.
+reclaimed, although the child had returned normally. The same was true of a Go program that exited
+with handles, and of a Rust, Java or TypeScript program that exited with its connection open.
 
-**Cause.** They send no goodbye, and only a node on their own machine can prove them gone. A forked
+**Cause.** They sent no goodbye, and only a node on their own machine can prove them gone. A forked
 child leaves by `os._exit`, and Go by the bare system call, so neither runs exit hooks. The
-library's own hook ends only the sessions that linger.
+library's own hook ended only the sessions that linger.
 
-**Fix.** Only Python is fixed. Once a child's target has returned, `os._exit` is replaced by a
-function that closes the connections first. Closing any earlier would take variables from threads
-that are still running. That also covers a child that connects before its target begins or after it
-has returned. A Python process that exits with a call parked on a daemon thread now says goodbye too.
+**Fix.** The hook now ends every session (`link/anchor.rs`). Other threads may still be running, so
+first all sessions refuse calls, and no new one can connect. A session whose liveness lock a forked
+child still has says no goodbye, so a program that becomes a daemon keeps its variables.
 
-**The rest is open.** Go has no hook to use. Ending open connections at exit was not tried, because
-a program that forks to become a daemon would lose its child's variables.
+In Python, once a child's target has returned, `os._exit` is replaced by a function that closes the
+connections first. Closing any earlier would take variables from threads that are still running.
 
-**Cost.** A child's exit waits up to a second for each connection's node.
+In Go, closing the last client collects garbage, and releases the handles in it. After the usual
+`defer client.Close()` in `main`, that leaves none, and the session says goodbye.
 
-**Tests.** `test_a_child_that_returns_lets_go_though_no_node_can_see_its_machine` and
-`test_a_child_lets_go_however_it_has_used_its_connection` pass.
-`clients/conformance/test_exits.py` is expected to fail.
+**What is open.** A Go program that exits with its client open, or with a handle still reachable. Go
+runs no code at exit, and its runtime's own exit hooks are internal. `Close` cannot say goodbye, since
+another client may use the handle later. Nor can a node take a closed socket for a goodbye, since a
+proxy may have closed it while the worker lives.
+
+**Cost.** A Python child's exit waits up to a second for each connection's node. Calls that other
+threads make during an exit, or that later C exit hooks make, fail with `Closed`. Go keeps a weak
+pointer for each handle. It skips the collection if those would take over a hundredth of its time.
+
+**Tests.** `clients/conformance/test_exits.py`, where the last Go case is expected to fail, and
+`test_a_child_that_returns_lets_go_though_no_node_can_see_its_machine` for Python.

@@ -27,8 +27,12 @@ type Client struct {
 	home    Host
 	tokens  atomic.Uint64
 	waiting sync.Map // From a request's token to its *exchange.
+	closing atomic.Bool
 	closed  chan struct{}
 }
+
+// openClients counts the clients that have not been closed.
+var openClients atomic.Int64
 
 // A Host owns variables.
 type Host uint32
@@ -50,6 +54,7 @@ func Connect(ctx context.Context, addresses ...string) (*Client, error) {
 		return nil, statusError(int(number))
 	}
 	c := &Client{number: uint64(number), closed: make(chan struct{})}
+	openClients.Add(1)
 	go func() {
 		defer close(c.closed)
 		pump(c.number, func(token uint64, reply []byte) {
@@ -66,7 +71,12 @@ func Connect(ctx context.Context, addresses ...string) (*Client, error) {
 }
 
 // Close ends the connection. Calls that are waiting fail with [ErrClosed] or an [InDoubtError].
+//
+// Closing the last client runs the garbage collector, to let go of the handles that are out of use.
 func (c *Client) Close() error {
+	if !c.closing.Swap(true) && openClients.Add(-1) == 0 {
+		releaseUnreachable()
+	}
 	purego.SyscallN(abi.close, uintptr(c.number))
 	<-c.closed
 	return nil

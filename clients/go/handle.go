@@ -3,7 +3,10 @@ package tessel
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
+	"time"
+	"weak"
 )
 
 // A Handle refers to a variable of any kind. Each typed handle, such as [Var], embeds one.
@@ -24,7 +27,7 @@ type packed [33]byte
 
 type reference struct {
 	packed  packed
-	hold    uint64
+	hold    *held
 	cleanup runtime.Cleanup
 	closed  atomic.Bool
 }
@@ -35,13 +38,59 @@ type description struct {
 	size     int
 }
 
+// A held is the native library's hold on the variable of one reference.
+type held struct {
+	number uint64
+	by     weak.Pointer[reference]
+	once   sync.Once
+}
+
+// holds has each *held that has not been released, as a key.
+var holds sync.Map
+
 func hold(p packed) (Handle, error) {
-	ref := &reference{packed: p}
-	if err := askProcess(&ref.hold, "hold", p); err != nil {
+	ref := &reference{packed: p, hold: &held{}}
+	if err := askProcess(&ref.hold.number, "hold", p); err != nil {
 		return Handle{}, err
 	}
-	ref.cleanup = runtime.AddCleanup(ref, release, ref.hold)
+	ref.hold.by = weak.Make(ref)
+	holds.Store(ref.hold, nil)
+	ref.cleanup = runtime.AddCleanup(ref, (*held).release, ref.hold)
 	return Handle{ref}, nil
+}
+
+func (h *held) release() {
+	h.once.Do(func() { release(h.number) })
+	holds.Delete(h)
+}
+
+// collecting has the time before which releaseUnreachable does nothing.
+var collecting struct {
+	sync.Mutex
+	notBefore time.Time
+}
+
+// releaseUnreachable collects garbage, and releases the handles in it. Go runs no code at exit, so
+// a session can say goodbye only if it has no handles left when its client is closed. A program
+// that closes clients often spends at most a hundredth of its time here.
+func releaseUnreachable() {
+	collecting.Lock()
+	defer collecting.Unlock()
+	began, hasHolds := time.Now(), false
+	for range holds.Range {
+		hasHolds = true
+		break
+	}
+	if !hasHolds || began.Before(collecting.notBefore) {
+		return
+	}
+	runtime.GC()
+	for key := range holds.Range {
+		if h := key.(*held); h.by.Value() == nil {
+			h.release()
+		}
+	}
+	collecting.notBefore = began.Add(100 * time.Since(began))
 }
 
 func release(hold uint64) {
@@ -91,7 +140,7 @@ func (h Handle) MarshalJSON() ([]byte, error) {
 func (h Handle) Close() error {
 	if h.ref != nil && !h.ref.closed.Swap(true) {
 		h.ref.cleanup.Stop()
-		release(h.ref.hold)
+		h.ref.hold.release()
 	}
 	return nil
 }

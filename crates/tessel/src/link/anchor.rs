@@ -3,6 +3,9 @@
 //! A handle keeps its variable even after its connection has been closed or dropped, or its runtime
 //! has been shut down. The session then *lingers*: it makes no more calls, but stays connected and
 //! goes on holding. It says goodbye once the last of those handles is dropped, or the process exits.
+//!
+//! A session whose connection is still open says goodbye at exit too. Otherwise only a node on its
+//! own machine could tell that it had ended.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,10 +14,11 @@ use std::time::Duration;
 use std::{fmt, mem, process};
 
 use parking_lot::Mutex;
+use tessel_node::LivenessLock;
 
 use super::Link;
 
-static LINGERING: Mutex<Vec<Weak<Anchor>>> = Mutex::new(Vec::new());
+static ALL: Mutex<Vec<Weak<Anchor>>> = Mutex::new(Vec::new());
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 /// A forked child may have inherited the list while it was locked.
 const LOCK_PATIENCE: Duration = Duration::from_millis(100);
@@ -24,13 +28,23 @@ pub(crate) struct Anchor {
     link: AssertUnwindSafe<Arc<Link>>,
     /// A forked child inherits handles, but must not speak for its parent.
     process: u32,
+    is_lingering: AtomicBool,
 }
 
 impl Anchor {
     pub(crate) fn new(link: &Arc<Link>) -> Arc<Self> {
-        let anchor =
-            Arc::new(Self { link: AssertUnwindSafe(link.clone()), process: process::id() });
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| tessel_node::at_exit(end_all));
+        let anchor = Arc::new(Self {
+            link: AssertUnwindSafe(link.clone()),
+            process: process::id(),
+            is_lingering: false.into(),
+        });
         link.anchor.get_or_init(|| Arc::downgrade(&anchor));
+        if let Some(mut all) = ALL.try_lock_for(LOCK_PATIENCE) {
+            all.retain(|anchor| anchor.strong_count() > 0);
+            all.push(Arc::downgrade(&anchor));
+        }
         anchor
     }
 
@@ -41,19 +55,11 @@ impl Anchor {
 
     /// Notes that the connection has gone. The session lingers if it is needed, and otherwise ends.
     pub(crate) fn let_go(self: &Arc<Self>) {
-        if self.is_needed() { self.end_at_exit() } else { self.end() }
+        if self.is_needed() { self.linger() } else { self.end() }
     }
 
-    fn end_at_exit(self: &Arc<Self>) {
-        static HOOK: Once = Once::new();
-        extern "C" fn at_exit() {
-            prepare_to_exit();
-        }
-        HOOK.call_once(|| tessel_node::at_exit(at_exit));
-        if let Some(mut all) = LINGERING.try_lock_for(LOCK_PATIENCE) {
-            all.retain(|anchor| anchor.strong_count() > 0);
-            all.push(Arc::downgrade(self));
-        }
+    fn linger(self: &Arc<Self>) {
+        self.is_lingering.store(true, Ordering::SeqCst);
     }
 
     fn end(&self) {
@@ -72,20 +78,44 @@ impl Link {
         if self.outbox.lock().closing || is_exiting() {
             return false;
         }
-        self.anchor.get().and_then(Weak::upgrade).inspect(Anchor::end_at_exit).is_some()
+        self.anchor.get().and_then(Weak::upgrade).inspect(Anchor::linger).is_some()
+    }
+
+    /// Gives up this process's share of the liveness lock, and returns whether a forked child may
+    /// still have one. Such a child, as when a program becomes a daemon, has the handles too.
+    fn may_have_heir(&self) -> bool {
+        self.liveness.iter().for_each(|lock| lock.release());
+        self.liveness.is_none() || !LivenessLock::is_free(self.session.0)
     }
 }
 
-/// Whether [`prepare_to_exit`] has been called.
+/// Whether the process is exiting, and so makes no more calls or connections.
 pub(crate) fn is_exiting() -> bool {
     IS_EXITING.load(Ordering::SeqCst)
 }
 
 /// Says that the process will use no handle again. Sessions that linger end now, and no more will.
 pub fn prepare_to_exit() {
+    let lingers = |anchor: &&Arc<Anchor>| anchor.is_lingering.load(Ordering::SeqCst);
+    refuse_calls().iter().filter(lingers).for_each(|anchor| anchor.end());
+}
+
+extern "C" fn end_all() {
+    let all = refuse_calls();
+    all.iter().filter(|anchor| !anchor.link.may_have_heir()).for_each(|anchor| anchor.end());
+    // To drop the last share of one would end its session after all.
+    mem::forget(all);
+}
+
+/// Returns this process's sessions. Other threads may still be running, and could use one session's
+/// handles through another. So all of them refuse calls before any says goodbye.
+fn refuse_calls() -> Vec<Arc<Anchor>> {
     IS_EXITING.store(true, Ordering::SeqCst);
-    let all = LINGERING.try_lock_for(LOCK_PATIENCE).map(|mut all| mem::take(&mut *all));
-    all.iter().flatten().filter_map(Weak::upgrade).for_each(|anchor| anchor.end());
+    let listed = ALL.try_lock_for(LOCK_PATIENCE).map(|mut all| mem::take(&mut *all));
+    let mut all = Vec::from_iter(listed.iter().flatten().filter_map(Weak::upgrade));
+    all.retain(|anchor| anchor.process == process::id());
+    all.iter().for_each(|anchor| anchor.link.worker.end_calls());
+    all
 }
 
 impl Drop for Anchor {

@@ -39,7 +39,7 @@ use tessel_core::worker::{self, Driver, Worker};
 use tessel_node::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
-use tessel_wire::{HostId, Secret, frame};
+use tessel_wire::{HostId, Secret, SessionId, frame};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
@@ -55,6 +55,7 @@ thread_local! {
 /// A worker, and its current connection.
 pub(crate) struct Link {
     pub(crate) worker: Worker,
+    session: SessionId,
     /// Shows the nodes on this machine that the session lasts.
     pub(crate) liveness: Option<Arc<LivenessLock>>,
     started: Instant,
@@ -93,9 +94,11 @@ struct Outbox {
 impl Link {
     pub(crate) fn new() -> Arc<Self> {
         let (seed, started) = (random(), Instant::now());
-        let (process, liveness) = tessel_node::worker_process(Secret(seed).session());
+        let session = Secret(seed).session();
+        let (process, liveness) = tessel_node::worker_process(session);
         Arc::new_cyclic(|link| Self {
             worker: Worker::new(seed, Arc::new(Hooks { link: link.clone(), started, process })),
+            session,
             liveness: liveness.map(Arc::new),
             started,
             outbox: Mutex::default(),
