@@ -2,7 +2,7 @@
 
 import { TesselError } from "./errors.js";
 import type { Connection, Waiter } from "./native.js";
-import { noteUnwinding } from "./unwinding.js";
+import { hideUnwinding, noteUnwinding } from "./unwinding.js";
 
 /** The errors that the call itself is sure to end with, once an operation has had them. */
 const LIMITS = ["Timeout", "Cancelled", "Closed"];
@@ -44,6 +44,7 @@ export class Scope {
 
   /** Returns the error of a request, after noting whether it only unwinds a task. */
   noted(error: unknown): unknown {
+    hideUnwinding();
     if (!(error instanceof TesselError)) return error;
     if (this.#hasFailed || LIMITS.includes(error.code)) noteUnwinding(error);
     else this.outer?.noted(error);

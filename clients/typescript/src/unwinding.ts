@@ -21,17 +21,25 @@ function isUnwinding(error: any): boolean {
   return error instanceof Retry || unwinding.has(error);
 }
 
-const emit: (...args: any[]) => unknown = process.emit;
+let wrapper: unknown;
 
-process.emit = function (this: unknown, ...args: any[]) {
-  const [event, first, second] = args;
-  if (event === "unhandledRejection" && isUnwinding(first)) {
-    hidden.add(second);
-    return true;
-  }
-  // With `--unhandled-rejections=strict`, Node.js first raises it as an uncaught exception.
-  if (UNCAUGHT.includes(event) && second === "unhandledRejection" && isUnwinding(first)) {
-    return true;
-  }
-  return (event === "rejectionHandled" && hidden.has(first)) || emit.apply(this, args);
-} as typeof process.emit;
+/**
+ * Wraps `process.emit`, unless it is this package's wrapper already. Another package may replace it
+ * at any time with a function that it found earlier, as signal-exit does.
+ */
+export function hideUnwinding(): void {
+  if (process.emit === wrapper) return;
+  const emit: (...args: any[]) => unknown = process.emit;
+  wrapper = process.emit = function (this: unknown, ...args: any[]) {
+    const [event, first, second] = args;
+    if (event === "unhandledRejection" && isUnwinding(first)) {
+      hidden.add(second);
+      return true;
+    }
+    // With `--unhandled-rejections=strict`, Node.js first raises it as an uncaught exception.
+    if (UNCAUGHT.includes(event) && second === "unhandledRejection" && isUnwinding(first)) {
+      return true;
+    }
+    return (event === "rejectionHandled" && hidden.has(first)) || emit.apply(this, args);
+  } as typeof process.emit;
+}

@@ -127,6 +127,20 @@ test("a helper that is stopped before it is awaited does not end the process", (
   }
 });
 
+test("a helper is stopped quietly after another package has replaced process.emit", () => {
+  // The package signal-exit keeps the function that it found when it was imported, as this does.
+  const program = `const emit = process.emit;
+    ${connecting}
+    process.emit = (...args) => emit.apply(process, args);
+    const helper = async (tx) => tx.retry();
+    const both = async (tx) => {
+      const [first, second] = [helper(tx), helper(tx)];
+      return [await first, await second];
+    };
+    console.log(await t.atomically((tx) => tx.orElse(both, () => "waits")));`;
+  assert.equal(run(program), "waits\n");
+});
+
 test("an action that is left with the wrong branch's tx fails the attempt", async () => {
   const outer = tessel.atomically((tx) =>
     tx.orElse(
