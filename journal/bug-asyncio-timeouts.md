@@ -11,7 +11,7 @@ any `CancelledError` into a `TimeoutError`, and so does `asyncio.timeout` in Pyt
 `InDoubt`, as the call's own `timeout=` does.
 
 **Cost.** Importing `tessel.aio` wraps `asyncio.Timeout.__aexit__`, and in Python 3.10 and 3.11 a
-private function of `wait_for`. Other libraries' timeouts still see a `CancelledError`. [One case is
-open](bug-gather-hides-doubt.md).
+private function of `wait_for`. Other libraries' timeouts still see a `CancelledError`. [`gather` and `TaskGroup`
+are wrapped too](bug-gather-hides-doubt.md).
 
 **Test.** `test_an_asyncio_timeout_does_not_hide_a_doubt` in `python/tests/test_attempts.py`.

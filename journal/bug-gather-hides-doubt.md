@@ -1,16 +1,25 @@
-# A cancelled `gather` hides the doubt of a call in it
+# A cancelled `gather` hid the doubt of a call in it
 
 **How it showed.** `asyncio.wait_for` ran out on a `gather`, one of whose calls had committed. It
-raised a plain `TimeoutError`.
+raised a plain `TimeoutError`. Before Python 3.13, a `TaskGroup` whose own body was in doubt also
+turned its cancellation into an exception group.
 
-**Cause.** The call's task ends with `Cancelled`, which is an `InDoubt`. But `gather` passes on the
-error of only one of its tasks, and a `TaskGroup` discards every `CancelledError`.
+**Cause.** The call's task ends with `Cancelled`, which is an `InDoubt`. But `gather` ends with the
+first task's error, before the others have heard, and a `TaskGroup` discards every `CancelledError`.
 
-**What was tried.** [Wrapping asyncio's timeouts](bug-asyncio-timeouts.md) shows a doubt that reaches
-them. Raising a doubt that is not a `CancelledError` would not help here: `gather` ends with the first
-task's error, before the call has raised anything. Nor can one exception carry several calls' ids.
+**Fix.** `_timeouts.py` wraps both. A cancelled `gather` lets the cancellation spread for up to 32
+turns of the loop. It then raises the doubts that its tasks have ended with, or are still unwinding
+from. A `TaskGroup` does the same for the tasks that it cancelled, or adds the doubts to its exception
+group. Several ids are joined by spaces. `resolve` refuses that, so one cannot stand for the others.
 
-**Cost.** None.
+Two simpler designs fail, since `gather` does not wait for the call: a doubt that is not a
+`CancelledError`, and a call that puts off its cancellation until it knows the outcome.
 
-**Test.** `test_known_issue_a_cancelled_gather_does_not_hide_a_doubt` in
-`python/tests/test_attempts.py`.
+**What no wrapper can do.** A group's error says nothing of the calls that had already succeeded, or
+that the cancellation has not reached. `Promise.all`, Go's `errgroup` and Rust's `try_join!` also
+give one error for many calls. The first two cancel no call in a way that hides its own result.
+
+**Cost.** It relies on private parts of asyncio, and was tested on Python 3.10 to 3.13. Any cancelled
+`gather` in the program may end up to 32 turns later.
+
+**Tests.** `python/tests/test_cancelling.py`, and `test_a_cancelled_gather_does_not_hide_a_doubt`.

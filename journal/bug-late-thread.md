@@ -6,12 +6,33 @@ first awaits a timer, does the same. Rust's borrows and asyncio's list of tasks 
 
 **Cause.** Until the thread's next operation, nothing tells the attempt that it has more to do.
 
-**Why it is not fixed.** The only sign is that something still refers to the `tx`. Go, Java and
-JavaScript cannot tell that without collecting garbage before each commit. Python can, but a body may
-rightly leave its `tx` in an object or a traceback, and the conformance suite requires such a body to
-commit (`keep_tx`). The two cases differ only in what the thread does after the commit.
+**Fix, in Python.** An attempt does not commit while work that was given its `tx` is unfinished
+(`_lending.py`). `Thread.start` and `ThreadPoolExecutor.submit` look for `tx` in the call's arguments
+and closure, and in objects that only the call refers to. They skip exceptions and tracebacks. The
+event loop's pending callbacks are searched too. The attempt waits for that work. A thread's use of
+`tx` then fails the attempt, and a thread that ends without one lets it commit.
 
-**Cost.** None.
+**Cost.** Those two methods are wrapped. A body whose thread or timer keeps `tx` for five seconds is
+refused, even if that would never have used it.
 
-**Test.** `test_known_issue_a_thread_that_uses_a_tx_after_its_body_applies_nothing` in
-`python/tests/test_attempts.py`.
+**What is open, and why.** Take a body that stores `tx` in a shared object, and wakes a thread that
+can reach that object. After the commit, the thread either takes through `tx` or only writes a log.
+The second program is correct, and must commit (`keep_tx` in the conformance suite). Up to the commit
+the two have the same references and the same threads. To wait does not help, since the thread may
+be waiting for the commit. So no rule can fix that case in any language. A queue is such an object.
+
+Python can at least see what a thread was *given*. The other runtimes show only whether `tx` is still
+reachable, and perhaps whether the body started something. Small programs tried both signs together,
+on a heap of a million objects:
+
+| language | sign that work was started | a correct body that shows both signs | a mistake with no such sign | CPU for each check |
+| --- | --- | --- | --- | --- |
+| Go | a profiler's label | keeps `tx` in a service, and starts its `flush` | `time.AfterFunc` | 2 to 3 ms with 1,000 goroutines, and 21 to 32 ms to collect |
+| Java | an inheritable thread local | keeps `tx`, and lazily starts a pool | a pool that is running already | 70 to 160 ms to collect |
+| TypeScript | an async hook | uses `tx` in one closure and sets a timer with another, since V8 shares their variables | none was found | 52 to 54 ms to collect |
+
+Each would refuse correct programs, and cost far more than a transaction.
+
+**Tests.** `test_a_thread_that_uses_a_tx_after_its_body_applies_nothing`, and
+`python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing`
+is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages.

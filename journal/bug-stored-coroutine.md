@@ -3,19 +3,25 @@
 **How it showed.** An asyncio body calls a method that takes through `self.tx`, puts the coroutine in a
 global list, and never awaits it. The rest of the body commits.
 
-**Cause.** Python runs no code when it makes a coroutine, so the library learns of one only when it
-is dropped, or by searching. The search starts from the body's closure, arguments and result, skips
-globals, and stops after 2,000 objects. It cannot reach a cycle that is already garbage.
+**Cause.** Python runs no code when it makes a coroutine, so the library must search for it. [The
+search from the body](bug-forgotten-await.md) skips globals. A second one, through the garbage
+collector's young generations, looked only at arguments, and missed a coroutine that had aged.
 
-**What was tried.** [The bounded search](bug-forgotten-await.md) finds most cases. A second one
-looks through the garbage collector's two young generations, wherever their objects are stored. It
-finds a coroutine that has `tx` as an argument, unless it has aged or a branch was abandoned. It
-cannot count one that only reaches `tx` through an object: that object may be shared with calls that
-have yet to start, and a correct body would be refused. Searching the whole heap has the same flaw,
-and stops the event loop for a time that grows with the heap.
+**Fix.** The second search now follows every object that only unstarted coroutines refer to, which
+reference counts show (`holder_of` in `_lending.py`). While a body runs, the unstarted coroutines are
+noted before a collection ages them (`Watch` in `_forgotten.py`).
 
-**Cost.** The second search takes 0.2 to 0.5 ms on average, in each attempt whose `tx` outlives its
-body.
+**What is open.** All three cases need a coroutine that the search from the body cannot reach.
 
-**Test.** `test_a_forgotten_coroutine_out_of_sight_applies_nothing` and
-`test_known_issue_a_forgotten_method_in_a_global_applies_nothing` in `python/tests/test_attempts.py`.
+- It reaches `tx` only through a shared object. A body that sets `service.tx` and stores
+  `service.take()` leaves the same references as a correct one that runs while another task has
+  stored `service.flush()`. Only running the coroutine would tell whether it uses `tx`.
+- The body has abandoned a branch, which may rightly leave coroutines. To tell which are the branch's
+  would take two searches for each `or_else`, and each search costs more than most transactions do.
+- The garbage collector is off. The young generation is then the whole heap.
+
+**Cost.** A search takes 0.2 to 0.5 ms. There is one in each attempt whose `tx` outlives its body, and
+now one in each collection of an older generation while a body runs.
+
+**Tests.** `test_a_forgotten_method_in_a_global_applies_nothing`, and `python/tests/test_lending.py`,
+where `test_known_issue_a_stored_method_of_a_shared_object_applies_nothing` is expected to fail.

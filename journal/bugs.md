@@ -44,7 +44,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Cloning a value turned its handles into plain data](bug-clone-drops-a-handle.md).
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
-- [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
+- [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed except in Go. **Open.**
 - [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md). Beyond 262,144 at once, it is **open**.
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
@@ -55,13 +55,14 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [One Python thread's abandoned branch undid another's writes](bug-threads-in-a-python-body.md).
 - [An operation was refused, and the rest of the body committed](bug-swallowed-refusals.md).
 - [A forgotten `await` committed half a transfer](bug-forgotten-await.md).
-- [A coroutine that is stored out of sight and never awaited goes unnoticed](bug-stored-coroutine.md). **Open.**
+- [A coroutine that is stored out of sight and never awaited goes unnoticed](bug-stored-coroutine.md). Fixed in part. **Open.**
 - [A signal raised a plain exception, though the commit had applied](bug-signal-hides-commit.md).
 - [A worker's loop swallowed the signal that should have stopped it](bug-swallowed-exit.md).
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
-- [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md). **Open.**
-- [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). **Open.**
+- [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
+- [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
+- [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in Python, in part. **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).
 - [An action outlived its abandoned branch, or was dropped from one that stood](bug-action-in-wrong-branch.md).
 - [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).

@@ -47,6 +47,7 @@ const forms: Table = {
     place.tx.catch(branch(place, body), branch(place, handler), Thrown),
   try: (place, body) => evaluate(place, body).catch(kindOf),
   together: (place, ...args) => Promise.all(args.map((arg) => evaluate(place, arg))),
+  in_background: (place, body) => (evaluate(place, body), null),
   async repeat(place, times, body) {
     for (let i = 0; i < times; i++) {
       variables.set("i", i);

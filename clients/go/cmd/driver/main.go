@@ -85,6 +85,9 @@ func (p place) form(name string, args []any) (result any, err error) {
 			result, _ = describe(err)
 		}
 		return result, nil
+	case "in_background":
+		go p.eval(args[0])
+		return nil, nil
 	case "together", "in_thread":
 		values, errs := make([]any, len(args)), make([]error, len(args))
 		var group sync.WaitGroup

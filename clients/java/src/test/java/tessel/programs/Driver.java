@@ -97,6 +97,10 @@ public final class Driver {
         }
       }
       case "in_thread" -> CompletableFuture.supplyAsync(() -> eval(tx, args[0])).join();
+      case "in_background" -> {
+        Thread.startVirtualThread(() -> eval(tx, args[0]));
+        yield null;
+      }
       case "repeat" -> {
         for (long i = 0; i < (Long) args[0]; i++) {
           variables.put("i", i);
