@@ -116,7 +116,10 @@ def watch_pools() -> None:
     if _watches_pools or "concurrent.futures" not in sys.modules:
         return
     _watches_pools = True
-    from concurrent.futures import ThreadPoolExecutor
+    try:
+        from concurrent.futures import ThreadPoolExecutor
+    except RuntimeError:
+        return  # The main thread has ended, so no pool can be used.
 
     original: Any = ThreadPoolExecutor.submit
 

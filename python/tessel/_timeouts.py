@@ -55,7 +55,8 @@ def _doubts(it: Any, seen: set[int]) -> Iterator[InDoubt]:
     seen.add(id(it))
     inner: Iterable[Any] = ()
     if isinstance(it, InDoubt):
-        yield it
+        if not (inner := getattr(it, "_parts", ())):
+            yield it
     elif isinstance(it, asyncio.CancelledError):
         # In Python 3.10, a task's own error is only the context of the one that it gives.
         inner = [it.__context__] if isinstance(it.__context__, asyncio.CancelledError) else ()
@@ -83,9 +84,15 @@ def _is_group(error: BaseException) -> bool:
     return sys.version_info >= (3, 11) and isinstance(error, BaseExceptionGroup)  # noqa: F821
 
 
-def _ids_in(*places: Any) -> list[str]:
-    doubts = _doubts(_Tasks(places), set())
-    return list(dict.fromkeys(id for doubt in doubts for id in doubt.id.split()))
+def _doubts_in(*places: Any) -> list[InDoubt]:
+    """One doubt for each call."""
+    return list(_doubts(_Tasks(places), set()))
+
+
+def _join(kind: type[InDoubt], doubts: list[InDoubt]) -> InDoubt:
+    joined = kind(" ".join(doubt.id for doubt in doubts))
+    vars(joined)["_parts"] = doubts
+    return joined
 
 
 def _raise_doubts(error: BaseException, *places: Any) -> None:
@@ -93,10 +100,10 @@ def _raise_doubts(error: BaseException, *places: Any) -> None:
 
     It still stops the task if `error` would have.
     """
-    ids = _ids_in(error, *places)
-    if ids and not (isinstance(error, InDoubt) and error.id.split() == ids):
+    doubts = _doubts_in(error, *places)
+    if doubts and not (isinstance(error, InDoubt) and _doubts_in(error) == doubts):
         kind = Cancelled if isinstance(error, asyncio.CancelledError) else InDoubt
-        raise kind(" ".join(ids)) from error
+        raise _join(kind, doubts) from error
 
 
 @coroutine
@@ -124,8 +131,8 @@ def _wrap_gathering(original: Any) -> Any:
             raise
         # With `return_exceptions`, a task that was cancelled by itself gives a new, plain error.
         for index, child in enumerate(gathering._children):
-            if child.cancelled() and (ids := _ids_in(child)):
-                results[index] = Cancelled(" ".join(ids))
+            if child.cancelled() and (doubts := _doubts_in(child)):
+                results[index] = _join(Cancelled, doubts)
         return results
 
     return wait
@@ -153,10 +160,10 @@ def _wrap_group(original: Any) -> Any:
             _raise_doubts(stop, error, aborted)
             raise
         except Exception as failures:
-            shown = _ids_in(failures)
-            if hidden := [InDoubt(id) for id in _ids_in(error, aborted) if id not in shown]:
+            shown = _doubts_in(failures)
+            if hidden := [it for it in _doubts_in(error, aborted) if it not in shown]:
                 errors: Any = failures
-                raise errors.derive([*errors.exceptions, *hidden]) from None
+                raise errors.derive([*errors.exceptions, _join(InDoubt, hidden)]) from None
             raise
         finally:
             aborted.clear()
@@ -170,8 +177,8 @@ def _wrap_timeout(original: Any) -> Any:
         try:
             return await original(timeout, _plain(kind), error, traceback)
         except TimeoutError:
-            if ids := _ids_in(error):
-                raise InDoubt(" ".join(ids)) from error
+            if doubts := _doubts_in(error):
+                raise _join(InDoubt, doubts) from error
             raise
 
     return exit
@@ -188,8 +195,8 @@ def _wrap_cancel(original: Any) -> Any:
             _raise_doubts(again, watched)
             raise
         is_hidden = kind is Cancelled or task.cancelled() or hasattr(task, "_children")
-        if is_hidden and (ids := _ids_in(watched)):
+        if is_hidden and (doubts := _doubts_in(watched)):
             _ = task.cancelled() or task.exception()  # Otherwise it is logged as never retrieved.
-            raise kind(" ".join(ids))
+            raise _join(kind, doubts)
 
     return cancel_and_wait

@@ -120,18 +120,11 @@ async def test_a_gather_shows_a_doubt_without_waiting_for_a_task_to_clean_up(t, 
 
 
 @asynchronous
-async def test_the_doubts_of_several_calls_are_all_shown(t, monkeypatch, cluster):
-    ids = iter(["first", "second"])
-
-    def give_up(call, stop):
-        if not isinstance(stop, tessel.InDoubt):
-            raise tessel.aio.Cancelled(next(ids))
-
-    monkeypatch.setattr(tessel.aio, "give_up", give_up)
+async def test_the_doubts_of_several_calls_are_all_shown(t, cluster):
     calls = [await hanging_after_commit(t) for _ in range(2)]
     with pytest.raises(tessel.InDoubt) as raised:
         await asyncio.wait_for(asyncio.gather(*calls), 0.001)
-    assert sorted(raised.value.id.split()) == ["first", "second"]
+    assert [await t.resolve(id) for id in raised.value.id.split()] == [True, True]
     with pytest.raises(tessel.Misuse):
         await t.resolve(raised.value.id)
 
