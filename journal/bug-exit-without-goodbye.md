@@ -23,9 +23,9 @@ runs no code at exit, and its runtime's own exit hooks are internal. `Close` can
 another client may use the handle later. Nor can a node take a closed socket for a goodbye, since a
 proxy may have closed it while the worker lives.
 
-**Cost.** A Python child's exit waits up to a second for each connection's node. Calls that other
-threads make during an exit, or that later C exit hooks make, fail with `Closed`. Go keeps a weak
-pointer for each handle. It skips the collection if those would take over a hundredth of its time.
+**Cost.** A Python child's exit waits up to a second for each connection's node. The hook has
+[costs of its own](bug-goodbye-aborts.md). Go keeps a weak pointer for each handle. Once collections
+have taken a second, it skips those that would take over a hundredth of its time.
 
 **Tests.** `clients/conformance/test_exits.py`, where the last Go case is expected to fail, and
 `test_a_child_that_returns_lets_go_though_no_node_can_see_its_machine` for Python.

@@ -35,11 +35,17 @@ def test_a_program_that_exits_lets_go_of_its_variables(language, last_commands, 
     check_exit(language, last_commands, tmp_path)
 
 
-#: This calls C's `fork` and `exit`, as a Rust program would, so Python's own hooks do not run.
+#: This calls C's `fork` and `exit`, as a Rust program would, so Python's own hooks do not run. The
+#: C hook is registered before the connection is made, and waits for a thread that makes a call.
 LEAVER = """
-import ctypes, os, sys, tessel
-libc, t = ctypes.PyDLL(None), tessel.connect(sys.argv[1])
-var = t.var(0)
+import ctypes, os, sys, tessel, threading
+libc = ctypes.PyDLL(None)
+last_call = threading.Thread(target=lambda: print(t.atomically(var.read), flush=True))
+hook = ctypes.PYFUNCTYPE(None)(lambda: last_call.start() or last_call.join())
+if sys.argv[2] == "hook":
+    libc.__cxa_atexit(hook, None, None)
+t = tessel.connect(sys.argv[1])
+var = t.var(7)
 print(var.id, flush=True)
 if sys.argv[2] == "daemon" and libc.fork() == 0:
     os.closerange(3, 1000)
@@ -49,7 +55,7 @@ libc.exit(0)
 """
 
 
-@pytest.mark.parametrize("how", ["alone", "daemon"])
+@pytest.mark.parametrize("how", ["alone", "hook", "daemon"])
 def test_an_exit_says_goodbye_unless_a_forked_child_has_the_handles(how, tmp_path):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     environment = os.environ | {"TESSEL_MACHINE_ID": "elsewhere"}
@@ -57,9 +63,10 @@ def test_an_exit_says_goodbye_unless_a_forked_child_has_the_handles(how, tmp_pat
         command = [sys.executable, "-c", LEAVER, cluster.address, how]
         with subprocess.Popen(command, env=environment, **pipes) as program:
             var = program.stdout.readline().strip()
+            assert how != "hook" or program.stdout.readline() == "7\n"
             assert program.wait(PATIENCE) == 0
             cluster.outlast_garbage()
-            assert (cluster.ask("why", var)["state"] == "gone") == (how == "alone")
+            assert (cluster.ask("why", var)["state"] == "gone") == (how != "daemon")
 
 
 def test_a_go_program_that_closes_its_client_lets_go_of_the_handles_it_has_dropped(tmp_path):

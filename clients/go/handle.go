@@ -72,7 +72,7 @@ var collecting struct {
 
 // releaseUnreachable collects garbage, and releases the handles in it. Go runs no code at exit, so
 // a session can say goodbye only if it has no handles left when its client is closed. A program
-// that closes clients often spends at most a hundredth of its time here.
+// that closes clients often spends at most a second here, and then a hundredth of its time.
 func releaseUnreachable() {
 	collecting.Lock()
 	defer collecting.Unlock()
@@ -90,7 +90,10 @@ func releaseUnreachable() {
 			h.release()
 		}
 	}
-	collecting.notBefore = began.Add(100 * time.Since(began))
+	if saved := began.Add(-100 * time.Second); collecting.notBefore.Before(saved) {
+		collecting.notBefore = saved
+	}
+	collecting.notBefore = collecting.notBefore.Add(100 * time.Since(began))
 }
 
 func release(hold uint64) {

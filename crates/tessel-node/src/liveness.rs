@@ -17,6 +17,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::ptr;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -69,10 +70,21 @@ impl Drop for LivenessLock {
     }
 }
 
-/// Has `hook` run if the process ends by C's `exit`, as it does on returning from `main`.
-pub fn at_exit(hook: extern "C" fn()) {
-    // SAFETY: it only keeps the pointer, and calls it before the code that it points to is unloaded.
-    _ = unsafe { libc::atexit(hook) };
+/// Has `hook` run if the process ends by C's `exit`, as it does on returning from `main`. Only the
+/// first hook is kept.
+///
+/// It runs as a destructor of this library, and so after the program's `atexit` hooks and static
+/// destructors, whenever those were registered.
+pub fn at_exit(hook: fn()) {
+    static HOOK: OnceLock<fn()> = OnceLock::new();
+    extern "C" fn run() {
+        HOOK.get().inspect(|hook| hook());
+    }
+    // SAFETY: the section holds pointers to such functions. Those with low numbers run last.
+    #[unsafe(link_section = ".fini_array.00101")]
+    #[used]
+    static DESTRUCTOR: extern "C" fn() = run;
+    _ = HOOK.set(hook);
 }
 
 /// Runs a locking command on the byte that `number` names. Returns the kind of lock that it reports.

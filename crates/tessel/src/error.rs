@@ -124,7 +124,10 @@ impl Error {
             Core::EmptyRetry => Self::EmptyRetry,
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },
-            Core::Closed => Self::Closed,
+            Core::Closed => {
+                crate::link::anchor::wait_if_exiting();
+                Self::Closed
+            }
             Core::Unawaited(_) | Core::Dangling(_) | Core::Tangled | Core::Refused(_) => {
                 Self::Misuse(error.to_string())
             }

@@ -9,9 +9,9 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once, Weak};
-use std::time::Duration;
-use std::{fmt, mem, process};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+use std::{fmt, mem, process, thread};
 
 use parking_lot::Mutex;
 use tessel_node::LivenessLock;
@@ -22,6 +22,11 @@ static ALL: Mutex<Vec<Weak<Anchor>>> = Mutex::new(Vec::new());
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 /// A forked child may have inherited the list while it was locked.
 const LOCK_PATIENCE: Duration = Duration::from_millis(100);
+/// When the exit hook began to end the sessions.
+static LAST_GOODBYES: OnceLock<Instant> = OnceLock::new();
+/// How long an exit waits for those goodbyes. They take no time, unless a signal's handler has called
+/// `exit` on a thread that has a session locked.
+const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Dropping this ends the session.
 pub(crate) struct Anchor {
@@ -33,8 +38,7 @@ pub(crate) struct Anchor {
 
 impl Anchor {
     pub(crate) fn new(link: &Arc<Link>) -> Arc<Self> {
-        static HOOK: Once = Once::new();
-        HOOK.call_once(|| tessel_node::at_exit(end_all));
+        tessel_node::at_exit(end_all);
         let anchor = Arc::new(Self {
             link: AssertUnwindSafe(link.clone()),
             process: process::id(),
@@ -89,32 +93,57 @@ impl Link {
     }
 }
 
-/// Whether the process is exiting, and so makes no more calls or connections.
+/// Whether [`prepare_to_exit`] has been called.
 pub(crate) fn is_exiting() -> bool {
     IS_EXITING.load(Ordering::SeqCst)
 }
 
+/// Whether the sessions that held this process's handles may have said goodbye.
+pub(crate) fn may_have_left() -> bool {
+    is_exiting() || LAST_GOODBYES.get().is_some()
+}
+
+/// Holds up a call that the exit hook has cut short, so that the process ends first. A program that
+/// saw the failure might panic or abort, and so change its exit status.
+pub(crate) fn wait_if_exiting() {
+    if let Some(began) = LAST_GOODBYES.get() {
+        thread::sleep((2 * EXIT_PATIENCE).saturating_sub(began.elapsed()));
+    }
+}
+
 /// Says that the process will use no handle again. Sessions that linger end now, and no more will.
 pub fn prepare_to_exit() {
-    let lingers = |anchor: &&Arc<Anchor>| anchor.is_lingering.load(Ordering::SeqCst);
-    refuse_calls().iter().filter(lingers).for_each(|anchor| anchor.end());
-}
-
-extern "C" fn end_all() {
-    let all = refuse_calls();
-    all.iter().filter(|anchor| !anchor.link.may_have_heir()).for_each(|anchor| anchor.end());
-    // To drop the last share of one would end its session after all.
-    mem::forget(all);
-}
-
-/// Returns this process's sessions. Other threads may still be running, and could use one session's
-/// handles through another. So all of them refuse calls before any says goodbye.
-fn refuse_calls() -> Vec<Arc<Anchor>> {
     IS_EXITING.store(true, Ordering::SeqCst);
-    let listed = ALL.try_lock_for(LOCK_PATIENCE).map(|mut all| mem::take(&mut *all));
+    end_some(&own_anchors(), |anchor| anchor.is_lingering.load(Ordering::SeqCst));
+}
+
+fn end_all() {
+    // A child of `vfork` has no sessions, and must change nothing in the memory that it shares.
+    if is_exiting() || own_anchors().is_empty() {
+        return;
+    }
+    let began = LAST_GOODBYES.get_or_init(Instant::now);
+    // To drop the last share of one would end its session, even if that has an heir.
+    let all = &*own_anchors().leak();
+    // This thread's local values have been destroyed, and the calls' wakers may need theirs.
+    let ending = thread::Builder::new().spawn(|| end_some(all, |it| !it.link.may_have_heir()));
+    while ending.as_ref().is_ok_and(|it| !it.is_finished()) && began.elapsed() < EXIT_PATIENCE {
+        thread::sleep(Duration::from_micros(100));
+    }
+}
+
+/// Other threads may still be running, and could use one session's handles through another. So all
+/// the sessions refuse calls before any says goodbye.
+fn end_some(all: &[Arc<Anchor>], is_chosen: impl Fn(&Anchor) -> bool) {
+    all.iter().for_each(|anchor| anchor.link.worker.end_calls());
+    all.iter().filter(|anchor| is_chosen(anchor)).for_each(|anchor| anchor.end());
+}
+
+/// The sessions that this process has opened, and not those that it has inherited.
+fn own_anchors() -> Vec<Arc<Anchor>> {
+    let listed = ALL.try_lock_for(LOCK_PATIENCE).map(|all| all.clone());
     let mut all = Vec::from_iter(listed.iter().flatten().filter_map(Weak::upgrade));
     all.retain(|anchor| anchor.process == process::id());
-    all.iter().for_each(|anchor| anchor.link.worker.end_calls());
     all
 }
 
