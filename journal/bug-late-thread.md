@@ -12,7 +12,11 @@ and closure, and in objects that only the call refers to. They skip exceptions a
 event loop's pending callbacks are searched too. The attempt waits for that work. A thread's use of
 `tx` then fails the attempt, and a thread that ends without one lets it commit.
 
-**Cost.** Those two methods are wrapped. A body whose thread or timer keeps `tx` for five seconds is
+At first this refused two correct programs. One starts a long-lived `Thread` that was made before the
+body, and has a `tx` attribute. The other gives a full pool a closure that logs `tx.attempt`. Neither
+is waited for now. It also missed the timers of uvloop.
+
+**Cost.** Those two methods, and `Thread.__init__`, are wrapped. A body whose thread or timer keeps `tx` for five seconds is
 refused, even if that would never have used it.
 
 **What is open, and why.** Take a body that stores `tx` in a shared object, and wakes a thread that

@@ -9,7 +9,8 @@ collector's young generations, looked only at arguments, and missed a coroutine 
 
 **Fix.** The second search now follows every object that only unstarted coroutines refer to, which
 reference counts show (`holder_of` in `_lending.py`). While a body runs, the unstarted coroutines are
-noted before a collection ages them (`Watch` in `_forgotten.py`).
+noted before a collection ages them (`Watch` in `_forgotten.py`). One that an
+`after_commit` action has is meant to run later, so it counts only if `tx` is its own argument.
 
 **What is open.** All three cases need a coroutine that the search from the body cannot reach.
 
@@ -24,4 +25,4 @@ noted before a collection ages them (`Watch` in `_forgotten.py`).
 now one in each collection of an older generation while a body runs.
 
 **Tests.** `test_a_forgotten_method_in_a_global_applies_nothing`, and `python/tests/test_lending.py`,
-where `test_known_issue_a_stored_method_of_a_shared_object_applies_nothing` is expected to fail.
+which has an expected failure for each of the three open cases.

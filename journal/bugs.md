@@ -45,6 +45,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed except in Go. **Open.**
+- [Saying goodbye at exit could abort the program](bug-goodbye-aborts.md).
 - [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md). Beyond 262,144 at once, it is **open**.
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
@@ -61,6 +62,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
+- [anyio hides the doubt of a call that it has cancelled](bug-anyio-hides-doubt.md). Fixed except in task groups. **Open.**
 - [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in Python, in part. **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).

@@ -53,13 +53,22 @@ class InDoubt(Exception):
     """The caller stopped waiting while its commit was on the way.
 
     Do not simply run it again: `t.resolve(doubt.id)` says whether it was applied.
+
+    If asyncio has cancelled several calls together, resolve each of `doubt.ids`.
     """
 
     def __init__(self, id: str) -> None:
         super().__init__(id)
         self.id = id
 
+    @property
+    def ids(self) -> list[str]:
+        """One id for each call that is in doubt. `id` is these with spaces between."""
+        return self.id.split()
+
     def __str__(self) -> str:
+        if len(self.ids) > 1:
+            return f"several transactions may or may not have committed; resolve each of {self.ids}"
         return f"the transaction may or may not have committed; resolve {self.id} to find out"
 
 

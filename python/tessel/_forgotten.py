@@ -10,6 +10,7 @@ import gc
 import inspect
 import warnings
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextvars import Context
 from itertools import chain, compress, repeat
@@ -38,6 +39,14 @@ def reachable(*roots: object) -> Iterator[Any]:
 
 def is_unstarted(it: object) -> bool:
     return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
+
+
+def arguments(coroutine: Any) -> Iterator[Any]:
+    """What an unstarted coroutine was called with, including its `*args` and `**kwargs`."""
+    frame = coroutine.cr_frame  # Another thread may have run it to its end.
+    for it in list(frame.f_locals.values()) if frame else ():
+        more = it if type(it) is tuple else list(it.values()) if type(it) is dict else ()
+        yield from (it, *more[:SEARCH_LIMIT])
 
 
 class Watch:
@@ -95,8 +104,15 @@ def _coroutines_in(generation: int) -> list[Any]:
 def pending_callbacks() -> Iterator[tuple[Any, Context]]:
     """The handle and the context of each callback that the loop has yet to run."""
     loop = asyncio.get_running_loop()
-    for handle in [*getattr(loop, "_ready", ()), *getattr(loop, "_scheduled", ())]:
-        yield handle, handle._context
+    if isinstance(loop, asyncio.BaseEventLoop):
+        for handle in [*loop._ready, *loop._scheduled]:  # type: ignore[attr-defined]
+            yield handle, handle._context
+        return
+    # uvloop shows its queues only to the garbage collector.
+    queues = [list(it) for it in gc.get_referents(loop) if type(it) in (set, deque)]
+    for handle in chain(*queues):
+        if type(handle).__name__ in ("Handle", "TimerHandle"):
+            yield from ((handle, it) for it in gc.get_referents(handle) if type(it) is Context)
 
 
 def other_tasks() -> Iterator[tuple[Any, Context]]:

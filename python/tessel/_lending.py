@@ -14,10 +14,11 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextvars import Context
-from types import CellType, FunctionType, MethodType, ModuleType, TracebackType
+from itertools import pairwise
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType, TracebackType
 
 from ._attempt import Attempt
-from ._running import running
+from ._running import in_body, running
 from ._typing import Any
 
 #: How long an attempt waits for the threads and timers that have its `tx`.
@@ -68,10 +69,25 @@ def holder_of(tx: Attempt, roots: Iterable[object], is_its_own: bool) -> Any:
 def parts_of(it: Any) -> list[Any]:
     """What an object refers to, but not a function's globals."""
     if type(it) is FunctionType:
-        return [it.__closure__, it.__defaults__, it.__kwdefaults__]
+        cells = zip(it.__code__.co_freevars, it.__closure__ or (), strict=True)
+        used = [cell for name, cell in cells if not _only_describes(it.__code__, name, cell)]
+        return [*used, it.__defaults__, it.__kwdefaults__]
     if type(it) is functools.partial:
         return [it.func, it.args, *it.keywords.values()]
     return gc.get_referents(it)[:SEARCH_LIMIT]
+
+
+def _only_describes(code: CodeType, name: str, cell: CellType) -> bool:
+    """Whether a closure has a `tx` only to read its `attempt` or `reason`, as a logger may."""
+    if not any(issubclass(type(it), Attempt) for it in gc.get_referents(cell)):
+        return False
+    from dis import get_instructions  # Most programs need not load it.
+
+    return all(
+        after.opname == "LOAD_ATTR" and after.argval in ("attempt", "reason")
+        for use, after in pairwise(get_instructions(code))
+        if name in (use.argval if type(use.argval) is tuple else [use.argval])
+    )
 
 
 def _is_future(kind: type) -> bool:
@@ -98,15 +114,24 @@ def _lender(*roots: object) -> Attempt | None:
 
 
 def _watch_threads() -> None:
+    make: Any = threading.Thread.__init__
     original = threading.Thread.start
+
+    @functools.wraps(make)
+    def init(thread: Any, /, *args: Any, **kwargs: Any) -> None:
+        make(thread, *args, **kwargs)
+        if in_body():
+            vars(thread)["_tessel_is_from_body"] = True
 
     @functools.wraps(original)
     def start(thread: threading.Thread) -> None:
-        tx = _lender(thread)
+        # A thread that was made earlier is a shared object, which has not been given `tx`.
+        tx = _lender(thread) if "_tessel_is_from_body" in vars(thread) else None
         original(thread)
         if tx:
             tx._threads.append(lambda: not thread.is_alive())
 
+    threading.Thread.__init__ = init  # type: ignore[method-assign, assignment]
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
 
 

@@ -11,7 +11,7 @@ from __future__ import annotations
 import asyncio
 import gc
 import sys
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable
 from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
@@ -21,11 +21,17 @@ from ._errors import InDoubt, Interruption
 #: two to pass through each nested `TaskGroup` or `wait_for`.
 _TURNS = 32
 
+#: The calls that are running, and `InDoubt` once any has raised it. While this is empty no doubt
+#: can be on its way, so a cancelled `gather` ends at once.
+unsettled: set[object] = set()
+
 
 class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
     """The task was cancelled while a commit was on the way. A handler for either catches it."""
 
     __module__ = "tessel.aio"
+    # A cancel scope of anyio swallows any cancellation that has the scope's own as its context.
+    __context__ = property(lambda _: None, lambda *_: None)
 
 
 class _Tasks(list[Any]):
@@ -45,18 +51,14 @@ def show_doubts() -> None:
         tasks._cancel_and_wait = _wrap_cancel(tasks._cancel_and_wait)
 
 
-def _doubts(it: Any, seen: set[int]) -> Iterator[InDoubt]:
-    """The doubts in an error, or those that a task has ended with or is still unwinding from.
+def _inside(it: Any) -> Iterable[Any]:
+    """The places in an error or a task where a doubt may be, even one that is still unwinding it.
 
     A cancelled task gives its own error only once, so this looks at the task without asking it.
     """
-    if id(it) in seen:
-        return
-    seen.add(id(it))
     inner: Iterable[Any] = ()
     if isinstance(it, InDoubt):
-        if not (inner := getattr(it, "_parts", ())):
-            yield it
+        inner = getattr(it, "_parts", ())
     elif isinstance(it, asyncio.CancelledError):
         # In Python 3.10, a task's own error is only the context of the one that it gives.
         inner = [it.__context__] if isinstance(it.__context__, asyncio.CancelledError) else ()
@@ -69,8 +71,7 @@ def _doubts(it: Any, seen: set[int]) -> Iterator[InDoubt]:
         inner = [part for part in gc.get_referents(it) if isinstance(part, kinds)]
     elif asyncio.isfuture(it):
         inner = [*getattr(it, "_children", ()), *_state_of(it)]
-    for part in inner:
-        yield from _doubts(part, seen)
+    return inner
 
 
 def _state_of(task: Any) -> list[Any]:
@@ -86,7 +87,13 @@ def _is_group(error: BaseException) -> bool:
 
 def _doubts_in(*places: Any) -> list[InDoubt]:
     """One doubt for each call."""
-    return list(_doubts(_Tasks(places), set()))
+    seen: dict[int, Any] = {}
+    pending = list(reversed(places))
+    while pending:
+        if id(it := pending.pop()) not in seen:
+            seen[id(it)] = it
+            pending += reversed(list(_inside(it)))
+    return [it for it in seen.values() if isinstance(it, InDoubt) and not hasattr(it, "_parts")]
 
 
 def _join(kind: type[InDoubt], doubts: list[InDoubt]) -> InDoubt:
@@ -111,7 +118,7 @@ def _spread(gathering: Any) -> Generator[None, None, None]:
     """A cancelled `gather` ends with its first task, when the others may not have heard yet."""
     children = _Tasks(getattr(gathering, "_children", ()))
     for _ in range(_TURNS):
-        if all(child.done() for child in children):
+        if not unsettled or all(child.done() for child in children):
             return
         yield
 

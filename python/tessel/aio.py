@@ -19,6 +19,7 @@ from __future__ import annotations
 
 import asyncio
 import inspect
+import sys
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -29,8 +30,10 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
+from ._errors import InDoubt
 from ._forgotten import (
     Watch,
+    arguments,
     is_unstarted,
     on_dropped_coroutine,
     other_tasks,
@@ -42,7 +45,7 @@ from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVa
 from ._lending import holder_of, pauses, watch_pools
 from ._running import running
 from ._scope import Scope, Scopes
-from ._timeouts import Cancelled, show_doubts
+from ._timeouts import Cancelled, show_doubts, unsettled
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -248,6 +251,7 @@ class Tessel(Client):
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
         call = self._call(body, timeout)
+        unsettled.add(id(call))
         try:
             with Trace(body) as trace:
                 try:
@@ -271,6 +275,10 @@ class Tessel(Client):
         except BaseException as stop:
             give_up(call, stop)
             raise
+        finally:
+            if isinstance(sys.exc_info()[1], InDoubt):
+                unsettled.add(InDoubt)
+            unsettled.remove(id(call))
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
@@ -348,7 +356,11 @@ def _count_kept(tx: Tx, watch: Watch, *roots: object) -> None:
     kept = [it for it in reachable(*roots) if is_unstarted(it) and _has(it, tx)]
     # There is no telling which branch a recent coroutine is from. It may also be another body's.
     if not tx._scopes.has_abandoned:
-        kept.append(holder_of(tx, filter(_is_helper, watch.coroutines()), False))
+        recent = set(filter(_is_helper, watch.coroutines()))
+        # An action may rightly start a method of an object that still has `tx`.
+        for_later = recent and {it for it in reachable(tx._actions) if is_unstarted(it)}
+        kept += (it for it in for_later if any(_is_twin(arg, tx) for arg in arguments(it)))
+        kept.append(holder_of(tx, recent - for_later, False))
     for coroutine in filter(_is_helper, kept):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
     for coroutine, context in other_tasks():

@@ -1,6 +1,8 @@
 """A doubt is passed on by a `gather` or a `TaskGroup` that has cancelled its call."""
 
 import asyncio
+import subprocess
+import sys
 
 import pytest
 from conftest import PATIENCE
@@ -124,7 +126,7 @@ async def test_the_doubts_of_several_calls_are_all_shown(t, cluster):
     calls = [await hanging_after_commit(t) for _ in range(2)]
     with pytest.raises(tessel.InDoubt) as raised:
         await asyncio.wait_for(asyncio.gather(*calls), 0.001)
-    assert [await t.resolve(id) for id in raised.value.id.split()] == [True, True]
+    assert [await t.resolve(id) for id in raised.value.ids] == [True, True]
     with pytest.raises(tessel.Misuse):
         await t.resolve(raised.value.id)
 
@@ -146,3 +148,65 @@ async def test_a_gather_returns_the_doubt_of_a_call_that_was_cancelled_by_itself
     call.cancel()
     [result] = await asyncio.gather(call, return_exceptions=True)
     assert isinstance(result, tessel.aio.Cancelled)
+
+
+def test_a_gather_ends_as_soon_as_ever_in_a_program_that_makes_no_call():
+    program = """if True:
+        import asyncio, tessel.aio
+        async def main():
+            cancelled = asyncio.Future()
+            cancelled.cancel()
+            try:
+                await asyncio.gather(cancelled, asyncio.Future())
+            except asyncio.CancelledError:
+                print(turns)
+        async def count():
+            global turns
+            turns, task = 0, asyncio.create_task(main())
+            while not task.done():
+                turns += 1
+                await asyncio.sleep(0)
+        asyncio.run(count())"""
+    plain = program.replace(", tessel.aio", "")
+    outputs = [subprocess.check_output([sys.executable, "-c", it]) for it in (program, plain)]
+    assert outputs[0] == outputs[1] != b""
+
+
+def test_a_gather_times_out_as_usual_over_deeply_nested_coroutines():
+    async def nested(depth, may_end):
+        if depth:
+            return await nested(depth - 1, may_end)
+        try:
+            await asyncio.Future()
+        finally:
+            await may_end.wait()
+
+    async def main():
+        may_end = asyncio.Event()
+        deep = await started(nested(600, may_end))
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(await started(gathered(deep)), 0.001)
+        may_end.set()
+
+    asyncio.run(main())
+
+
+def cancel_after_commit(tx, scope):
+    tx.after_commit(scope.cancel)
+    tx.after_commit(asyncio.Event().wait)
+
+
+@asynchronous
+async def test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt(t, cluster):
+    anyio = pytest.importorskip("anyio")
+    with pytest.raises(tessel.InDoubt), anyio.CancelScope() as scope:
+        await t.atomically(cancel_after_commit, scope)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_task_group_of_anyio_does_not_hide_a_doubt(t, cluster):
+    anyio = pytest.importorskip("anyio")
+    with pytest.raises(tessel.InDoubt):
+        async with anyio.create_task_group() as group:
+            group.start_soon(t.atomically, cancel_after_commit, group.cancel_scope)

@@ -127,8 +127,46 @@ def test_a_body_commits_beside_threads_that_were_not_given_its_tx(t):
 
 def test_a_body_commits_once_a_thread_has_ended_without_using_its_tx(t):
     with ThreadPoolExecutor() as pool:
-        logged = t.atomically(lambda tx: pool.submit(lambda: time.sleep(0.05) or tx.attempt))
+        logged = t.atomically(lambda tx: pool.submit(lambda: time.sleep(0.05) or repr(tx)))
         assert logged.done()
+
+
+def test_a_body_does_not_wait_for_a_closure_that_only_describes_its_attempt(t):
+    def body(tx):
+        return pool.submit(lambda: f"{tx.attempt} {tx.reason}")
+
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(t.atomically, body).result().result() == "1 first"
+
+
+def test_a_body_may_start_a_service_that_is_a_thread_and_keeps_its_tx(t):
+    may_end = threading.Event()
+    service = threading.Thread(target=may_end.wait)
+    try:
+        t.atomically(lambda tx: setattr(service, "tx", tx) or service.start())
+    finally:
+        may_end.set()
+
+
+@asynchronous
+async def test_an_action_may_start_a_method_of_an_object_that_keeps_the_tx(t, cluster):
+    def body(tx):
+        service = Service()
+        service.tx = tx
+        tx.after_commit(asyncio.create_task, service.flush())
+
+    await t.atomically(body)
+    source = await t.counter(10)
+    with pytest.raises(tessel.Misuse, match="await each"):
+        await t.atomically(lambda tx: tx.after_commit(asyncio.create_task, take_later(tx, source)))
+
+
+def test_what_a_timer_of_uvloop_does_is_part_of_the_attempt(cluster):
+    async def main():
+        async with await tessel.aio.connect(cluster.address) as t:
+            await test_what_a_loops_timer_does_is_part_of_the_attempt.__wrapped__(t, cluster)
+
+    pytest.importorskip("uvloop").run(main())
 
 
 def two_methods(tx, source):
@@ -187,6 +225,31 @@ async def test_known_issue_a_stored_method_of_a_shared_object_applies_nothing(t,
 
     with pytest.raises(tessel.Misuse):
         await t.atomically(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_coroutine_stored_after_an_abandoned_branch_applies_nothing(t, cluster):
+    source = await t.counter(10)
+
+    async def body(tx):
+        await tx.or_else(lambda tx: tx.retry(), lambda tx: None)
+        STORED.append(take_later(tx, source))
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_coroutine_stored_with_the_collector_off_applies_nothing(t, cluster):
+    source = await t.counter(10)
+    gc.disable()
+    try:
+        with pytest.raises(tessel.Misuse):
+            await t.atomically(lambda tx: STORED.append(take_later(tx, source)))
+    finally:
+        gc.enable()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
