@@ -12,6 +12,11 @@ knows a type's fields, so this cannot be below the ABI. Go, Java and Python note
 skips in a tagged enum or a flattened struct, but refuses a known field that comes twice. So Rust keeps each value
 that it has decoded, and at a write that lacks some of its keys, decodes copies with entries repeated (`unknown.rs`).
 
+**What the fix first broke.** It refused correct programs. In Rust, an untagged enum or a flattened enum or `Option` overlooks a
+repeated field that it knows, so the copies are now decoded by a wrapper that counts even the errors that a type recovers from
+(`watching.rs`). Go, Java and Python noted a type that did not fit, and Python each member of a union that it tried, and computed
+fields. Rust also took 16 s to drop 5,000 records that each had other keys, so a write now examines a bounded number.
+
 **What it cost.** An older program can no longer change a newer record, or write another of its type in the same
 attempt, until its type has a place for unknown fields. In Rust, on a busy machine, a cached read of a record of five
 fields went from about 0.5 to 0.6 µs, and its `modify` from 1.4 to 2.5 µs. For a list of 1,000, `modify` went from 0.45 to 0.9 ms.
@@ -20,6 +25,7 @@ fields went from about 0.5 to 0.6 µs, and its `modify` from 1.4 to 2.5 µs. For
 Refusing that would need every write to read first, and so to conflict. Rust also misses a record of over 1,024 fields,
 one none of whose stored fields it knows, one whose hand-written `Deserialize` takes a field twice, one that moves to
 another variable and also gains or loses an optional field, and one beside a newer type's record with the same fields.
+In a large value whose type ignores or buffers any part, it may miss one if the write also removes records of over 32 other sets of fields.
 
 **The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has the
-expected failure; and `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.
+expected failures; and `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.

@@ -12,6 +12,10 @@ the connection's I/O, so it is safe in a body, in an event loop and after a fork
 
 **What it cost.** On a busy machine, 2.5 ms for a pickle with a handle that the process did not hold, and 0.55 s for one with
 20,000. An event loop stands still meanwhile. If a host does not answer, unpickling stalls for 5 s in every 35, and logs a warning.
+If the process has yet to connect and its node does not answer, the stall is that of connecting, 10 s.
+
+**What the fix first broke.** Ctrl-C waited for the host, and was discarded if it came in the shared wait, which is in a `__del__`.
+With seven silent hosts, a pickle waited for each handle in turn; it now gives up after two. A thread that connected meanwhile could make `loads` raise.
 
 **What remains.**
 
@@ -24,4 +28,5 @@ the connection's I/O, so it is safe in a body, in an event loop and after a fork
 
 Go, Java and TypeScript get a handle from outside only by `import`, which waits for the host.
 
-**The tests.** `python/tests/test_pickles.py`. Its expected failure shows the first case.
+**The tests.** `python/tests/test_pickles.py`. Its expected failures show the first three cases, and one in
+`crates/tessel/tests/library/toolbox.rs` the last.

@@ -251,7 +251,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			}
 			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
 		} else {
-			e.unknown.note(v.Type(), name)
+			e.noteSkipped(v.Type(), name)
 			err = e.decoder.Skip()
 		}
 	}

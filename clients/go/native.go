@@ -81,6 +81,8 @@ type exchange struct {
 	// The attempt's record of skipped fields, if there is an attempt, and the structs in the request.
 	unknown *unknown
 	written []reflect.Type
+	// The fields that the reply has been decoded without so far.
+	skipped map[reflect.Type]string
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -137,7 +139,12 @@ func (e *exchange) read(reply []byte, result any) error {
 	if e.decoder.DecodeNil(); result == nil {
 		return nil
 	}
-	return e.decode(result)
+	e.skipped = nil
+	err := e.decode(result)
+	if err == nil { // Otherwise the program gets no struct that it could write back.
+		e.unknown.note(e.skipped)
+	}
+	return err
 }
 
 // readReply decodes a reply that came inside another.

@@ -406,3 +406,15 @@ func TestAnActionThatIsLeftWithTheWrongBranchsTxCannotCommit(t *testing.T) {
 		return err
 	}), ErrMisuse)
 }
+
+func TestAStructThatDidNotFitMayBeWritten(t *testing.T) {
+	type Old struct{ Began int }
+	type New struct{ Since int }
+	must(Atomically(t.Context(), connect(t), func(tx *Tx) (Old, error) {
+		v := must(NewVar(tx, Old{1}))
+		migrated := must(As[Var[New]](v))
+		expectError(t, errorOf(migrated.Read(tx)), ErrWrongType)
+		old := must(v.Read(tx))
+		return old, migrated.Write(tx, New{old.Began})
+	}))
+}

@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -26,8 +27,8 @@ func (tx *Tx) DropUnknownFields() {
 	tx.unknown.mayDrop = true
 }
 
-func (u *unknown) note(t reflect.Type, name string) {
-	if u == nil {
+func (u *unknown) note(skipped map[reflect.Type]string) {
+	if u == nil || len(skipped) == 0 {
 		return
 	}
 	u.Lock()
@@ -35,7 +36,7 @@ func (u *unknown) note(t reflect.Type, name string) {
 	if u.skipped == nil {
 		u.skipped = map[reflect.Type]string{}
 	}
-	u.skipped[t] = name
+	maps.Copy(u.skipped, skipped)
 }
 
 // objection says why structs of these types must not be stored, or is empty.
@@ -52,6 +53,14 @@ func (u *unknown) objection(written []reflect.Type) string {
 		}
 	}
 	return ""
+}
+
+// noteSkipped notes that the reply has a field that this type of struct lacks.
+func (e *exchange) noteSkipped(t reflect.Type, name string) {
+	if e.skipped == nil {
+		e.skipped = map[reflect.Type]string{}
+	}
+	e.skipped[t] = name
 }
 
 // noteWritten notes that the request stores a struct of this type.

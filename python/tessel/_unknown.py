@@ -54,8 +54,22 @@ def note_model(kind: Any, stored: dict[Any, Any]) -> None:
     # A validator or serializer of the whole model sees every field, and may give them other names.
     hooks = kind.__pydantic_decorators__
     sees_all = any(it.info.mode != "after" for it in hooks.model_validators.values())
-    if not sees_all and not hooks.model_serializers and stored.keys() - kind.model_fields.keys():
+    skipped = stored.keys() - kind.model_fields.keys() - kind.model_computed_fields.keys()
+    if skipped and not sees_all and not hooks.model_serializers:
         tx._read_with_unknown[kind] = kind
+
+
+class Trial:
+    """Takes back the notes of a reading whose result the program does not get."""
+
+    def __init__(self) -> None:
+        tx = running.get()
+        self._notes = {} if tx is None else tx._read_with_unknown
+        self._count = len(self._notes)
+
+    def discard(self) -> None:
+        while len(self._notes) > self._count:
+            self._notes.popitem()
 
 
 def check_models(value: Any) -> None:

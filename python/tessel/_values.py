@@ -17,7 +17,7 @@ from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
 from ._typing import Any
-from ._unknown import check_models, class_of, layout_of, note_model, with_unknown
+from ._unknown import Trial, check_models, class_of, layout_of, note_model, with_unknown
 
 _COLLECTIONS = (list, tuple, set, frozenset)
 _CONCRETE: dict[Any, type] = {
@@ -231,9 +231,10 @@ def _misfit(value: Any, hint: Any) -> float:
     elif _is_record(kind) and not codec_for(kind):
         return _record_misfit(value, kind, parts)
     elif _is_enum(kind) or _is_model(kind) or codec_for(kind):
+        trial, fits = Trial(), False
         with contextlib.suppress(WrongType):
-            return _NO_FIT if revive(value, kind) is None else 0
-        fits = False
+            fits = revive(value, kind) is not None
+        trial.discard()
     elif issubclass(kind, dict) and isinstance(value, dict):
         if _is_typed_dict(kind):
             if not vars(kind)["__required_keys__"] <= value.keys() <= _hints(kind).keys():
@@ -378,6 +379,7 @@ def _revive_model(value: Any, kind: Any) -> Any:
                 raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
+    trial = Trial()
     if kind.__pydantic_root_model__:
         value = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
@@ -386,6 +388,7 @@ def _revive_model(value: Any, kind: Any) -> Any:
     try:
         return kind.model_validate(value, by_alias=False, by_name=True)
     except ValueError as error:
+        trial.discard()
         raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
 
 

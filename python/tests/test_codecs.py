@@ -212,3 +212,31 @@ def test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks(t):
     var = t.var(newer)
     t.atomically(lambda tx: var.of().write(tx, var.of(old).read(tx).model_dump()))
     assert t.atomically(var.of(old).modify, lambda it: it) == old(count=1)
+
+
+def test_a_pydantic_model_that_was_only_tried_may_be_written(t):
+    running = pydantic.create_model("Running", kind=(Literal["running"], "running"), since=int)
+    done = pydantic.create_model("Done", kind=(Literal["done"], "done"))
+    var = t.var(running(since=1)).of(running | done)
+    t.atomically(var.modify, lambda _: done())
+    assert t.atomically(var.read) == done()
+
+    def migrate(tx):
+        with pytest.raises(tessel.WrongType):
+            old.of(running).read(tx)
+        old.of(running).write(tx, running(since=old.read(tx)["began"]))
+
+    old = t.var({"began": 1}).of()
+    t.atomically(migrate)
+
+
+def test_a_computed_field_is_not_an_unknown_one(t):
+    class Square(pydantic.BaseModel):
+        side: int
+
+        @pydantic.computed_field
+        def area(self) -> int:
+            return self.side**2
+
+    var = t.var(Square(side=1).model_dump()).of(Square)
+    t.atomically(var.modify, lambda it: Square(side=it.side + 1))

@@ -134,3 +134,93 @@ print(t.atomically(var.read), flush=True)
             assert program.stdout.readline().strip() == var.id
         print(file=program.stdin, flush=True)
         assert program.stdout.readline() == "kept\n"
+
+
+@pytest.mark.xfail(strict=True, raises=Lost)
+def test_known_issue_a_handle_from_an_unpickler_that_is_kept_keeps_its_variable(lone):
+    # The connection comes behind the handles, so all of them wait for the end of the pickle.
+    script = """
+import io
+unpickler = None
+
+def loads(message):
+    global unpickler
+    unpickler = pickle.Unpickler(io.BytesIO(message))
+    return unpickler.load()
+
+tessel._client._CHILD_CONNECTS_SECONDS = 3600
+pickle.loads = loads
+report(receive())
+"""
+    hand_over(lone, script, 5, with_connection=True)
+
+
+@pytest.mark.xfail(strict=True, raises=Lost)
+def test_known_issue_a_handle_whose_host_was_just_silent_keeps_its_variable(lone):
+    script = """
+tessel._client._CHILD_CONNECTS_SECONDS = 3600
+tessel._arrival._respites.update(dict.fromkeys(range(256), float("inf")))
+report(receive())
+"""
+    hand_over(lone, script, 1, with_connection=True)
+
+
+class Silent:
+    """Stands for a connection whose hosts never answer."""
+
+    _open = True
+
+    def __init__(self):
+        self.waits = 0
+
+    def _connection(self):
+        self.waits += 1
+        raise tessel.Timeout("no answer")
+
+
+def test_one_pickle_does_not_wait_again_and_again(t, monkeypatch):
+    message, silent = pickle.dumps([t.var(0) for _ in range(20)]), Silent()
+    monkeypatch.setattr(tessel._arrival, "clients", {silent})
+    monkeypatch.setattr(tessel._arrival, "_respites", {})
+    # With seven silent hosts, the first one's respite has ended after the waits for the others.
+    monkeypatch.setattr(tessel._arrival, "_RESPITE_SECONDS", 0)
+    pickle.loads(message)
+    assert silent.waits == 2
+
+
+def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):
+    class Growing(set):
+        def __iter__(self):
+            for client in super().__iter__():
+                yield client
+                self.add(other)
+
+    message = pickle.dumps(var := t.var(0))
+    with tessel.connect(t.address) as other:
+        monkeypatch.setattr(tessel._arrival, "clients", Growing({t}))
+        assert pickle.loads(message) == var
+
+
+@pytest.mark.parametrize("stop", [KeyboardInterrupt(), SystemExit(3)], ids=repr)
+@pytest.mark.parametrize("at_once", [0, 1], ids=["at the end", "at once"])
+def test_a_signal_ends_a_pickles_waits_and_is_not_lost(t, monkeypatch, at_once, stop):
+    class Signalled(Silent):
+        def _connection(self):
+            try:
+                super()._connection()
+            finally:
+                signal.raise_signal(signal.SIGUSR1)
+
+    def handle(number, frame):
+        raise stop
+
+    message, before = pickle.dumps(t.var(0)), signal.signal(signal.SIGUSR1, handle)
+    monkeypatch.setattr(tessel._arrival, "clients", {(client := Signalled())})
+    monkeypatch.setattr(tessel._arrival, "_AT_ONCE", at_once)
+    try:
+        with pytest.raises(type(stop)) as raised:
+            pickle.loads(message)
+            eventually(lambda: True)  # The interpreter looks for signals as it calls a function.
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert (raised.value, client.waits) == (stop, 1)

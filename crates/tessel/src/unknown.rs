@@ -3,10 +3,12 @@
 //! `serde` skips such fields without a word, and in a tagged enum or a flattened struct it does so
 //! where no deserializer can see. But it refuses a field that it knows if that comes twice. So the
 //! attempt keeps each value that it has decoded, and learns which fields were skipped by decoding
-//! *probes*: copies of the value in which some entries are repeated.
+//! *probes*: copies of the value in which some entries are repeated or left out.
 //!
 //! A read only keeps the value. A map in it is probed at most once, when the attempt writes a value
 //! that could have been made from it, and that has no map with just the same keys.
+
+mod watching;
 
 use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +17,17 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use tessel_wire::{Value, VarId};
 
+use self::watching::Seen;
 use crate::Dynamic;
 use crate::value::{self, Keys, StoredMap};
 
 /// An entry that no field has: nil, under the number 255.
 const STRAY: &[u8] = &[0xcc, 255, 0xc0];
+
+/// Each record that is examined costs several decodings of its whole value. So one write examines
+/// this many in a value, and more only while that many copies of the value would fit in these bytes.
+const RECORDS: usize = 32;
+const RECORDS_BYTES: usize = 4 << 20;
 
 /// What an attempt has read that may have unknown fields.
 #[derive(Default)]
@@ -46,7 +54,7 @@ struct Read {
     var: VarId,
     value: Value,
     type_name: &'static str,
-    decodes: fn(&Value) -> bool,
+    decode: fn(&[u8]) -> Option<Seen>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -69,8 +77,8 @@ pub(crate) fn may_skip<T>(value: &Value) -> bool {
 impl Unknown {
     /// Notes that `value`, which was found in `var`, has been read as a `T`.
     pub(crate) fn note<T: DeserializeOwned>(&mut self, var: VarId, value: &Value) {
-        let decodes = |value: &Value| value::parse::<T>(value).is_ok();
-        self.reads.push(Read { var, value: value.clone(), type_name: type_name::<T>(), decodes });
+        let decode = watching::decode::<T>;
+        self.reads.push(Read { var, value: value.clone(), type_name: type_name::<T>(), decode });
     }
 
     /// Why `value` must not be stored, if it has a record that was read with more fields. `over` is
@@ -103,7 +111,7 @@ impl Unknown {
             by_read.entry(at).or_default().push(map);
         }
         for (at, maps) in by_read {
-            for record in self.reads[at].partial_among(&maps) {
+            for record in self.reads[at].partial(&maps) {
                 self.partial.entry(record).or_default().insert(self.reads[at].var);
             }
         }
@@ -141,25 +149,41 @@ impl Unknown {
 
 impl Read {
     /// Those of `maps` that were read without some of their fields.
-    fn partial_among(&self, maps: &[StoredMap]) -> Vec<Partial> {
+    fn partial(&self, maps: &[StoredMap]) -> Vec<Partial> {
+        let mut left = RECORDS.max(RECORDS_BYTES / self.value.bytes().len());
+        match (self.decode)(self.value.bytes()) {
+            Some(seen) if seen.may_have_skipped => self.partial_among(maps, seen.errors, &mut left),
+            _ => Vec::new(),
+        }
+    }
+
+    /// `errors` is how many errors the type recovers from as it decodes the true value, and `left`
+    /// how many more records may be examined.
+    fn partial_among(&self, maps: &[StoredMap], errors: usize, left: &mut usize) -> Vec<Partial> {
         let bytes = self.value.bytes();
         let entry = |(key, end): &(Range<usize>, usize)| &bytes[key.start..*end];
         // Only a record refuses to have all its entries repeated, so one probe clears many maps.
-        if self.accepts(maps.iter().map(|map| (map, map.entries.iter().map(entry).collect()))) {
+        let repeated = maps.iter().map(|map| (map, map.entries.iter().map(entry).collect()));
+        if *left == 0 || self.with(repeated).is_some() {
             return Vec::new();
         }
         let [map] = maps else {
             let (first, second) = maps.split_at(maps.len() / 2);
-            return [first, second].into_iter().flat_map(|it| self.partial_among(it)).collect();
+            let among = |maps| self.partial_among(maps, errors, left);
+            return [first, second].into_iter().flat_map(among).collect();
         };
+        *left -= 1;
         // A record that keeps its unknown fields by name, or denies them, has no place for this.
-        if !self.accepts([(map, vec![STRAY])]) {
+        if self.with([(map, vec![STRAY])]).is_none() {
             return Vec::new();
         }
+        let is_unnoticed = |probe: Option<Seen>| probe.is_some_and(|it| it.errors == errors);
         let (mut known, mut unknown) = (Vec::new(), Vec::new());
         for it in &map.entries {
-            let keys =
-                if self.accepts([(map, vec![entry(it)])]) { &mut unknown } else { &mut known };
+            // A flattened enum overlooks a repeat of its variant, but not the lack of it.
+            let is_unknown = is_unnoticed(self.with([(map, vec![entry(it)])]))
+                && is_unnoticed(self.without(map, it.0.start..it.1));
+            let keys = if is_unknown { &mut unknown } else { &mut known };
             keys.push(bytes[it.0.clone()].to_vec());
         }
         known.sort_unstable();
@@ -168,8 +192,11 @@ impl Read {
         Vec::from_iter((!record.unknown.is_empty()).then_some(record))
     }
 
-    /// Whether the value can still be decoded once each of these maps has been given more entries.
-    fn accepts<'a>(&self, more: impl IntoIterator<Item = (&'a StoredMap, Vec<&'a [u8]>)>) -> bool {
+    /// Decodes the value once each of these maps has been given more entries.
+    fn with<'a>(
+        &self,
+        more: impl IntoIterator<Item = (&'a StoredMap, Vec<&'a [u8]>)>,
+    ) -> Option<Seen> {
         let mut more = Vec::from_iter(more);
         more.sort_unstable_by_key(|(map, _)| map.start);
         let (bytes, mut probe, mut copied) = (self.value.bytes(), Vec::new(), 0);
@@ -180,7 +207,17 @@ impl Read {
             copied = map.entries[0].0.start;
         }
         probe.extend_from_slice(&bytes[copied..]);
-        (self.decodes)(&Value::from(&probe[..]))
+        (self.decode)(&probe)
+    }
+
+    /// Decodes the value without one of `map`'s entries.
+    fn without(&self, map: &StoredMap, entry: Range<usize>) -> Option<Seen> {
+        let bytes = self.value.bytes();
+        let mut probe = bytes[..map.start].to_vec();
+        _ = rmp::encode::write_map_len(&mut probe, map.entries.len() as u32 - 1);
+        probe.extend_from_slice(&bytes[map.entries[0].0.start..entry.start]);
+        probe.extend_from_slice(&bytes[entry.end..]);
+        (self.decode)(&probe)
     }
 }
 

@@ -225,3 +225,54 @@ async fn each_kind_keeps_what_it_holds_and_is_reclaimed() {
     drop((map, chan, mvar, sem));
     becomes(0).await;
 }
+
+#[test]
+#[should_panic(expected = "the variable was lost")]
+fn known_issue_a_deserialized_handle_keeps_its_variable_at_once() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (folder, ports) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+    let config = tessel_node::Config {
+        listener: Some(tessel_node::Listener::bind(&ports[0].address()).unwrap()),
+        pace: tessel_node::Pace::QUICKEST,
+        ..Default::default()
+    };
+    let folder = tessel_store::Folder::open(folder.path()).unwrap();
+    let _node = tessel_node::Node::start(folder, config).unwrap();
+    tessel_node::found_cluster(&[ports[0].address()], PATIENCE).unwrap();
+
+    // The oldest connection holds such a handle. This one is cut off, and is not run again.
+    let paused = runtime();
+    let network = tokio::runtime::Runtime::new().unwrap();
+    let cable = network.block_on(Cable::to(ports[0].address()));
+    let _receiver = paused.block_on(Tessel::connect(cable.address.clone())).unwrap();
+    drop((cable, network));
+    let is_kept = runtime().block_on(async {
+        let sender = Tessel::connect(ports[0].address()).await.unwrap();
+        let live = async || -> u64 {
+            sender.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
+        };
+        // A name will keep it, since a connection that held it would hold the new handle too.
+        let maker = Tessel::connect(ports[0].address()).await.unwrap();
+        let var = maker.var(7u8).await.unwrap();
+        maker.register("sent", &var).await.unwrap();
+        let message = rmp_serde::to_vec(&var).unwrap();
+        drop(var);
+        maker.close().await;
+
+        let received: TVar<u8> = rmp_serde::from_slice(&message).unwrap();
+        sender.unregister("sent").await.unwrap();
+        for _ in 0..5 {
+            let garbage = sender.var("garbage, whose going shows that a trace has run").await;
+            let before = live().await;
+            drop(garbage.unwrap());
+            eventually(async || live().await < before).await;
+        }
+        let again = sender.handle(received.id()).unwrap();
+        let again: TVar<u8> = again.cast().unwrap();
+        !matches!(
+            sender.atomically(async |tx| again.read(tx).await).await,
+            Err(Error::NotFound { .. })
+        )
+    });
+    assert!(is_kept, "the variable was lost");
+}

@@ -1,6 +1,7 @@
 //! An older type reads a newer record, however `serde` is told to shape it, and cannot drop its fields.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -108,4 +109,172 @@ async fn known_issue_a_record_that_is_written_by_a_later_call_keeps_its_unknown_
     let old = get(&t, &typed).await;
     _ = t.atomically(async |tx| typed.write(tx, &old)).await;
     assert!(get(&t, &var).await == newer(), "the field was dropped");
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Untagged {
+    Noted { count: i64, comment: String },
+    Bare { count: i64 },
+}
+
+#[derive(Serialize, Deserialize)]
+enum State {
+    Running { since: i64 },
+    Failed(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Comment {
+    comment: String,
+}
+
+/// A record with a flattened part.
+#[derive(Serialize, Deserialize)]
+struct With<T> {
+    count: i64,
+    #[serde(flatten)]
+    part: T,
+}
+
+#[tokio::test]
+async fn a_type_that_recovers_from_errors_may_change_its_shape() {
+    let (t, _folder) = alone().await;
+    let with = |name, value: Dynamic| record([("count", 1.into()), (name, value)]);
+    let (commented, failed) = (|| with("comment", "old".into()), || with("Failed", "why".into()));
+    let refused = [
+        is_refused::<Untagged>(&t, commented(), |it| *it = Untagged::Bare { count: 1 }).await,
+        is_refused::<With<Option<Comment>>>(&t, commented(), |it| it.part = None).await,
+        is_refused::<With<State>>(&t, failed(), |it| it.part = State::Running { since: 0 }).await,
+        is_refused::<With<Option<State>>>(&t, failed(), |it| it.part = None).await,
+    ];
+    assert_eq!(refused, [false; 4]);
+}
+
+#[tokio::test]
+async fn a_type_that_recovers_from_errors_cannot_drop_a_field() {
+    let (t, _folder) = alone().await;
+    assert!(is_refused::<Untagged>(&t, newer(), |_| ()).await);
+    assert!(is_refused::<With<Option<Comment>>>(&t, newer(), |_| ()).await);
+    let failed = record([("count", 1.into()), ("Failed", "why".into()), ("note", "new".into())]);
+    assert!(is_refused::<With<State>>(&t, failed, |_| ()).await);
+}
+
+#[tokio::test]
+async fn a_value_with_no_unknown_fields_is_decoded_only_once_more() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+
+    fn counted<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Sparse>, D::Error> {
+        DECODED.fetch_add(1, Ordering::Relaxed);
+        Vec::deserialize(from)
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct List(#[serde(deserialize_with = "counted")] Vec<Sparse>);
+
+    #[derive(Default, Serialize, Deserialize)]
+    #[serde(default)]
+    struct Sparse {
+        a: i64,
+        b: i64,
+        c: i64,
+    }
+
+    let (t, _folder) = alone().await;
+    let list = Dynamic::Array(["a", "b", "c"].map(|name| record([(name, 1.into())])).into());
+    let var: TVar<List> = t.var(list).await.unwrap().erase().cast().unwrap();
+    let decoded = t.atomically(async |tx| {
+        let list = var.read(tx).await?;
+        DECODED.store(0, Ordering::Relaxed);
+        var.write(tx, list)?;
+        Ok(DECODED.load(Ordering::Relaxed))
+    });
+    assert_eq!(decoded.await.unwrap(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_with_no_known_field_keeps_its_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Optional {
+        comment: Option<String>,
+    }
+    let (t, _folder) = alone().await;
+    assert!(is_refused::<Optional>(&t, newer(), |_| ()).await, "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_of_over_1024_fields_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let names = ["count".into(), "note".into()].into_iter().chain((0..1024).map(|n| n.to_string()));
+    let wide = Dynamic::Map(names.map(|name: String| (name.into(), 1.into())).collect());
+    assert!(is_refused::<Old>(&t, wide, |_| ()).await, "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_that_is_decoded_by_hand_keeps_its_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, Dynamic>")]
+    struct ByHand {
+        count: Dynamic,
+    }
+    impl From<BTreeMap<String, Dynamic>> for ByHand {
+        fn from(fields: BTreeMap<String, Dynamic>) -> Self {
+            Self { count: fields["count"].clone() }
+        }
+    }
+    let (t, _folder) = alone().await;
+    assert!(is_refused::<ByHand>(&t, newer(), |_| ()).await, "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let var: TVar<Old> = t.var(newer()).await.unwrap().erase().cast().unwrap();
+    let moved = t
+        .atomically(async |tx| tx.var(Old { comment: Some("more".into()), ..var.read(tx).await? }));
+    assert!(moved.await.is_err(), "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_beside_a_newer_type_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let pair = Dynamic::Array(vec![newer(), newer()]);
+    assert!(is_refused::<(Keeping, Old)>(&t, pair, |_| ()).await, "the field was dropped");
+}
+
+/// Records that each have a field of their own, which `Keeping` keeps.
+fn of_many_shapes(count: usize) -> Vec<Dynamic> {
+    Vec::from_iter((0..count).map(|n| record([("count", 1.into()), (&format!("a{n}"), 1.into())])))
+}
+
+#[tokio::test]
+async fn dropping_records_of_many_shapes_does_not_decode_the_value_for_each() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+
+    fn counted<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Keeping>, D::Error> {
+        DECODED.fetch_add(1, Ordering::Relaxed);
+        Vec::deserialize(from)
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct List(#[serde(deserialize_with = "counted")] Vec<Keeping>);
+
+    let (t, _folder) = alone().await;
+    let list = Dynamic::Array(of_many_shapes(5000));
+    assert!(!is_refused::<List>(&t, list, |it| it.0.truncate(1)).await);
+    assert!(DECODED.load(Ordering::Relaxed) < 500, "{DECODED:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_among_many_that_are_removed_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let pair = Dynamic::Array(vec![Dynamic::Array(of_many_shapes(5000)), newer()]);
+    let refused = is_refused::<(Vec<Keeping>, Old)>(&t, pair, |it| it.0.clear());
+    assert!(refused.await, "the field was dropped");
 }

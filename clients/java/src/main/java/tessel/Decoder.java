@@ -12,6 +12,7 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,22 +43,24 @@ final class Decoder {
   interface Unknown {}
 
   private final Unpacker unpacker;
-  private final Map<Class<?>, Object> skipped;
+  private final Map<Class<?>, Object> skipped = new HashMap<>();
 
-  private Decoder(byte[] bytes, UnknownFields unknown) {
-    skipped = unknown.skipped;
+  private Decoder(byte[] bytes) {
     unpacker = new Unpacker(bytes);
   }
 
   /** Returns the value of a reply, or throws its error. */
   @SuppressWarnings("unchecked")
   static <T> T reply(byte[] reply, Type type, UnknownFields unknown) {
-    Decoder decoder = new Decoder(reply, unknown);
+    Decoder decoder = new Decoder(reply);
     decoder.unpacker.next(); // The start of the array of two.
     if (decoder.unpacker.next() instanceof String kind) {
       throw TesselException.of(kind, (String) decoder.unpacker.next());
     }
-    return (T) decoder.value(type);
+    T value = (T) decoder.value(type);
+    // Had that failed, the program would have no record that it could write back.
+    unknown.skipped.putAll(decoder.skipped);
+    return value;
   }
 
   /** One of a generic type's arguments, or {@code Object} if it has none. */

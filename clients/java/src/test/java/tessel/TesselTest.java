@@ -68,6 +68,19 @@ class TesselTest {
   }
 
   @Test
+  void aRecordThatDidNotFitMayBeWritten() {
+    record Old(int left) {}
+    tessel.atomically(
+        tx -> {
+          TVar<Old> old = tx.var(new Old(1));
+          TVar<Point> migrated = old.as(new TypeOf<>() {});
+          assertFails(WRONG_TYPE, () -> migrated.read(tx));
+          migrated.write(tx, new Point(old.read(tx).left(), Optional.empty()));
+          return null;
+        });
+  }
+
+  @Test
   void recordsRoundTripWithTheirGenericTypes() {
     TBag<Box<Integer>> parts = tessel.atomically(tx -> tx.bag(Object.class).as(new TypeOf<>() {}));
     var lines = Map.of(1, new Box<>(0.1f, List.of(2f)));
