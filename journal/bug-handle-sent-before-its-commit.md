@@ -13,11 +13,16 @@ variable then counts as born at that adoption. This is the rule `EarlyAdoptionsD
 the worker repeat its adoption was rejected, since a paused worker repeats nothing. A record in the
 leader's memory would not survive a failover.
 
-**Cost.** The log has a new kind of record. A host cannot tell a variable that is yet to be committed
-from one that never will be, so it keeps the latest 262,144 such records, and the oldest make way.
-That is as many keys as one transaction can have. A record is therefore lost only if that many other
-handles on missing variables of the same host are adopted while the one body is still running.
+A host cannot tell a variable that is yet to be committed from one that never will be. The first fix
+kept the latest 262,144 records, so a flood of handles on missing variables brought the bug back. Now
+no record is dropped. Each covers a range of ids, and beyond that number the two closest ranges are
+joined under the earlier time (`state/unborn.rs`). To refuse the commit instead would need a proof
+that its ids are younger than the dropped record, and a steady flood could then starve it.
+
+**Cost.** The log has a new kind of record. A joined range can make a variable look older than it is,
+so that a silent worker keeps it on disk. Ranges of different workers are joined only once about
+262,144 workers have each left such a record at one host.
 
 **Tests.** The story `a_handle_that_is_sent_before_its_variable_is_committed_keeps_it`, with and
-without a failover. It also checks that the silent worker keeps no later garbage.
-`known_issue_an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones` is expected to fail.
+without a failover, and `an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones`. Both also
+check that the silent worker keeps no later garbage.

@@ -45,7 +45,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
-- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md). Beyond 262,144 at once, it is **open**.
+- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients

@@ -110,6 +110,12 @@ impl VarId {
         Self { host, maker: 0, serial: 1 }
     }
 
+    /// Its place in the order of all ids.
+    #[inline]
+    pub fn number(self) -> u128 {
+        u128::from(self.host.0) << 96 | u128::from(self.maker) << 32 | u128::from(self.serial)
+    }
+
     /// The two variables that every host starts with. Neither is ever reclaimed.
     pub const fn inborn(host: HostId) -> [Self; 2] {
         [Self::root(host), Self::names(host)]
@@ -135,10 +141,7 @@ impl VarId {
 impl Ord for VarId {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let number = |&Self { host, maker, serial }| {
-            u128::from(host.0) << 96 | u128::from(maker) << 32 | u128::from(serial)
-        };
-        number(self).cmp(&number(other))
+        self.number().cmp(&other.number())
     }
 }
 

@@ -64,12 +64,21 @@ pub enum Mutation {
     /// Sets or drops a pin: the call with this priority is parked on an empty value of a table, which
     /// had last changed no later than this version when the pin was set.
     Pin(Key, Priority, Option<Timestamp>),
-    /// Sets or drops the host's clock when a worker adopted a variable that did not exist. If the
-    /// variable is ever created, its `Birth` is no later than that.
-    Unborn(VarId, Option<Timestamp>),
+    /// Sets or drops the record that workers have adopted variables which did not exist, from this
+    /// id on. If one of those variables is ever created, its `Birth` is no later than the adoption.
+    Unborn(VarId, Option<EarlyAdoption>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),
+}
+
+/// The rest of a [`Mutation::Unborn`], which covers a range of ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyAdoption {
+    /// The last id in the range.
+    pub last: VarId,
+    /// The host's clock at the first adoption of any of them.
+    pub at: Timestamp,
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

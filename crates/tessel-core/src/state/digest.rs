@@ -103,7 +103,7 @@ fn hash_variable(var: VarId, variable: Variable, buffer: &mut Vec<u8>) -> u64 {
 mod tests {
     use std::collections::BTreeSet;
 
-    use tessel_wire::log::Outcome;
+    use tessel_wire::log::{EarlyAdoption, Outcome};
     use tessel_wire::{Content, HostId, NodeId, SessionId, Timestamp, TxId, Value};
 
     use super::*;
@@ -149,7 +149,7 @@ mod tests {
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
             Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
-            Mutation::Unborn(var(5), Some(Timestamp(4))),
+            Mutation::Unborn(var(5), Some(EarlyAdoption { last: var(6), at: Timestamp(4) })),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

@@ -278,7 +278,7 @@ impl State {
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
-        .chain(self.unborn.into_entries().map(|(var, at)| Mutation::Unborn(var, Some(at))))
+        .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
         .chain(self.variables.into_mutations())

@@ -95,10 +95,9 @@ fn a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
     });
 }
 
-/// Worker 1 adopts as many variables that never come to exist as a host remembers.
+/// Worker 1 adopts as many variables that never come to exist as a host keeps apart.
 #[test]
-#[should_panic(expected = "was deleted at")]
-fn known_issue_an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones() {
+fn an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones() {
     holds(3, |world| {
         send_before_commit(world, |world| {
             let missing = (0..1 << 18).map(|serial| VarId { host: HostId(2), maker: 7, serial });

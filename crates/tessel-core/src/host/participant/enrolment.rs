@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Proposal;
-use tessel_wire::log::Mutation;
+use tessel_wire::log::{EarlyAdoption, Mutation};
 use tessel_wire::reclaim::{Enrolled, Enrolment, Holder, Missing, Residence, Sponsors};
 use tessel_wire::{Answer, RequestId, SessionId, Timestamp, VarId};
 
@@ -28,8 +28,8 @@ use crate::rules::Rule;
 /// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
 /// ordinary registration can.
 const MAX_FIRM: usize = 256;
-/// How many unborn variables a host remembers. Most of those that stay were made by attempts that
-/// never committed, or have been deleted already, so the oldest make way.
+/// How many ranges of unborn variables a host keeps apart. Most of those that stay were made by
+/// attempts that never committed, or have been deleted already.
 const MAX_UNBORN: usize = 1 << 18;
 
 /// What this leader knows of the enrolments, besides what is logged.
@@ -88,19 +88,22 @@ impl Participant {
     fn note_if_unborn(&self, var: VarId, step: &mut Step) {
         let state = step.state();
         let is_absent = !var.is_inborn() && state.heap().residence(var) == Residence::Gone;
-        if is_absent && state.unborn().adopted_at(var).is_none() {
-            step.speculative.mutation(Mutation::Unborn(var, Some(self.clock.last())));
-            if let Some(oldest) = step.state().unborn().oldest_beyond(MAX_UNBORN) {
-                step.speculative.mutation(Mutation::Unborn(oldest, None));
+        if is_absent && state.unborn().covering(var).is_none() {
+            let adoption = EarlyAdoption { last: var, at: self.clock.last() };
+            step.speculative.mutation(Mutation::Unborn(var, Some(adoption)));
+            for mutation in step.state().unborn().join_beyond(MAX_UNBORN).into_iter().flatten() {
+                step.speculative.mutation(mutation);
             }
         }
     }
 
     /// The birth to log for a variable that is created by a commit which was born at `born`.
     pub(super) fn date_birth(var: VarId, born: Timestamp, step: &mut Step) -> Timestamp {
-        let Some(adopted_at) = step.state().unborn().adopted_at(var) else { return born };
-        step.speculative.mutation(Mutation::Unborn(var, None));
-        if Rule::EarlyAdoptionsDateBirths.kept() { born.min(adopted_at) } else { born }
+        let Some((first, adoption)) = step.state().unborn().covering(var) else { return born };
+        if first == adoption.last {
+            step.speculative.mutation(Mutation::Unborn(var, None));
+        }
+        if Rule::EarlyAdoptionsDateBirths.kept() { born.min(adoption.at) } else { born }
     }
 
     /// Returns a timestamp that no other registration has, and that the session's horizon has reached.
