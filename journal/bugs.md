@@ -147,7 +147,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**
-- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
+- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
 

@@ -276,6 +276,8 @@ pub const DISK_STALL_TICKS: usize = 2;
 pub const STUCK_DISK_TICKS: usize = 20;
 /// A leader tells a follower that it is behind, once it has acknowledged nothing for this long.
 pub const LAGGARD_TICKS: usize = 20;
+/// A follower is not ready while it may lack an entry that was committed this long ago.
+pub const LAG_TICKS: u64 = 40;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
 /// How long a successor must have kept up before the first try at transferring the lead to it.

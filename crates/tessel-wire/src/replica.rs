@@ -82,7 +82,10 @@ pub enum Body {
         hint: Point,
     },
     Heartbeat {
+        /// How much of the receiver's log is committed.
         commit: u64,
+        /// How much of the sender's is.
+        leaders_commit: u64,
     },
     /// Answers a heartbeat.
     Alive,

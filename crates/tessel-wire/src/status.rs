@@ -94,6 +94,8 @@ pub struct ReplicaStatus {
     pub checks_passed: u64,
     /// Whether it has had entries to apply for several seconds, and has applied none.
     pub stalled: bool,
+    /// Whether it is a follower that may lack what its leader committed two seconds ago.
+    pub lagging: bool,
 }
 
 /// Why a host's only replica has not started on an order to move.

@@ -363,8 +363,7 @@ fn known_issue_a_parked_call_wakes_after_a_power_cut_and_an_override() {
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.
 /// `/ready` goes by the same fields of the status.
 #[test]
-#[should_panic(expected = "a replica that is behind counts as ready")]
-fn known_issue_a_replica_is_not_ready_until_it_has_caught_up() {
+fn a_replica_is_not_ready_until_it_has_caught_up() {
     let world = &mut ready(3);
     world.inflict(Fault::Isolate(THREE));
     (0..100).for_each(|_| commit(world, 1, [Set(B)]));
@@ -378,5 +377,14 @@ fn known_issue_a_replica_is_not_ready_until_it_has_caught_up() {
     });
     assert!(replica.last_index + 50 < leader.applied_index);
     let is_ready = replica.role == Role::Follower && replica.leader.is_some() && !replica.stalled;
-    assert!(!is_ready, "a replica that is behind counts as ready");
+    assert!(!is_ready || replica.lagging, "a replica that is behind counts as ready");
+
+    world.release();
+    world.run_for(ms(1000));
+    for _ in 0..200 {
+        let statuses = [ONE, TWO, THREE].map(|node| world.node(node).unwrap().status());
+        assert!(statuses.iter().flat_map(|it| &it.copies).all(|it| !it.replica.lagging));
+        commit(world, 1, [Set(B)]);
+        world.run_for(ms(20));
+    }
 }

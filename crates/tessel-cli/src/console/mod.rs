@@ -172,19 +172,23 @@ fn check_ready(status: &NodeStatus) -> Result<(), String> {
     };
     let behind =
         hosts_where(|it| !matches!(it.role, Role::Leader | Role::Follower) || it.leader.is_none());
-    match (&behind[..], &hosts_where(|it| it.stalled)[..]) {
-        ([], []) => Ok(()),
-        ([], hosts) => Err(format!("the log has stopped committing for {}", listed("host", hosts))),
-        (hosts, _) => Err(format!("the node is not serving with {}", listed("host", hosts))),
+    let faults = [
+        ("the node is not serving with", behind),
+        ("the log has stopped committing for", hosts_where(|it| it.stalled)),
+        ("the node is catching up on", hosts_where(|it| it.lagging)),
+    ];
+    match faults.iter().find(|(_, hosts)| !hosts.is_empty()) {
+        None => Ok(()),
+        Some((fault, hosts)) => Err(format!("{fault} {}", listed("host", hosts))),
     }
 }
 
 #[test]
-fn a_node_with_a_stalled_log_is_not_ready() {
-    let is_ready = |stalled| {
-        let replica = ReplicaStatus { leader: Some(NodeId(1)), stalled, ..Default::default() };
+fn a_node_with_a_stalled_or_lagging_log_is_not_ready() {
+    let is_ready = |(stalled, lagging)| {
+        let replica = ReplicaStatus { leader: Some(NodeId(1)), stalled, lagging, ..Default::default() };
         let replicas = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
         check_ready(&NodeStatus { copies: replicas, ..Default::default() }).is_ok()
     };
-    assert_eq!([false, true].map(is_ready), [true, false]);
+    assert_eq!([(false, false), (true, false), (false, true)].map(is_ready), [true, false, false]);
 }

@@ -100,12 +100,12 @@ fn a_large_message_fills_the_link_and_hardly_delays_a_heartbeat() {
         pipe.send(&append(1, 2000 * pipe.bytes_per_ms.min(10_000)));
         while !pipe.ends[0].streams.is_empty() {
             if pipe.now.is_multiple_of(50) {
-                pipe.send(&to_replica(1, Body::Heartbeat { commit: pipe.now }));
+                pipe.send(&to_replica(1, Body::Heartbeat { commit: pipe.now, leaders_commit: 0 }));
             }
             pipe.step();
         }
         let delays = pipe.arrived.iter().filter_map(|(at, message)| match message {
-            PeerMessage::Replica(_, Message::Linked { body: Body::Heartbeat { commit }, .. }) => {
+            PeerMessage::Replica(_, Message::Linked { body: Body::Heartbeat { commit, .. }, .. }) => {
                 Some(at - commit - latency)
             }
             _ => None,

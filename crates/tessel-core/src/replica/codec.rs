@@ -90,7 +90,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
             (out.log_term, out.reject_hint) = (hint.term.0, hint.index);
             MessageType::MsgAppendResponse
         }
-        Body::Heartbeat { commit } => {
+        Body::Heartbeat { commit, .. } => {
             out.commit = commit;
             MessageType::MsgHeartbeat
         }
@@ -140,7 +140,7 @@ pub fn from_raft(message: &eraftpb::Message) -> Body {
             Body::Mismatch { index, hint: Point { index: message.reject_hint, ..point } }
         }
         MessageType::MsgAppendResponse => Body::Appended { index },
-        MessageType::MsgHeartbeat => Body::Heartbeat { commit },
+        MessageType::MsgHeartbeat => Body::Heartbeat { commit, leaders_commit: commit },
         MessageType::MsgHeartbeatResponse => Body::Alive,
         MessageType::MsgRequestPreVote => {
             Body::RequestVote { kind: ElectionKind::PreVote, end: point }

@@ -220,11 +220,12 @@ impl Replica {
     }
 
     fn send_heartbeat_if_due(&mut self, node: NodeId) {
-        let commit = self.progress(node).matched.min(self.raft.raft_log.committed);
+        let leaders_commit = self.raft.raft_log.committed;
+        let commit = self.progress(node).matched.min(leaders_commit);
         let Some(follower) = self.follower(node).filter(|it| it.is_due_a_heartbeat()) else {
             return;
         };
         follower.flow.idle_ticks = 0;
-        self.tell(node, Body::Heartbeat { commit });
+        self.tell(node, Body::Heartbeat { commit, leaders_commit });
     }
 }

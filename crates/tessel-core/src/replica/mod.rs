@@ -14,7 +14,7 @@
 //! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
-//! - `stall` notices a log that has stopped committing;
+//! - `stall` notices a log that has stopped committing, and `lag` a follower that is behind;
 //! - `writer` logs and saves, and holds back votes and acknowledgements until they are flushed;
 //! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
@@ -27,6 +27,7 @@ mod configuration;
 mod consistency;
 mod election;
 mod fanout;
+mod lag;
 mod leader_state;
 mod leader_transfer;
 mod log;
@@ -54,6 +55,7 @@ use tessel_wire::{HostId, NodeId, Runs, Term, VarId};
 pub use self::configuration::Assignment;
 pub use self::consistency::CheckId;
 use self::consistency::Checker;
+use self::lag::Lag;
 use self::leader_state::LeaderState;
 use self::log::Log;
 use self::patience::Patience;
@@ -119,6 +121,7 @@ pub struct Replica {
     unpacker: Unpacker,
     checker: Checker,
     stall: Stall,
+    lag: Lag,
     slowness: Slowness,
     /// Whether the next entry to apply loads dormant variables that are still on the disk.
     awaits_fetch: bool,
@@ -177,6 +180,7 @@ impl Replica {
             unpacker: Unpacker::default(),
             checker: Checker::default(),
             stall: Stall::default(),
+            lag: Lag::default(),
             slowness: Slowness::default(),
             awaits_fetch: false,
             leader_state: None,
@@ -380,6 +384,7 @@ impl Replica {
             divergent: self.divergent_replicas(),
             checks_passed: self.checker.passed(),
             stalled: self.stall.is_stalled(),
+            lagging: self.leader_state.is_none() && self.lag.is_lagging(),
         }
     }
 
@@ -396,6 +401,7 @@ impl Replica {
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
         self.patience.tick();
+        self.lag.tick();
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
@@ -432,6 +438,11 @@ impl Replica {
         {
             self.patience.note_wasted(term, bytes);
         }
+        if let Body::Append { commit, .. } | Body::Heartbeat { leaders_commit: commit, .. } = body
+            && term >= self.term()
+        {
+            self.lag.hear_of(commit);
+        }
         match body {
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
@@ -451,7 +462,7 @@ impl Replica {
             Body::TakeOver if self.retiring || !self.may_campaign() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft assumes that these messages name an entry that it has, so check that first.
-            Body::Heartbeat { commit: index } | Body::Appended { index }
+            Body::Heartbeat { commit: index, .. } | Body::Appended { index }
                 if term >= self.term() && index > self.end().index => {}
             Body::Alive if current => self.handle_alive(from),
             Body::Appended { index } if current => self.handle_appended(from, index),
@@ -480,7 +491,9 @@ impl Replica {
         }
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.note_committed(self.raft.raft_log.committed, &mut self.speculative);
+            self.lag.hear_of(self.raft.raft_log.committed);
         }
+        self.lag.note_committed(self.raft.raft_log.committed);
         self.observe_own_log();
         if self.can_apply() {
             self.apply_some();

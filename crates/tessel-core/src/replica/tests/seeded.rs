@@ -188,7 +188,7 @@ fn nonsense(rng: &mut Rng, near: u64) -> Body {
         1 => Body::Append { after: point, entries: Vec::new(), commit: index },
         2 => Body::Appended { index },
         3 => Body::Mismatch { index, hint: point },
-        4 => Body::Heartbeat { commit: index },
+        4 => Body::Heartbeat { commit: index, leaders_commit: index },
         5 => Body::RequestVote {
             kind: if flag { ElectionKind::PreVote } else { ElectionKind::LeaderTransfer },
             end: point,

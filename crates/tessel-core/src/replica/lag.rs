@@ -1,0 +1,50 @@
+//! Noticing that a follower is behind its leader, so that its node does not report itself ready.
+//!
+//! A busy follower is always a little behind, so it is measured by time and not by entries. It notes
+//! how far its leader has committed, and waits to get that far before it takes the next note. It
+//! *lags* unless the last note that it reached is at most [`LAG_TICKS`] old.
+
+use crate::timing::LAG_TICKS;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Lag {
+    ticks: u64,
+    /// An index that a leader has committed, and the tick at which this replica heard of that.
+    goal: Option<(u64, u64)>,
+    /// The tick at which this replica heard of the last goal that it has reached.
+    level_at: Option<u64>,
+}
+
+impl Lag {
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+    }
+
+    pub fn hear_of(&mut self, leaders_commit: u64) {
+        self.goal.get_or_insert((leaders_commit, self.ticks));
+    }
+
+    pub fn note_committed(&mut self, own_commit: u64) {
+        if let Some((_, heard_at)) = self.goal.take_if(|(index, _)| *index <= own_commit) {
+            self.level_at = Some(heard_at);
+        }
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.level_at.is_none_or(|at| self.ticks - at > LAG_TICKS)
+    }
+}
+
+#[test]
+fn a_follower_lags_by_the_age_of_what_it_lacks() {
+    for (ticks_behind, lags) in [(0, false), (LAG_TICKS / 4, false), (2 * LAG_TICKS, true)] {
+        let mut lag = Lag::default();
+        for tick in 0..10 * LAG_TICKS {
+            lag.tick();
+            lag.hear_of(1000 * (tick + ticks_behind));
+            lag.note_committed(1000 * tick);
+            assert!(tick < ticks_behind || lag.is_lagging() == lags, "at tick {tick}");
+        }
+    }
+}
