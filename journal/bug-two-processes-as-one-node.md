@@ -19,7 +19,7 @@ replacement. `node/fencing.rs` has the argument, which rests on neither addresse
 
 **The cost.** A restarted replica joins one or two saves of a small file later, and a peer whose disk is stuck cannot answer it. That
 save holds up the peer's log for two flushes. Questions and answers have a new field, and a folder has two more files.
-A node whose clock is behind can still be superseded by a dead run, if its disk is old or that run died before its first save. It then needs its mark deleted.
+It also brought [a bug of its own](bug-superseded-by-a-dead-run.md).
 
 **The tests.** `an_original_that_wakes_makes_no_majority` and `peers_that_restart_still_refuse_the_original` in
 `lab/sim/tests/twins.rs`, and `tessel-cli/tests/processes/twins.rs`. Of 400 seeds with `--twins`, 26 failed without `RunsAreSavedFirst`.

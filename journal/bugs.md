@@ -30,7 +30,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [An old folder of a whole `--nodes` machine served old data](bug-old-folder-of-a-whole-machine.md).
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
 - [The directory waited for a node that had been removed](bug-directory-waits-for-a-removed-node.md).
-- [A node can be superseded by its own dead run](bug-superseded-by-a-dead-run.md). **Open.**
+- [A node was superseded by its own dead run](bug-superseded-by-a-dead-run.md).
 
 ### Handles
 

@@ -28,8 +28,9 @@ pub enum PeerMessage {
     /// finished moving.
     Present(u64, Vec<(HostId, Configuration)>),
     Timing(Timing),
-    /// The sender's run, and the receiver's as far as the sender knows.
-    Runs(Runs),
+    /// The sender's run, and the receiver's as far as the sender knows. The number says for how many
+    /// microseconds that run of the receiver has existed, as far as the sender can tell.
+    Runs(Runs, u64),
     Envelope(Box<Envelope>),
 }
 

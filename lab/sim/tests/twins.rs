@@ -180,21 +180,50 @@ fn a_node_with_an_empty_disk_and_a_clock_that_is_behind_outbids_its_earlier_run(
     verdict.unwrap();
 }
 
-/// By its clock, the dead run started while the new one was waiting for its peers.
+/// By its clock, the dead run started while the new one was waiting for its peers. Those that restart
+/// meanwhile have never met the dead run.
 #[test]
-#[should_panic(expected = "a dead run superseded the node")]
-fn known_issue_a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run() {
-    let mut world = World::ready(3, 3, 1).unwrap();
-    restart(&mut world, ONE, Comeback::Intact);
-    world.run_for(ms(1000));
-    world.inflict(Fault::SetWallClock(ONE, -2000));
-    world.inflict(Fault::Isolate(ONE));
-    restart(&mut world, ONE, Comeback::Empty);
-    world.run_for(ms(2000));
-    world.take_trace();
-    world.inflict(Fault::Heal);
-    world.run_for(ms(500));
-    assert!(!world.take_trace().contains("SUPERSEDED"), "a dead run superseded the node");
+fn a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run() {
+    for restarted in [&[][..], &[TWO], &[TWO, THREE]] {
+        let mut world = World::ready(3, 3, 1).unwrap();
+        restart(&mut world, ONE, Comeback::Intact);
+        world.run_for(ms(1000));
+        world.inflict(Fault::SetWallClock(ONE, -2000));
+        world.inflict(Fault::Isolate(ONE));
+        restart(&mut world, ONE, Comeback::Empty);
+        world.run_for(ms(2000));
+        restarted.iter().for_each(|&node| restart(&mut world, node, Comeback::Intact));
+        world.take_trace();
+        world.inflict(Fault::Heal);
+        world.run_for(ms(500));
+        assert!(!world.take_trace().contains("SUPERSEDED"), "a dead run superseded the node");
+        world.complete(0, [Set(A)]).unwrap();
+    }
+}
+
+/// The original has been cut off since it started, so it has taken no part. The peers' clocks do not
+/// matter, since they have met the replacement.
+#[test]
+fn an_original_that_was_still_waiting_gives_way_to_its_replacement() {
+    for peers_clocks in [0, 3_600_000] {
+        let mut world = World::ready(3, 3, 1).unwrap();
+        for node in [TWO, THREE] {
+            world.inflict(Fault::SetWallClock(node, peers_clocks));
+            restart(&mut world, node, Comeback::Intact);
+            world.run_for(ms(1000));
+        }
+        world.inflict(Fault::Isolate(ONE));
+        restart(&mut world, ONE, Comeback::Intact);
+        world.run_for(ms(1000));
+        world.inflict(Fault::Replace(ONE, Comeback::Empty));
+        world.inflict(Fault::Heal);
+        world.run_for(ms(2000));
+        assert!(world.has_twin(ONE) && world.is_healthy());
+        world.take_trace();
+        world.inflict(Fault::Swap(ONE));
+        world.run_for(ms(500));
+        assert!(!world.has_twin(ONE) && !world.take_trace().contains("SUPERSEDED"));
+    }
 }
 
 /// Node 4 joins, and a write to its host is on the disks of both followers but not on its own. The

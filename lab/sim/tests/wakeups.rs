@@ -382,7 +382,7 @@ fn a_replica_is_not_ready_until_it_has_caught_up() {
     world.release();
     world.run_for(ms(1000));
     for _ in 0..200 {
-        let statuses = [ONE, TWO, THREE].map(|node| world.node(node).unwrap().status());
+        let statuses = [1, 2, 3].map(|node| world.node(NodeId(node)).unwrap().status());
         assert!(statuses.iter().flat_map(|it| &it.copies).all(|it| !it.replica.lagging));
         commit(world, 1, [Set(B)]);
         world.run_for(ms(20));

@@ -186,7 +186,8 @@ fn check_ready(status: &NodeStatus) -> Result<(), String> {
 #[test]
 fn a_node_with_a_stalled_or_lagging_log_is_not_ready() {
     let is_ready = |(stalled, lagging)| {
-        let replica = ReplicaStatus { leader: Some(NodeId(1)), stalled, lagging, ..Default::default() };
+        let replica =
+            ReplicaStatus { leader: Some(NodeId(1)), stalled, lagging, ..Default::default() };
         let replicas = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
         check_ready(&NodeStatus { copies: replicas, ..Default::default() }).is_ok()
     };

@@ -29,8 +29,10 @@
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
 //! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
 //! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
-//! has already taken part has been **superseded**, and must stop. So has one whose rival, by the
-//! rival's generation, started while this run was waiting for its peers.
+//! has already taken part has been **superseded**, and must stop. So has one whose rival
+//! started while this run was waiting for its peers. The rival's generation suggests that, but so
+//! would a dead run's if this node's clock is behind. A peer therefore says how old the rival is, and
+//! a rival that is older than this run is outbid.
 //!
 //! Before all that, runs are ordered by their address claims. Otherwise a moved node's original
 //! could restart, supersede the moved process, and then exit because of its address.
@@ -52,6 +54,9 @@ pub struct Fence {
     saved: Runs,
     /// The wall clock as this run began. Later readings are not used, since the clock may be set.
     began: WallClock,
+    /// When each known run first spoke to this one. A run that is known only from the disk, or from
+    /// another node, is missing.
+    met_at: BTreeMap<NodeId, Time>,
     is_saving: bool,
     /// The last question, and the last answer, that wait for the disk from each peer for each host.
     held: BTreeMap<(NodeId, HostId, bool), Message>,
@@ -71,6 +76,7 @@ impl Fence {
             known,
             saved,
             began,
+            met_at: BTreeMap::new(),
             is_saving: false,
             held: BTreeMap::new(),
             is_acknowledged: false,
@@ -87,6 +93,14 @@ impl Fence {
 
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
         nodes.into_iter().filter_map(|node| Some((node, *self.known.get(&node)?))).collect()
+    }
+
+    /// For how many microseconds the known run of `node` has existed. Wall clocks decide that only if
+    /// the run has never spoken to this one.
+    fn age_of(&self, node: NodeId, now: Time) -> u64 {
+        let by_wall_clock = |run: &Run| self.began.read(now).0.saturating_sub(run.generation);
+        let by_meeting = self.met_at.get(&node).map(|at| now.0.saturating_sub(at.0));
+        by_meeting.or(self.known.get(&node).map(by_wall_clock)).unwrap_or_default()
     }
 
     fn is_from_earlier_run(&self, from: NodeId, runs: &Runs) -> bool {
@@ -106,32 +120,46 @@ impl Node {
     }
 
     /// Tells `peer` of this run, and of the greatest run of `peer` itself that is known here.
-    pub(super) fn compare_runs(&mut self, peer: NodeId) {
-        self.outbox.send(peer, PeerMessage::Runs(self.fence.runs_of([self.id, peer])));
+    pub(super) fn compare_runs(&mut self, peer: NodeId, now: Time) {
+        let (runs, age) = (self.fence.runs_of([self.id, peer]), self.fence.age_of(peer, now));
+        self.outbox.send(peer, PeerMessage::Runs(runs, age));
     }
 
-    pub(super) fn learn_runs(&mut self, runs: &Runs, now: Time) {
+    /// `age` is that of this node's run among `runs`, if the message gives it.
+    pub(super) fn learn_runs(&mut self, from: NodeId, runs: &Runs, age: Option<u64>, now: Time) {
         for (&node, &run) in runs {
             let known = self.fence.known.get(&node).copied();
             if node == self.id {
                 self.fence.is_acknowledged |= known == Some(run);
                 if known < Some(run) && Rule::EarlierRunsAreIgnored.kept() {
-                    self.meet_rival(run, now);
+                    self.meet_rival(run, age, now);
                 }
-            } else if known < Some(run) {
+                continue;
+            }
+            if known < Some(run) {
                 self.fence.known.insert(node, run);
+                self.fence.met_at.remove(&node);
                 self.replicas.values_mut().for_each(|hosted| hosted.replica.forget_answer(node));
+            }
+            if node == from && known <= Some(run) {
+                self.fence.met_at.entry(node).or_insert(now);
             }
         }
     }
 
-    fn meet_rival(&mut self, rival: Run, now: Time) {
+    fn meet_rival(&mut self, rival: Run, age: Option<u64>, now: Time) {
         self.note_taking_part();
         let (own, map) = (self.fence.known[&self.id], self.map().clone());
-        let started_since =
+        let seems_younger =
             (own.generation..=self.fence.began.read(now).0).contains(&rival.generation);
-        if self.fence.has_taken_part || started_since {
+        let own_age = now.0.saturating_sub(self.fence.began.at.0);
+        let is_younger = seems_younger && age.is_some_and(|age| age <= own_age);
+        if self.fence.has_taken_part || is_younger {
             return self.fence.is_superseded = true;
+        }
+        if seems_younger && age.is_none() {
+            // The peer will give the rival's age when it drops this run's next question.
+            return;
         }
         if map.claim(self.id).is_some_and(|claim| claim.generation < rival.claim) {
             // The map that has the rival's claim will show whether the node is still at this address.
@@ -163,9 +191,9 @@ impl Node {
         let (Message::Ask { runs, .. } | Message::Answer { runs, .. }) = &message else {
             return self.handle_replica(from, host, message, now);
         };
-        self.learn_runs(runs, now);
+        self.learn_runs(from, runs, None, now);
         if self.fence.is_from_earlier_run(from, runs) {
-            self.compare_runs(from);
+            self.compare_runs(from, now);
         } else if self.fence.has_saved(runs) {
             self.handle_replica(from, host, message, now);
         } else {

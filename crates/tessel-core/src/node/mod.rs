@@ -170,7 +170,7 @@ impl Node {
                 self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
             }
             Input::PeerLinked(peer) => {
-                self.compare_runs(peer);
+                self.compare_runs(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
             Input::Peer(from, message)
@@ -425,7 +425,7 @@ impl Node {
             PeerMessage::ToHost(message) => self.requests.push((from, message)),
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
-            PeerMessage::Runs(runs) => self.learn_runs(&runs, now),
+            PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {

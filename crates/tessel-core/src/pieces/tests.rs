@@ -105,9 +105,10 @@ fn a_large_message_fills_the_link_and_hardly_delays_a_heartbeat() {
             pipe.step();
         }
         let delays = pipe.arrived.iter().filter_map(|(at, message)| match message {
-            PeerMessage::Replica(_, Message::Linked { body: Body::Heartbeat { commit, .. }, .. }) => {
-                Some(at - commit - latency)
-            }
+            PeerMessage::Replica(
+                _,
+                Message::Linked { body: Body::Heartbeat { commit, .. }, .. },
+            ) => Some(at - commit - latency),
             _ => None,
         });
         let (worst, took) = (delays.max().unwrap(), pipe.now);

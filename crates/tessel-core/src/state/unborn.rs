@@ -11,8 +11,8 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use imbl::{OrdMap, OrdSet};
-use tessel_wire::log::{EarlyAdoption, Mutation};
 use tessel_wire::VarId;
+use tessel_wire::log::{EarlyAdoption, Mutation};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -39,7 +39,11 @@ impl Unborn {
     }
 
     /// Returns what was recorded before.
-    pub(super) fn set(&mut self, first: VarId, new: Option<EarlyAdoption>) -> Option<EarlyAdoption> {
+    pub(super) fn set(
+        &mut self,
+        first: VarId,
+        new: Option<EarlyAdoption>,
+    ) -> Option<EarlyAdoption> {
         self.gaps_around(first).iter().for_each(|gap| _ = self.gaps.remove(gap));
         let old = self.ranges.remove(&first);
         self.ranges.extend(new.map(|range| (first, range)));
@@ -51,7 +55,9 @@ impl Unborn {
     fn gaps_around(&self, first: VarId) -> Vec<(u128, VarId, VarId)> {
         let before = self.ranges.range(..first).next_back();
         let after = self.ranges.range((Excluded(first), Unbounded)).next();
-        let ranges = Vec::from_iter([before, self.ranges.get_key_value(&first), after].into_iter().flatten());
+        let ranges = Vec::from_iter(
+            [before, self.ranges.get_key_value(&first), after].into_iter().flatten(),
+        );
         let gap = |pair: &[(&VarId, &EarlyAdoption)]| {
             let ((&low, range), (&high, _)) = (pair[0], pair[1]);
             (high.number().abs_diff(range.last.number()), low, high)
