@@ -9,7 +9,9 @@ hardware was a digest of the real network cards and the firmware's id. An unpriv
 sees neither, so all such containers had the digest of nothing.
 
 **Fix.** With no id to go by, the node records no boot, and takes no other boot as proof (`hardware`
-in `tessel-node/src/process.rs`).
+in `tessel-node/src/process.rs`). A well-known default, such as the address of QEMU's network card, is
+no id. Two machines that have been given the same name and the same ids cannot be told from one that
+has rebooted, by this rule or any other.
 
 **Cost.** After such a node's machine has really rebooted, what the earlier workers held stays on
 disk until `tessel gone`.

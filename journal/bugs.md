@@ -106,6 +106,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 ### Starting, joining and removing nodes
 
 - [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
+- [`tessel remove` waited for ever for a move to a lost node](bug-move-to-a-lost-node.md).
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

@@ -72,7 +72,8 @@ impl Override {
         }
         note(match member {
             Some(_) => format!(
-                "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
+                "Node {gone} may come back if every waiting node had its own folder, just as it left \
+                 it. Otherwise run `tessel remove {gone} --gone`, so that its disk never counts again."
             ),
             None => format!("Now take {gone} out of --peers, or the next start will wait again."),
         });

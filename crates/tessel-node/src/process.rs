@@ -59,6 +59,16 @@ fn lock_namespace() -> u64 {
     LivenessLock::file_identity().unwrap_or(0)
 }
 
+/// How the ids begin that machines have if nobody has given them their own: the network cards of
+/// QEMU and of Firecracker's examples, and two placeholders in firmware.
+const DEFAULT_IDS: [&str; 5] = [
+    "52:54:00:12:34:5",
+    "06:00:ac:10:00:02",
+    "aa:fc:00:00:00:01",
+    "03000200-0400-0500-0006-000700080009",
+    "ffffffff-ffff-ffff-ffff-ffffffffffff",
+];
+
 /// A digest of the firmware's id and the network cards' addresses, as `sys` shows them. A reboot
 /// keeps it, and a machine that is given another's disk has its own. An unprivileged container sees
 /// neither, and then nothing tells a reboot from a move to another machine.
@@ -70,8 +80,11 @@ fn hardware(sys: &Path) -> Option<u64> {
     ids.sort();
     let mut digest = FxHasher::default();
     digest.write(&ids.concat());
-    // An id that is empty, or all zeros, is the same on every machine.
-    let is_an_id = |id: &Vec<u8>| id.iter().any(|it| it.is_ascii_hexdigit() && *it != b'0');
+    // An id that is empty, all zeros or a default is the same on many machines.
+    let is_an_id = |id: &Vec<u8>| {
+        id.iter().any(|it| it.is_ascii_hexdigit() && *it != b'0')
+            && !DEFAULT_IDS.iter().any(|default| id.starts_with(default.as_bytes()))
+    };
     ids.iter().any(is_an_id).then(|| digest.finish())
 }
 
@@ -241,6 +254,9 @@ mod tests {
         // With the same real card, the second boot is a reboot.
         fs::create_dir(card.join("device")).unwrap();
         assert!(moves_and_finds_it_gone());
+        // Every virtual machine that QEMU starts with its defaults has this one.
+        fs::write(card.join("address"), "52:54:00:12:34:56\n").unwrap();
+        assert!(!moves_and_finds_it_gone());
     }
 
     #[test]

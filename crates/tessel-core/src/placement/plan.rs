@@ -105,7 +105,7 @@ impl<'a> Planner<'a> {
             replicas.push(node);
         }
         if replicas.len() < REPLICAS {
-            self.make_do(&mut replicas, unwanted);
+            self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len());
         }
         self.spread(&mut replicas);
@@ -120,12 +120,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Fills up `replicas` when no good node is left. An unwanted node that is running is better
-    /// than one that is not.
-    fn make_do(&self, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
+    /// than one that is not, even if an unfinished order was to take its replica away.
+    fn make_do(&self, host: HostId, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
         let map = self.map;
         let (running, lost): (Vec<NodeId>, Vec<_>) =
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
         replicas.extend(running);
+        let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
+        let left_out = left_out.filter(|&&node| is_there(map, node) && !replicas.contains(&node));
+        replicas.extend(Vec::from_iter(left_out));
         for (&node, &standing) in &map.standings {
             let is_spare = standing == Standing::Drained && map.members[&node].permanent;
             let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;

@@ -118,6 +118,29 @@ fn a_leaver_stays_until_there_is_room_and_its_number_is_never_used_again() {
     assert_eq!(join(&mut map, members("c").remove(0)), NodeId(5));
 }
 
+/// A move that waits for a lost node would never end, and nor would the command that watches it.
+#[test]
+fn a_leaver_keeps_its_replicas_if_the_node_that_was_to_take_them_is_lost() {
+    let (leaver, lost) = (NodeId(2), NodeId(4));
+    for is_gone in [false, true] {
+        let mut map = cluster("a b c d");
+        map.standings.insert(leaver, Standing::Leaving);
+        map.epoch += 1;
+        plan(&mut map);
+        assert!(map.wanted(HostId(1)).contains(&lost));
+        if is_gone {
+            map.standings.insert(lost, Standing::Gone);
+        } else {
+            map.absent.insert(lost);
+        }
+        map.epoch += 1;
+        plan(&mut map);
+        assert!(map.moves.values().all(|it| !it.to.contains(&lost)), "{:?}", map.moves);
+        settle(&mut map);
+        assert!(map.hosts[&HostId(1)].contains(&leaver));
+    }
+}
+
 #[test]
 fn the_planner_comes_to_rest_whatever_happens() {
     for seed in 0..500 {
