@@ -15,4 +15,4 @@ its wall clock. The node gives way only if the rival is younger than itself by t
 reads exactly as if a replacement had started meanwhile. The node then exits, with its data safe and an error that says what to do.
 
 **The tests.** `a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run` in `lab/sim/tests/twins.rs`, and for the other side,
-`an_original_that_was_still_waiting_gives_way_to_its_replacement`.
+`an_original_that_is_still_waiting_gives_way_to_its_replacement` in `node/fencing.rs`.

@@ -201,31 +201,6 @@ fn a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run() {
     }
 }
 
-/// The original has been cut off since it started, so it has taken no part. The peers' clocks do not
-/// matter, since they have met the replacement.
-#[test]
-fn an_original_that_was_still_waiting_gives_way_to_its_replacement() {
-    for peers_clocks in [0, 3_600_000] {
-        let mut world = World::ready(3, 3, 1).unwrap();
-        for node in [TWO, THREE] {
-            world.inflict(Fault::SetWallClock(node, peers_clocks));
-            restart(&mut world, node, Comeback::Intact);
-            world.run_for(ms(1000));
-        }
-        world.inflict(Fault::Isolate(ONE));
-        restart(&mut world, ONE, Comeback::Intact);
-        world.run_for(ms(1000));
-        world.inflict(Fault::Replace(ONE, Comeback::Empty));
-        world.inflict(Fault::Heal);
-        world.run_for(ms(2000));
-        assert!(world.has_twin(ONE) && world.is_healthy());
-        world.take_trace();
-        world.inflict(Fault::Swap(ONE));
-        world.run_for(ms(500));
-        assert!(!world.has_twin(ONE) && !world.take_trace().contains("SUPERSEDED"));
-    }
-}
-
 /// Node 4 joins, and a write to its host is on the disks of both followers but not on its own. The
 /// followers have not saved the map that has the host when all three lose power.
 #[test]

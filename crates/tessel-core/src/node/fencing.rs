@@ -231,3 +231,30 @@ impl Node {
         }
     }
 }
+
+/// Node 1's original has been cut off since it started, so it has taken no part. Node 2 has met the
+/// replacement, so its own wall clock does not matter.
+#[test]
+fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
+    use tessel_wire::{ClusterId, Member, WallTime};
+
+    const SECOND: u64 = 1_000_000;
+    let (one, two) = (NodeId(1), NodeId(2));
+    let member = Member { permanent: true, ..Member::default() };
+    let map = std::sync::Arc::new(crate::placement::found(ClusterId(1), vec![member; 3]));
+    let start = |node, wall_seconds| {
+        let began = WallClock { reading: WallTime(wall_seconds * SECOND), at: Time(0) };
+        let (stored, seeds) = Default::default();
+        let fence = Fence::new(node, Runs::new(), began, 0);
+        Node::start(node, map.clone(), stored, fence, seeds, 0, Time(0))
+    };
+    for peers_clock in [0, 100, 3600] {
+        let (mut original, mut peer) = (start(one, 100), start(two, peers_clock));
+        let replacement = Runs::from([(one, Run { claim: 0, generation: 105 * SECOND, nonce: 1 })]);
+        peer.learn_runs(one, &replacement, None, Time(5 * SECOND));
+        let now = Time(9 * SECOND);
+        original.learn_runs(two, &replacement, None, now);
+        original.learn_runs(two, &replacement, Some(peer.fence.age_of(one, now)), now);
+        assert!(original.is_superseded());
+    }
+}
