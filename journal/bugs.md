@@ -46,6 +46,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
 - [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [A read of a missing array did not conflict with the array's creation](bug-read-of-a-missing-array.md). **(safety)**
+- [A call was applied twice after `tessel gone`](bug-call-applied-twice-after-gone.md). **(safety)**
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients

@@ -24,6 +24,8 @@ rules! {
     ReadWaitsForIntents,
     /// A confirmation or an extension waits for the undecided commits that have voted.
     ConfirmWaitsForIntents,
+    /// A read of a missing variable's element conflicts with the variable's creation.
+    MissingReadsTheHead,
     /// A read of a bag's or queue's item waits for an undecided take, whatever the scheduler chose.
     ItemReadWaitsForIntents,
     /// A confirmation raises the host's clock.
@@ -291,6 +293,8 @@ rules! {
     ForgettingNeedsEveryHost,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,
+    /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.
+    ForgottenIsNotRerun,
     /// An enrolment shows that a record was not dropped only for the commits that began after the
     /// enrolment.
     LateEnrolmentProvesNothing,

@@ -139,6 +139,8 @@ pub enum Vote {
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
     Absent,
+    /// As `Absent`, but the host may have dropped the record, if the commit's session is gone.
+    PerhapsForgotten,
 }
 
 /// The keys whose watches have fired or whose items are offered. A new leader announces itself with

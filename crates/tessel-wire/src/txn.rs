@@ -446,4 +446,7 @@ pub enum Refusal {
     Malformed,
     /// Its [`Registration`] has been revoked, or its enrolment has ended. A rerun should enrol again.
     NotEnrolled,
+    /// It will not be applied from now on, but a host may have dropped the record that it was. Unlike
+    /// the others, this proves nothing until [`Query::Recollect`] has ruled that out.
+    PerhapsForgotten,
 }

@@ -301,6 +301,7 @@ impl History {
         }
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),
+            Response::Refused(Refusal::PerhapsForgotten) => return,
             Response::Refused(_) | Response::Unreachable(_) => None,
             Response::Invalid(why) => panic!("a worker's request was invalid: {why}"),
             _ => return,

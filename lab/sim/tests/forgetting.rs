@@ -12,7 +12,7 @@ use tessel_core::worker::Resolution::{self, Committed, Forgotten, NotApplied};
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Fault, Hardware, Patience, Step, World, ms};
+use tessel_sim::{Comeback, Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::{HostId, Key, NodeId, Query, TxId, VarId};
 
@@ -149,6 +149,60 @@ fn only_the_gone_are_forgotten() {
     needs(Rule::OnlyTheGoneAreForgotten, |world| {
         commit_unheard(world)?;
         world.run_for(4 * PROMISED);
+        Ok(())
+    });
+}
+
+/// Worker 1's commit is applied at host 1, and its machine goes quiet before it hears. An operator
+/// takes that machine for lost, but the worker comes back.
+#[test]
+fn forgotten_is_not_rerun() {
+    let times_applied = || {
+        let world = &mut World::ready(2, 3, 0).unwrap();
+        world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
+        world.call(1, [Append(A)]);
+        world.run_for(ms(20));
+        world.inflict(Fault::PauseWorker(1));
+        world.inflict(Fault::Disconnect(1));
+        world.run_for(ms(20));
+        world.release();
+        let id = last_commit(world);
+        assert!(is_remembered(world, 1, id));
+        world.run_for(PROMISED / 2);
+        world.condemn("machine2");
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 1, id));
+        world.inflict(Fault::ResumeWorker(1));
+        world.run_for(ms(2000));
+        let history = world.history();
+        assert!(history.calls[0].end.is_some(), "the call has not ended");
+        let reruns = history.commits.iter().filter(|(other, _)| **other != id);
+        1 + reruns.filter(|(_, commit)| commit.timestamp().is_some()).count()
+    };
+    assert_eq!([times_applied(), Rule::ForgottenIsNotRerun.broken_in(times_applied)], [1, 2]);
+}
+
+/// Worker 0 is enrolled only at host 1. Its commit never reaches host 2, which forgets a later one.
+#[test]
+fn a_worker_that_was_only_paused_reruns_a_commit_that_was_never_applied() {
+    holds(|world| {
+        world.complete(0, [Append(A)])?;
+        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.call(0, [Append(B)]);
+        world.run_for(ms(20));
+        world.inflict(Fault::PauseWorker(0));
+        world.inflict(Fault::Kill(NodeId(1)));
+        world.run_for(ms(20));
+        world.held().clear();
+        world.release();
+        world.inflict(Fault::Restart(NodeId(1), Comeback::Intact));
+        let later = commit_and_die(world, 1, &[Append(B)])?;
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 2, later));
+        world.inflict(Fault::ResumeWorker(0));
+        world.run_for(ms(2000));
+        assert!(world.history().commits[&last_commit(world)].timestamp().is_some());
+        assert_ne!(last_commit(world), later);
         Ok(())
     });
 }

@@ -14,7 +14,7 @@ use tessel_sim::model::{Act, Op};
 use tessel_sim::{Comeback, Fault, Options, Packet, Step, Weather, World, ms, run};
 use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{HostId, Key, NodeId, VarId};
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, Value, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const A2: Key = VarId::root(HostId(1)).at(1);
@@ -125,6 +125,42 @@ fn read_waits_for_intents() {
 #[test]
 fn confirm_waits_for_intents() {
     seeds_need(Rule::ConfirmWaitsForIntents);
+}
+
+/// One commit creates an array at host 1 and sets `B`, and host 1 is slow to hear that it is decided. A
+/// reader that had found one of the array's elements missing goes on to read the new `B`.
+#[test]
+fn missing_reads_the_head() {
+    story_needs(Rule::MissingReadsTheHead, 2, |world| {
+        let array = Shape::Array { len: 2, fill: Content::Value(Value::default()) };
+        transact(world, 1, [Make(A.host())])?;
+        let last = world.history().handles.last().expect("one was made").var;
+        let element = VarId { serial: last.serial + 1, ..last }.at(1);
+        begin(world, 0, [Catch(vec![Read(element)], vec![]), Sleep(ms(35)), Read(B)]);
+        world.hold(|packet| {
+            packet.to == ONE && matches!(packet.request(), Some(Request::Decide(..)))
+        });
+        transact(world, 1, [Create(A.host(), array), Set(B)])?;
+        world.run_for(ms(20));
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_call_that_waits_for_a_missing_variable_is_woken_by_its_creation() {
+    for index in [0, 1] {
+        let world = &mut World::ready(2, 3, 0).unwrap();
+        let array = Shape::Array { len: 2, fill: Content::Value(Value::default()) };
+        transact(world, 0, [Make(A.host())]).unwrap();
+        let last = world.history().handles.last().expect("one was made").var;
+        let element = VarId { serial: last.serial + 1, ..last }.at(index);
+        begin(world, 1, [Catch(vec![Read(element)], vec![Retry]), Set(B)]);
+        world.run_for(ms(100));
+        transact(world, 0, [Create(A.host(), array)]).unwrap();
+        world.run_for(ms(1000));
+        world.judge(Fences::MayStay).unwrap();
+    }
 }
 
 /// The real scheduler never chooses an item that is being taken, so only a random one shows this.

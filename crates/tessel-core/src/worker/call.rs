@@ -22,7 +22,7 @@ use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::session::Use;
 use super::tx::State;
-use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
+use super::{Error, Failure, InDoubt, Kind, Resolution, Stop, Tx, Worker};
 use crate::rules::Rule;
 
 /// The most asks that are sent with a park. A rerun that has more fetches them for itself.
@@ -46,7 +46,8 @@ pub enum Finish {
     Done,
     /// Begin another attempt.
     Rerun,
-    /// The worker was closed while the commit's outcome was unknown.
+    /// The worker was closed while the commit's outcome was unknown, or that outcome has been
+    /// forgotten because the worker was declared gone.
     InDoubt(InDoubt),
 }
 
@@ -74,6 +75,8 @@ pub struct Call {
     handed: Option<(Asks, Vec<Answer>)>,
     /// The pending commit is kept here, so that it outlives a `finish` future that is dropped.
     commit: Option<Pending>,
+    /// The commit whose refusal proves nothing yet.
+    doubt: Option<Box<InDoubt>>,
 }
 
 impl Worker {
@@ -132,6 +135,7 @@ impl Worker {
             prefetch: Prefetch::default(),
             retried: false,
             commit: None,
+            doubt: None,
         }
     }
 }
@@ -216,7 +220,7 @@ impl Call {
 
     /// Ends the call at its deadline. Unless this returns an `InDoubt`, nothing is ever applied.
     pub fn give_up(mut self) -> Option<InDoubt> {
-        self.commit.take()?.give_up()
+        self.doubt.take().map(|doubt| *doubt).or_else(|| self.commit.take()?.give_up())
     }
 
     async fn run<T, E>(
@@ -336,13 +340,25 @@ impl Call {
         let after = attempt.view.start().max(enrolled.unwrap_or_default());
         let hosts = parts.keys().copied();
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
+        let hosts = Vec::from_iter(parts.keys().copied());
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, priority, parts }, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);
-        let response = self.commit.insert(pending).await;
+        let mut response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             return Ok(Finish::InDoubt(doubt));
+        }
+        if response == Ok(Response::Refused(Refusal::PerhapsForgotten)) {
+            let doubt = InDoubt { cluster: self.worker.session().cluster(), id, hosts };
+            let doubt = self.doubt.insert(Box::new(doubt));
+            let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
+            let doubt = *self.doubt.take().expect("it was just set");
+            response = match resolution {
+                Ok(Resolution::Committed(timestamp)) => Ok(Response::Committed(timestamp)),
+                Ok(Resolution::NotApplied) => Ok(Response::Refused(Refusal::Conflict)),
+                Ok(Resolution::Forgotten) | Err(_) => return Ok(Finish::InDoubt(doubt)),
+            };
         }
         if !matches!(response, Ok(Response::Committed(_))) {
             self.worker.set_uncommitted(&attempt.changes, true);
@@ -368,6 +384,7 @@ impl Call {
         let error = match refusal {
             _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
             Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
+            Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
             Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
             Refusal::Missing(key) => Error::NotFound(key),
             Refusal::WrongKind(key) => Error::WrongKind(key),

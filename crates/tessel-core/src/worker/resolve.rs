@@ -38,12 +38,17 @@ impl Worker {
         match self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() }).await? {
             Response::Committed(timestamp) => Ok(Resolution::Committed(timestamp)),
             _ if !Rule::ForgottenIsNotRefused.kept() => Ok(Resolution::NotApplied),
-            _refused => loop {
-                match self.explain_refusal(doubt).await {
-                    Err(Error::Unreachable(_)) => {}
-                    resolution => break resolution,
-                }
-            },
+            _refused => self.await_explanation(doubt).await,
+        }
+    }
+
+    /// Waits to learn whether a commit that has been refused had been applied before.
+    pub(super) async fn await_explanation(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
+        loop {
+            match self.explain_refusal(doubt).await {
+                Err(Error::Unreachable(_)) => {}
+                resolution => return resolution,
+            }
         }
     }
 

@@ -8,7 +8,7 @@
 //!   that came with it from its batch.
 //! - Nothing leaves the view, because what an abandoned branch saw still decided what the body did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
@@ -305,7 +305,18 @@ impl View {
             wants_item: known.had_no_item,
             was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
         };
-        self.keys.iter().map(parked).collect()
+        // A missing element comes to exist with its variable, whose creation changes only the head.
+        let mut heads = BTreeSet::new();
+        let watched = |(key, known): (&Key, &Known)| {
+            let head = key.var.head();
+            match known.exact {
+                Some(None) if *key != head => (!self.keys.contains_key(&head)
+                    && heads.insert(head))
+                .then(|| parked((&head, known))),
+                _ => Some(parked((key, known))),
+            }
+        };
+        self.keys.iter().filter_map(watched).collect()
     }
 }
 

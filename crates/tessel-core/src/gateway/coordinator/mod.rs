@@ -180,6 +180,10 @@ impl Coordinator {
                 self.fail(id, Some(Decision::Refused), Response::Refused(refusal), transport, now)
             }
             Vote::Absent => self.fail(id, Some(Decision::Absent), CONFLICT, transport, now),
+            Vote::PerhapsForgotten => {
+                let response = Response::Refused(Refusal::PerhapsForgotten);
+                self.fail(id, Some(Decision::Absent), response, transport, now)
+            }
         }
     }
 

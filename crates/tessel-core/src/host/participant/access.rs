@@ -86,6 +86,8 @@ impl<'a> Preview<'a> {
                 KeyAccess { bounds, ..KeyAccess::new(key, Access::BOUND) }
             }
         }));
+        let heads = part.conditions.iter().filter_map(|&condition| head_if_missing(condition));
+        accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
         for write in &part.writes {
             self.add_write(write, &mut accesses)?;
         }
@@ -145,6 +147,13 @@ impl<'a> Preview<'a> {
         }
         Ok(())
     }
+}
+
+/// If the condition is that a key is missing, the head of its variable. The condition rests on that
+/// head, since it is the only key that the variable's creation writes.
+pub fn head_if_missing(condition: ReadCondition) -> Option<Key> {
+    let ReadCondition::Version(key, Timestamp::NEVER) = condition else { return None };
+    Rule::MissingReadsTheHead.kept().then_some(key.var.head())
 }
 
 /// Whether the part is one that a correct worker could send, whatever the state.

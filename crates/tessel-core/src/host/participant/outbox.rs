@@ -51,8 +51,10 @@ impl Outbox {
     /// Sends a reply that no crash or failover can make false.
     pub fn now(&mut self, asker: Asker, reply: Reply) {
         debug_assert!(
-            !matches!(reply, Reply::Vote(Vote::Committed(_) | Vote::Absent))
-                || !Rule::VoteWaitsForDisk.kept(),
+            !matches!(
+                reply,
+                Reply::Vote(Vote::Committed(_) | Vote::Absent | Vote::PerhapsForgotten)
+            ) || !Rule::VoteWaitsForDisk.kept(),
             "a vote that reports a logged outcome waits for the disk"
         );
         self.ready.push((asker, reply));

@@ -4,6 +4,7 @@
 //!   and its worker has learnt the outcome or is gone. So whoever may still ask can take "no
 //!   record" to mean "not committed". A gateway sends `Forget` when the worker has released the
 //!   commit, and the collector drops the records of workers that are gone (`reclaim/outcomes.rs`).
+//!   A worker may have been declared gone by mistake, so a host says when it may have dropped one.
 //! - Before answering that it has no record, the host makes sure that it will never accept the
 //!   transaction. It logs a fence, unless the transaction's id is older than the watermark, below
 //!   which it refuses everything.
@@ -12,7 +13,7 @@
 
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{Key, Timestamp, TxId};
+use tessel_wire::{Key, Recollection, Timestamp, TxId};
 
 use super::{Participant, Prepared};
 use crate::host::request::Asker;
@@ -36,18 +37,24 @@ impl Participant {
         id: TxId,
         step: &mut Step,
     ) -> Option<&Proposal> {
+        let absent = match step.state().recollect(id) {
+            Recollection::PerhapsForgotten if Rule::ForgottenIsNotRerun.kept() => {
+                Vote::PerhapsForgotten
+            }
+            _ => Vote::Absent,
+        };
         let vote = match step.state().outcome(id) {
             Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
             Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
             Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
-            Some(Outcome::Fenced) => Vote::Absent,
+            Some(Outcome::Fenced) => absent,
             None => {
                 if id.born >= step.state().watermark() && Rule::FenceBeforeNo.kept() {
                     step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Fenced)));
                     self.clock.observe(id.born, step.now);
                     self.sweep_later(step.now);
                 }
-                Vote::Absent
+                absent
             }
         };
         debug_assert!(

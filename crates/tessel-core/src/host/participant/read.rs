@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use tessel_wire::host::Reply;
 use tessel_wire::*;
 
-use super::{Participant, View, escrow};
+use super::{Participant, View, access, escrow};
 use crate::host::Step;
 use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
@@ -129,9 +129,9 @@ impl Participant {
                 }
                 for &condition in conditions.iter().filter(|_| Rule::ConfirmWaitsForIntents.kept())
                 {
-                    if let ReadCondition::Version(key, _) = condition
-                        && self.intents.has_voted_writer(key)
-                    {
+                    let ReadCondition::Version(key, _) = condition else { continue };
+                    let mut keys = [key].into_iter().chain(access::head_if_missing(condition));
+                    if let Some(key) = keys.find(|&key| self.intents.has_voted_writer(key)) {
                         return Err(Wait::Blocked(key));
                     }
                 }

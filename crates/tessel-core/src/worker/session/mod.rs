@@ -25,7 +25,7 @@ use std::task::{Poll, Waker};
 use smallvec::SmallVec;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
-use tessel_wire::{HostId, RequestId};
+use tessel_wire::{ClusterId, HostId, Refusal, RequestId};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -207,9 +207,16 @@ impl Session {
     pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
         let open = self.cancel(id)?;
         let (id, hosts) = open.left?;
-        let failed = matches!(open.stage, Stage::Ended(Err(_) | Ok(Response::Refused(_))));
-        let cluster = self.welcome.as_ref().expect("no commit leaves before a welcome").cluster;
-        (!failed).then_some(InDoubt { cluster, id, hosts })
+        let failed = match open.stage {
+            Stage::Ended(Ok(Response::Refused(refusal))) => refusal != Refusal::PerhapsForgotten,
+            ref stage => matches!(stage, Stage::Ended(Err(_))),
+        };
+        (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts })
+    }
+
+    /// The cluster that a commit has been sent to.
+    pub fn cluster(&self) -> ClusterId {
+        self.welcome.as_ref().expect("no commit leaves before a welcome").cluster
     }
 
     pub fn close(&mut self) {
