@@ -10,7 +10,7 @@
 reruns if one of them rules that out, and otherwise ends with `InDoubt`, since nobody can know the outcome any more. This is the rule `ForgottenIsNotRerun`.
 
 **The cost.** Votes and refusals each have a new kind. A worker that resumes after minutes, with a commit that was never applied, may need an answer from
-a host at which it is enrolled before it reruns.
+a host at which it is enrolled before it reruns. Rust's `atomically`, which has no way to return a doubt, panics instead.
 
 **The tests.** `forgotten_is_not_rerun` in `lab/sim/tests/forgetting.rs`, and for a worker that nobody declared gone,
 `a_worker_that_was_only_paused_reruns_a_commit_that_was_never_applied`.

@@ -99,8 +99,8 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
             ),
         };
         format!(
-            "Node {node} has restarted, and waits for node {other} before it takes part in {}. \
-             {advice}",
+            "Node {node} has restarted or has a new replica, and waits for node {other} before it \
+             takes part in {}. {advice}",
             listed("host", hosts)
         )
     });

@@ -150,6 +150,11 @@ impl Worker {
     pub fn end_calls(&self) {
         self.update(|session, _| session.end_calls());
     }
+
+    /// Whether the worker has been closed, or [`Self::end_calls`] has been called.
+    pub fn has_ended_calls(&self) -> bool {
+        self.session().has_ended_calls()
+    }
 }
 
 /// The driver's side.

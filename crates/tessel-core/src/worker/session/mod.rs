@@ -226,6 +226,10 @@ impl Session {
         self.end_calls();
     }
 
+    pub fn has_ended_calls(&self) -> bool {
+        self.refuses_calls
+    }
+
     pub fn end_calls(&mut self) {
         self.refuses_calls = true;
         self.woken.extend(self.credits.start_all());
