@@ -163,6 +163,22 @@ fn a_call_that_waits_for_a_missing_variable_is_woken_by_its_creation() {
     }
 }
 
+/// That element will never exist, whatever becomes of element 0.
+#[test]
+fn a_call_that_waits_beyond_the_end_of_an_array_is_never_woken() {
+    let world = &mut World::ready(2, 3, 0).unwrap();
+    let array = Shape::Array { len: 2, fill: Content::Value(Value::default()) };
+    transact(world, 0, [Make(A.host())]).unwrap();
+    let last = world.history().handles.last().expect("one was made").var;
+    let var = VarId { serial: last.serial + 1, ..last };
+    transact(world, 0, [Create(A.host(), array)]).unwrap();
+    begin(world, 1, [Catch(vec![Read(var.at(2))], vec![Retry])]);
+    world.run_for(ms(100));
+    transact(world, 0, [Set(var.head())]).unwrap();
+    world.run_for(ms(100));
+    assert_eq!(world.history().calls[2].attempts.len(), 1);
+}
+
 /// The real scheduler never chooses an item that is being taken, so only a random one shows this.
 #[test]
 fn item_read_waits_for_intents() {

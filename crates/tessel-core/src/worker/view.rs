@@ -76,7 +76,7 @@ pub struct Known {
     /// The version to park on: that of the exact answer, or else of the first answer.
     pub version: Timestamp,
     /// Since when an exact answer was true. This is after its version only for a table's purged
-    /// value.
+    /// value, and for a missing element that may yet come to exist.
     since: Timestamp,
     durable: bool,
     /// Whether a take found it empty.
@@ -227,7 +227,11 @@ impl View {
             taken: TakenIndexes::default(),
             listings: BTreeMap::new(),
         };
-        let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
+        let known = self.keys.entry(new.key).or_insert_with(blank);
+        if new.seen.found == Found::Missing && new.key != new.key.var.head() {
+            known.since = new.seen.since;
+        }
+        let is_news = known.learn(new.want, new.seen)?;
         if let Some(condition) = condition.filter(|_| is_news) {
             host.conditions.push((condition, new.until));
             host.until = host.until.min(new.until);
@@ -306,11 +310,12 @@ impl View {
             was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
         };
         // A missing element comes to exist with its variable, whose creation changes only the head.
+        // One that has always been missing is beyond its variable's end, and never will.
         let mut heads = BTreeSet::new();
         let watched = |(key, known): (&Key, &Known)| {
             let head = key.var.head();
             match known.exact {
-                Some(None) if *key != head => (!self.keys.contains_key(&head)
+                Some(None) if known.since != Timestamp::NEVER => (!self.keys.contains_key(&head)
                     && heads.insert(head))
                 .then(|| parked((&head, known))),
                 _ => Some(parked((key, known))),

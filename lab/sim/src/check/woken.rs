@@ -70,7 +70,8 @@ fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
     let mut read = model::keys(&parked.ops, Act::observes);
     // A missing element is watched at its variable's head, and one commit creates both.
     let missing = model::keys(&parked.ops, |act| matches!(act, Act::NotFound));
-    read.extend(missing.iter().map(|key| key.var.head()));
+    let created = missing.iter().filter(|&&key| !serial.changes(key).is_empty());
+    read.extend(created.map(|key| key.var.head()));
     // These answers need not wait for an undecided commit, which may then land with an older timestamp.
     let loosely = model::keys(&parked.ops, |act| {
         matches!(act, Act::Take(_) | Act::Room(true) | Act::Pop(_) | Act::Peek(_))

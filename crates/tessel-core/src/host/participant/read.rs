@@ -201,7 +201,7 @@ impl Participant {
     }
 
     fn read_one(&self, ask: &Ask, policy: &mut impl ReadPolicy, view: View) -> Result<Seen, Wait> {
-        let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key) };
+        let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key, view) };
         let (found, since) = match self.read_inexactly(ask, cell, policy, view)? {
             Some(answer) => answer,
             None => {
@@ -213,14 +213,15 @@ impl Participant {
         Ok(Seen { found, version: cell.version, since, durable })
     }
 
-    fn read_missing(&self, key: Key) -> Result<Seen, Wait> {
+    fn read_missing(&self, key: Key, view: View) -> Result<Seen, Wait> {
         // The transaction that creates the variable may be undecided here, though it has committed.
         let head = key.var.head();
         block_if(self.intents.conflict_with(head, Access::READ), head)?;
-        // The variable may have existed until the host last deleted garbage. The clock is past that
-        // time.
-        let since =
-            if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Timestamp::NEVER };
+        // An index beyond a variable's end has always been missing. Anything else may have existed
+        // until the host last deleted garbage. The clock is past that time.
+        let is_beyond_end = view.state.variable(key.var).is_some_and(|it| it.items().is_none());
+        let may_have_existed = !is_beyond_end && Rule::MissingSinceSweep.kept();
+        let since = if may_have_existed { self.clock.last() } else { Timestamp::NEVER };
         Ok(Seen { found: Found::Missing, version: Timestamp::NEVER, since, durable: true })
     }
 
