@@ -127,8 +127,15 @@ impl<'a> Planner<'a> {
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
         replicas.extend(running);
         let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
-        let left_out = left_out.filter(|&&node| is_there(map, node) && !replicas.contains(&node));
-        replicas.extend(Vec::from_iter(left_out));
+        // A replica does not stay on a machine that the order has given another.
+        let added = replicas.iter().copied().filter(|it| !map.hosts[&host].contains(it));
+        let added = Vec::from_iter(added);
+        for &node in left_out {
+            let is_apart = crowding(map, node, &added).0 == 0 || self.machines < REPLICAS;
+            if is_apart && is_there(map, node) && !replicas.contains(&node) {
+                replicas.push(node);
+            }
+        }
         for (&node, &standing) in &map.standings {
             let is_spare = standing == Standing::Drained && map.members[&node].permanent;
             let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;

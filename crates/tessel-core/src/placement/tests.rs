@@ -141,6 +141,21 @@ fn a_leaver_keeps_its_replicas_if_the_node_that_was_to_take_them_is_lost() {
     }
 }
 
+/// Node 4 is taking over from node 2, on the same machine, when node 3 is lost.
+#[test]
+fn a_replica_that_is_moving_does_not_stay_on_the_machine_that_it_moves_to() {
+    let mut map = cluster("a b c");
+    join(&mut map, members("b").remove(0));
+    map.standings.insert(NodeId(2), Standing::Leaving);
+    map.epoch += 1;
+    plan(&mut map);
+    map.absent.insert(NodeId(3));
+    map.epoch += 1;
+    plan(&mut map);
+    let is_crowded = |it: &Move| it.to.contains(&NodeId(2)) && it.to.contains(&NodeId(4));
+    assert!(!map.moves.values().any(is_crowded), "{:?}", map.moves);
+}
+
 #[test]
 fn the_planner_comes_to_rest_whatever_happens() {
     for seed in 0..500 {
