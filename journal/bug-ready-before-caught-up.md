@@ -1,4 +1,4 @@
-# `/ready` passed before a replica has caught up
+# `/ready` passed before a replica had caught up
 
 **How it showed.** It was found by reading. In the simulator, a follower misses 100 commits, and then hears
 its leader's heartbeats before it gets their entries. Its status is one that `/ready` accepts. An operator who
@@ -10,7 +10,8 @@ the leader's after that.
 
 **The fix.** Every append and heartbeat says how far the leader has committed. A follower is `lagging`, and fails `/ready`,
 unless it has reached a point that it heard of in the last two seconds (`replica/lag.rs`). A count of entries would
-have made a busy node's readiness flap.
+have made a busy node's readiness flap. The point falls if a later leader has committed less, or a follower would stay unready
+after an override that lost entries (`a_follower_does_not_wait_for_entries_that_were_lost`).
 
 **The cost.** A heartbeat and a replica's status each have a new field. A follower that is steadily over a second
 behind, under overload, can fail `/ready`. `/health` is unchanged.

@@ -22,7 +22,9 @@ impl Lag {
     }
 
     pub fn hear_of(&mut self, leaders_commit: u64) {
-        self.goal.get_or_insert((leaders_commit, self.ticks));
+        let (index, _) = self.goal.get_or_insert((leaders_commit, self.ticks));
+        // An earlier leader's entries may have been lost to an override.
+        *index = leaders_commit.min(*index);
     }
 
     pub fn note_committed(&mut self, own_commit: u64) {
@@ -47,4 +49,17 @@ fn a_follower_lags_by_the_age_of_what_it_lacks() {
             assert!(tick < ticks_behind || lag.is_lagging() == lags, "at tick {tick}");
         }
     }
+}
+
+/// After an override that loses data, the next leader's log may be far shorter than the last one's.
+#[test]
+fn a_follower_does_not_wait_for_entries_that_were_lost() {
+    let mut lag = Lag::default();
+    lag.hear_of(1000);
+    for _ in 0..2 * LAG_TICKS {
+        lag.tick();
+        lag.hear_of(10);
+        lag.note_committed(10);
+    }
+    assert!(!lag.is_lagging());
 }
