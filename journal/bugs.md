@@ -112,6 +112,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
+- [A joiner that dies at once leaves its new host waiting for it](bug-joiner-dies-at-once.md). **Open.**
 - [A stop by systemd skipped the handover of `--nodes`](bug-sigterm-to-every-process.md).
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
 - [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
@@ -150,7 +151,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**
-- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md).
+- [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
 
