@@ -111,7 +111,8 @@ func Import[V Variable](ctx context.Context, c *Client, text string) (v V, err e
 // an operation gives it. If it returns an error or panics, nothing is applied.
 //
 // Every error means that nothing was applied, except an [InDoubtError]. That comes only if ctx
-// ends, or the client is closed, while a commit is on its way.
+// ends, or the client is closed, while a commit is on its way, or if an operator has declared this
+// process gone.
 func (c *Client) Atomically(ctx context.Context, body func(tx *Tx) error) error {
 	return c.atomically(ctx, codeOf(body), body)
 }

@@ -62,7 +62,8 @@ export class Tessel {
    *
    * The body may run many times, so it should do nothing but use `tx`. If it throws, or returns
    * without awaiting an operation, nothing is applied. A timeout, an abort or `close` that comes
-   * while a commit is on its way gives an `InDoubtError`. Every other error applied nothing.
+   * while a commit is on its way gives an `InDoubtError`, and so may an operator's declaring this
+   * process gone. Every other error applied nothing.
    */
   atomically<T>(body: Body<T>, options?: Options): Promise<T> {
     return new Promise((resolve, reject) => {

@@ -64,7 +64,7 @@ public final class Tessel implements AutoCloseable {
    *
    * @throws TesselException if nothing was applied
    * @throws InDoubtException if a timeout, an interrupt or {@link #close} came while a commit was
-   *     on its way
+   *     on its way, or if an operator has declared this process gone
    */
   public <T, X extends Exception> T atomically(Body<T, X> body) throws X {
     return atomically(body.getClass(), body);
