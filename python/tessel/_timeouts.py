@@ -1,59 +1,209 @@
-"""Keeping asyncio's timeouts from hiding a doubt.
+"""Keeping asyncio from hiding a doubt.
 
-They cancel a task, and turn its `CancelledError` into a `TimeoutError`, after which a program would
-make its call again. A call cannot ask who cancelled it, so this wraps the two places where asyncio
-does that. They behave as before unless the cancellation is an `InDoubt`.
+A call that is cancelled during its commit raises `Cancelled`, which must be a `CancelledError`. But
+asyncio's timeouts turn that into a `TimeoutError`, a `TaskGroup` discards it, and `gather` passes
+on the error of only one task. The program would then make its call again. A call cannot ask who
+cancelled it, so this wraps those places. They raise what they did before, unless there is a doubt.
 """
 
 from __future__ import annotations
 
 import asyncio
+import gc
 import sys
+from collections.abc import Generator, Iterable
+from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
-from ._errors import InDoubt
+from ._errors import InDoubt, Interruption
+
+#: For how many turns of the loop a cancelled `gather` lets the cancellation spread. It needs one or
+#: two to pass through each nested `TaskGroup` or `wait_for`.
+_TURNS = 32
+
+#: The calls that are running, and `InDoubt` once any has raised it. While this is empty no doubt
+#: can be on its way, so a cancelled `gather` ends at once.
+unsettled: set[object] = set()
+
+
+class Cancelled(InDoubt, asyncio.CancelledError, metaclass=Interruption):
+    """The task was cancelled while a commit was on the way. A handler for either catches it."""
+
+    __module__ = "tessel.aio"
+    # A cancel scope of anyio swallows any cancellation that has the scope's own as its context.
+    __context__ = property(lambda _: None, lambda *_: None)
+
+
+class _Tasks(list[Any]):
+    """The tasks that a wrapper is waiting for. A search for doubts finds them in its frame."""
 
 
 def show_doubts() -> None:
+    tasks: Any = asyncio.tasks
+    gathering = tasks._GatheringFuture
+    gathering.__await__ = gathering.__iter__ = _wrap_gathering(gathering.__await__)
     if timeout := getattr(asyncio, "Timeout", None):
-        timeout.__aexit__ = _wrap_exit(timeout.__aexit__)
+        timeout.__aexit__ = _wrap_timeout(timeout.__aexit__)
+    if group := getattr(asyncio, "TaskGroup", None):
+        group._abort = _wrap_abort(group._abort)
+        group.__aexit__ = _wrap_group(group.__aexit__)
     if sys.version_info < (3, 12):  # From then on, `wait_for` uses a `Timeout`.
-        tasks: Any = asyncio.tasks
         tasks._cancel_and_wait = _wrap_cancel(tasks._cancel_and_wait)
 
 
-def _doubt_in(error: BaseException | None) -> InDoubt | None:
-    """In Python 3.10 a task's own `CancelledError` is only the context of the one it gives."""
-    while isinstance(error, asyncio.CancelledError):
-        if isinstance(error, InDoubt):
-            return error
-        error = error.__context__
-    return None
+def _inside(it: Any) -> Iterable[Any]:
+    """The places in an error or a task where a doubt may be, even one that is still unwinding it.
+
+    A cancelled task gives its own error only once, so this looks at the task without asking it.
+    """
+    inner: Iterable[Any] = ()
+    if isinstance(it, InDoubt):
+        inner = getattr(it, "_parts", ())
+    elif isinstance(it, asyncio.CancelledError):
+        # In Python 3.10, a task's own error is only the context of the one that it gives.
+        inner = [it.__context__] if isinstance(it.__context__, asyncio.CancelledError) else ()
+    elif isinstance(it, BaseException):
+        inner = it.exceptions if _is_group(it) else ()  # type: ignore[attr-defined]
+    elif isinstance(it, _Tasks):
+        inner = it
+    elif isinstance(it, (CoroutineType, GeneratorType, FrameType)):
+        kinds = (asyncio.CancelledError, _Tasks, CoroutineType, GeneratorType, FrameType)
+        inner = [part for part in gc.get_referents(it) if isinstance(part, kinds)]
+    elif asyncio.isfuture(it):
+        inner = [*getattr(it, "_children", ()), *_state_of(it)]
+    return inner
 
 
-def _wrap_exit(original: Any) -> Any:
-    async def exit(timeout: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
-        if not (isinstance(error, InDoubt) and isinstance(error, asyncio.CancelledError)):
-            return await original(timeout, kind, error, traceback)
+def _state_of(task: Any) -> list[Any]:
+    if task.cancelled():
+        return [it for it in gc.get_referents(task) if isinstance(it, BaseException)]
+    names = ["_exception"] if task.done() else ["_coro", "_fut_waiter"]
+    return [getattr(task, name, None) for name in names]
+
+
+def _is_group(error: BaseException) -> bool:
+    return sys.version_info >= (3, 11) and isinstance(error, BaseExceptionGroup)  # noqa: F821
+
+
+def _doubts_in(*places: Any) -> list[InDoubt]:
+    """One doubt for each call."""
+    seen: dict[int, Any] = {}
+    pending = list(reversed(places))
+    while pending:
+        if id(it := pending.pop()) not in seen:
+            seen[id(it)] = it
+            pending += reversed(list(_inside(it)))
+    return [it for it in seen.values() if isinstance(it, InDoubt) and not hasattr(it, "_parts")]
+
+
+def _join(kind: type[InDoubt], doubts: list[InDoubt]) -> InDoubt:
+    joined = kind(" ".join(doubt.id for doubt in doubts))
+    vars(joined)["_parts"] = doubts
+    return joined
+
+
+def _raise_doubts(error: BaseException, *places: Any) -> None:
+    """Raises one doubt with every id in `places`, unless `error` shows them all already.
+
+    It still stops the task if `error` would have.
+    """
+    doubts = _doubts_in(error, *places)
+    if doubts and not (isinstance(error, InDoubt) and _doubts_in(error) == doubts):
+        kind = Cancelled if isinstance(error, asyncio.CancelledError) else InDoubt
+        raise _join(kind, doubts) from error
+
+
+@coroutine
+def _spread(gathering: Any) -> Generator[None, None, None]:
+    """A cancelled `gather` ends with its first task, when the others may not have heard yet."""
+    children = _Tasks(getattr(gathering, "_children", ()))
+    for _ in range(_TURNS):
+        if not unsettled or all(child.done() for child in children):
+            return
+        yield
+
+
+def _wrap_gathering(original: Any) -> Any:
+    def wait(gathering: Any) -> Any:
         try:
-            return await original(timeout, asyncio.CancelledError, error, traceback)
+            results = yield from original(gathering)
+        except (Exception, asyncio.CancelledError) as error:
+            if gathering._cancel_requested or isinstance(error, asyncio.CancelledError):
+                try:
+                    yield from _spread(gathering)
+                except asyncio.CancelledError as again:
+                    _raise_doubts(again, error, gathering)
+                    raise
+                _raise_doubts(error, gathering)
+            raise
+        # With `return_exceptions`, a task that was cancelled by itself gives a new, plain error.
+        for index, child in enumerate(gathering._children):
+            if child.cancelled() and (doubts := _doubts_in(child)):
+                results[index] = _join(Cancelled, doubts)
+        return results
+
+    return wait
+
+
+def _plain(kind: Any) -> Any:
+    """Before Python 3.13, asyncio does not take a subclass of `CancelledError` for one."""
+    return asyncio.CancelledError if kind is Cancelled else kind
+
+
+def _wrap_abort(original: Any) -> Any:
+    def abort(group: Any) -> None:
+        vars(group).setdefault("_tessel_aborted", _Tasks()).extend(group._tasks)
+        original(group)
+
+    return abort
+
+
+def _wrap_group(original: Any) -> Any:
+    async def exit(group: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
+        aborted = vars(group).setdefault("_tessel_aborted", _Tasks())
+        try:
+            return await original(group, _plain(kind), error, traceback)
+        except asyncio.CancelledError as stop:
+            _raise_doubts(stop, error, aborted)
+            raise
+        except Exception as failures:
+            shown = _doubts_in(failures)
+            if hidden := [it for it in _doubts_in(error, aborted) if it not in shown]:
+                errors: Any = failures
+                raise errors.derive([*errors.exceptions, _join(InDoubt, hidden)]) from None
+            raise
+        finally:
+            aborted.clear()
+            del error, traceback  # They hold this frame.
+
+    return exit
+
+
+def _wrap_timeout(original: Any) -> Any:
+    async def exit(timeout: Any, kind: Any, error: BaseException | None, traceback: Any) -> Any:
+        try:
+            return await original(timeout, _plain(kind), error, traceback)
         except TimeoutError:
-            raise InDoubt(error.id) from error
+            if doubts := _doubts_in(error):
+                raise _join(InDoubt, doubts) from error
+            raise
 
     return exit
 
 
 def _wrap_cancel(original: Any) -> Any:
     async def cancel_and_wait(task: Any, *args: Any, **options: Any) -> None:
-        is_timeout = not isinstance(sys.exc_info()[1], asyncio.CancelledError)
-        await original(task, *args, **options)
+        kind = Cancelled if isinstance(sys.exc_info()[1], asyncio.CancelledError) else InDoubt
+        watched = _Tasks([task])
         try:
-            if task.cancelled():
-                task.result()
-        except asyncio.CancelledError as error:
-            if doubt := _doubt_in(error):
-                raise (InDoubt if is_timeout else type(doubt))(doubt.id) from doubt
-            if is_timeout:  # A task gives its own error only once, and `wait_for` would show it.
-                raise asyncio.TimeoutError from error
+            await original(task, *args, **options)
+            await _spread(task)
+        except asyncio.CancelledError as again:
+            _raise_doubts(again, watched)
+            raise
+        is_hidden = kind is Cancelled or task.cancelled() or hasattr(task, "_children")
+        if is_hidden and (doubts := _doubts_in(watched)):
+            _ = task.cancelled() or task.exception()  # Otherwise it is logged as never retrieved.
+            raise _join(kind, doubts)
 
     return cancel_and_wait
