@@ -53,6 +53,7 @@ fn a_run_under_faults_gives_no_wrong_answer() {
 fn an_overloaded_run_under_faults_gives_no_wrong_answer() {
     let result = is_safe(start(&["--nodes", "3", "--seconds", "10", "--overload"]));
     assert!(result["figures"]["flood_commits"].as_u64() > Some(0));
+    assert!(result["figures"]["evictions_timed"].as_u64() > Some(0));
 }
 
 #[test]

@@ -176,6 +176,6 @@ impl Journal {
     }
 }
 
-fn path(run: &Path, process: usize) -> PathBuf {
+pub fn path(run: &Path, process: usize) -> PathBuf {
     run.join(format!("process-{process}.jsonl"))
 }

@@ -111,6 +111,13 @@ impl Slot {
         _ = kill_process(Pid::from_child(&self.child), signal);
     }
 
+    /// Pauses the worker, and returns once it has stopped or ended.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        _ = waitid(WaitId::Pid(Pid::from_child(&self.child)), options);
+    }
+
     /// Orders the worker to stop itself while it holds a lock. Returns whether it did so within
     /// `timeout`.
     pub fn halt(&mut self, timeout: Duration) -> bool {

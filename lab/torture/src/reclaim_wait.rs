@@ -9,12 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use tessel::Id;
 use tessel_launch::{Cluster, Probe};
-use tessel_wire::VarId;
 use tessel_wire::reclaim::Residence;
+use tessel_wire::{ClusterMap, VarId};
 
 use crate::clock::{HEALED_TIMEOUT, Nanos, now};
-
-const ASKED_AT_ONCE: usize = 1_000;
 
 /// A wait for links to be reclaimed.
 #[derive(Clone, Debug)]
@@ -45,7 +43,8 @@ impl ReclaimWait {
         let mut reclaim_wait =
             Self { goal, span: start..start, links: links.len(), deleted_before: 0, left };
         for look in 0.. {
-            let (at, found) = (now(), residences(cluster, &reclaim_wait.left)?);
+            let (at, map) = (now(), cluster.survey()?.map);
+            let found = residences(&map, &reclaim_wait.left, HEALED_TIMEOUT);
             if look == 0 {
                 reclaim_wait.deleted_before =
                     found.values().filter(|it| **it == Residence::Gone).count();
@@ -66,15 +65,21 @@ impl ReclaimWait {
 }
 
 /// Where each of `vars` is kept. Variables whose leaders did not answer are left out.
-fn residences(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Residence>> {
-    let (map, mut found) = (cluster.survey()?.map, BTreeMap::new());
-    for (&node, member) in &map.members {
-        let probe =
-            Probe { address: &member.address, cluster: map.cluster, node, timeout: HEALED_TIMEOUT };
-        for vars in vars.chunks(ASKED_AT_ONCE) {
-            let answers = vars.iter().zip(probe.residences(vars).unwrap_or_default());
-            found.extend(answers.filter_map(|(&var, residence)| Some((var, residence?))));
-        }
-    }
-    Ok(found)
+pub fn residences(
+    map: &ClusterMap,
+    vars: &[VarId],
+    timeout: Duration,
+) -> BTreeMap<VarId, Residence> {
+    let ask = |probe: Probe| {
+        let answers = vars.iter().zip(probe.residences(vars).unwrap_or_default());
+        answers.filter_map(|(&var, residence)| Some((var, residence?))).collect::<Vec<_>>()
+    };
+    thread::scope(|scope| {
+        let asking = map.members.iter().map(|(&node, member)| {
+            let probe = Probe { address: &member.address, cluster: map.cluster, node, timeout };
+            scope.spawn(move || ask(probe))
+        });
+        let asking: Vec<_> = asking.collect();
+        asking.into_iter().flat_map(|node| node.join().expect("it does not panic")).collect()
+    })
 }

@@ -8,6 +8,7 @@ use tessel::NodeId;
 
 use crate::chain::Action;
 use crate::clock::Nanos;
+use crate::evictions::Stays;
 use crate::flood::FloodRecord;
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
 use crate::reclaim_wait::ReclaimWait;
@@ -25,6 +26,7 @@ pub struct Record {
     pub halts: Vec<Nanos>,
     pub actions: Vec<ChainRecord>,
     pub reclaim_waits: Vec<ReclaimWait>,
+    pub stays: Stays,
     /// `None` if the faults came from outside, in which case no time limit is checked.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,

@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 use crate::check::{chains, fates, history, outside};
 use crate::clock::{HEALED_TIMEOUT, Nanos, SECOND, now};
 use crate::controller::Controller;
+use crate::evictions::EvictionMeter;
 use crate::faults::{Fault, Injector, NodeFaults, WorkerFaults};
 use crate::findings::{Findings, Promise};
 use crate::flood::{Flood, FloodRecord};
@@ -84,14 +85,17 @@ impl Run<'_> {
         injector.say(format_args!("is {started} in the record"));
         thread::sleep(Duration::from_secs(1));
         let asleep = now();
-        pool.slots[paused_worker].signal(Signal::STOP);
+        pool.slots[paused_worker].pause();
+        let evictions = EvictionMeter::start(self.folder, cluster.addresses());
+        _ = evictions.stopped.send(pool.slots[paused_worker].process);
 
         let (addresses, folder) = (&cluster.addresses(), self.folder);
         let (of_nodes, of_workers, mut backups) = thread::scope(|scope| {
             let (stop_backups, stop) = mpsc::channel();
             let backups = scope.spawn(|| restore::keep_backing_up(addresses, folder, stop));
             let forks = scope.spawn(|| injector.fork_workers(folder, addresses, seed));
-            let workers = WorkerFaults { injector, pool: &mut pool, slots: paused_worker, nodes };
+            let (pool, killed) = (&mut pool, &evictions.stopped);
+            let workers = WorkerFaults { injector, pool, killed, slots: paused_worker, nodes };
             let workers = scope.spawn(move || workers.run(seed));
             let nodes = NodeFaults {
                 injector,
@@ -124,6 +128,7 @@ impl Run<'_> {
             backups.pop().map_or_else(|| Backup::take(addresses, folder, HEALED_TIMEOUT), Ok);
         self.await_eviction(&cluster, &pool, paused_worker)?;
         self.finish_flood(flood, healed)?;
+        self.record.stays = evictions.stop()?;
         pool.finish(0..paused_worker, HEALED_TIMEOUT)?;
         self.check_forgetting(&cluster)?;
         pool.slots[paused_worker].signal(Signal::CONT);
@@ -141,7 +146,7 @@ impl Run<'_> {
         let troubles = std::mem::take(&mut injector.log().troubles);
         fs::write(
             self.folder.join("troubles.json"),
-            serde_json::to_vec(&(&troubles, &self.record.stalls))?,
+            serde_json::to_vec(&(&troubles, &self.record.stalls, &self.record.stays))?,
         )?;
         self.record.troubles = Some(troubles);
 

@@ -29,6 +29,16 @@ pub fn check_walks(record: &Record, findings: &mut Findings) {
     }
 }
 
+/// Times each link from when it was owed. The limit starts afresh only after a time in which some
+/// host may have had no majority.
+pub fn check_stays(record: &Record, health: &Health, findings: &mut Findings) {
+    for (link, stay) in &record.stays {
+        findings.count("evictions_timed");
+        let what = || format!("{link}, with no live owner from {}, stayed in memory", stay.start);
+        health.time(stay.clone(), &health.outages, &OUT_OF_MEMORY, findings, what);
+    }
+}
+
 pub fn check_reclaim_waits(record: &Record, health: &Health, findings: &mut Findings) {
     for reclaim_wait in &record.reclaim_waits {
         let (limit, still) = match reclaim_wait.goal {

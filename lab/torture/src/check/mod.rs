@@ -37,6 +37,7 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     chains::check_walks(record, findings);
     if let Some(health) = Health::of(record) {
         wakes::check_delays(record, &health, findings);
+        chains::check_stays(record, &health, findings);
         chains::check_reclaim_waits(record, &health, findings);
         progress::check(record, &health, findings);
         record.flood.iter().for_each(|flood| overload::check(flood, &health, findings));

@@ -1,5 +1,6 @@
 //! Faults of workers.
 
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,6 +31,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 pub struct WorkerFaults<'a> {
     pub injector: &'a Injector,
     pub pool: &'a mut Pool,
+    /// Takes the number of each process once it is dead.
+    pub killed: &'a Sender<usize>,
     /// The slots to choose among. The even ones use TCP, and so can be cut off.
     pub slots: usize,
     pub nodes: usize,
@@ -76,9 +79,12 @@ impl WorkerFaults<'_> {
     }
 
     fn kill(&mut self, slot: usize, start: Nanos) -> Result<()> {
-        let scope = Scope::Process(self.pool.slots[slot].process);
+        let process = self.pool.slots[slot].process;
+        let scope = Scope::Process(process);
         self.injector.log().troubles.push(Trouble { scope, span: start..Nanos::MAX });
-        Ok(self.pool.replace(slot)?)
+        self.pool.replace(slot)?;
+        _ = self.killed.send(process);
+        Ok(())
     }
 
     fn pause(&self, slot: usize, start: Nanos, rng: &mut StdRng) {

@@ -66,3 +66,19 @@ fn garbage_has_fifteen_traces() {
         assert_eq!(judged(ReclaimWait { deleted_before: 0, ..took(1) }), [Run]);
     }
 }
+
+#[test]
+fn garbage_is_timed_while_the_faults_go_on() {
+    let judged = |until, scope| {
+        let stays = vec![(VarId::root(HostId(1)), nanos(1_000..until))];
+        let troubles = Some(vec![Trouble { scope, span: nanos(2_000..3_000) }]);
+        let mut record = Record { stays, troubles, ..record([]) };
+        broken(|findings| _ = judge(&mut record, findings)).contains(&P5)
+    };
+    for scope in [Scope::Failover, Scope::Process(1)] {
+        assert!(!judged(4_750, scope));
+        assert!(judged(4_751, scope));
+    }
+    assert!(!judged(6_750, Scope::Cluster));
+    assert!(judged(6_751, Scope::Cluster));
+}
