@@ -132,6 +132,7 @@ pub enum Event {
         at: Nanos,
         committed: bool,
     },
+    /// No check uses this. It helps a reader to explain a late call.
     Attached {
         at: Nanos,
         node: NodeId,

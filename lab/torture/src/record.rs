@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use serde::Serialize;
-use tessel::NodeId;
 
 use crate::chain::Action;
 use crate::clock::Nanos;
@@ -20,8 +19,6 @@ pub struct Record {
     pub calls: Vec<Call>,
     /// Every answer that `resolve` gave for each doubt: when, and whether it had committed.
     pub resolutions: HashMap<String, Vec<(Nanos, bool)>>,
-    /// When each process moved to each node, in order.
-    pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
     /// The times at which a process stopped while it held the hot variable's lock.
     pub halts: Vec<Nanos>,
     pub actions: Vec<ChainRecord>,
@@ -90,8 +87,6 @@ pub struct Trouble {
 pub enum Scope {
     /// Some host may have had no majority, or messages were being lost.
     Cluster,
-    /// This node was paused or cut off, and with it the workers that were attached to it.
-    Node(NodeId),
     /// This worker was paused, cut off or dead.
     Process(usize),
     /// The cluster had not settled. That alone excuses neither a late wakeup nor a slow call.
@@ -112,9 +107,7 @@ impl Record {
                 Event::Resolved { doubt, at, committed } => {
                     self.resolutions.entry(doubt).or_default().push((at, committed));
                 }
-                Event::Attached { at, node } => {
-                    self.attachments.entry(process).or_default().push((at, node));
-                }
+                Event::Attached { .. } => {}
                 Event::WithoutCore(span) => {
                     self.without_core.entry(process).or_default().push(span)
                 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::clock::{MILLISECOND, Nanos};
 use crate::findings::{Findings, Promise, Violation};
-use crate::record::{Record, Scope, Trouble};
+use crate::record::{Record, Scope};
 
 /// Sorted, and not overlapping.
 #[derive(Default)]
@@ -21,9 +21,10 @@ pub struct Health {
     pub unsettled: Spans,
     /// The periods in which some host may have had no majority, or messages were being lost.
     pub outages: Spans,
+    /// The machine's stalls. An overloaded run has none, since its own load delays the probes.
     pub stalls: Spans,
-    /// In an overloaded run, when each process waited for a core.
-    without_core: Option<HashMap<usize, Spans>>,
+    /// When each process waited for a core.
+    without_core: HashMap<usize, Spans>,
 }
 
 /// A promise's limit, and the figure that reports how close the run came.
@@ -38,9 +39,9 @@ impl Health {
         let troubles = record.troubles.as_ref()?;
         let mut excuses = HashMap::new();
         for call in &record.calls {
-            let attachments = record.attachments.get(&call.process).map_or(&[][..], |all| all);
-            let spans =
-                troubles.iter().flat_map(|trouble| felt(trouble, call.process, attachments));
+            let scopes = [Scope::Cluster, Scope::Process(call.process)];
+            let felt = troubles.iter().filter(|trouble| scopes.contains(&trouble.scope));
+            let spans = felt.map(|trouble| trouble.span.clone());
             excuses.entry(call.process).or_insert_with(|| Spans::of(spans));
         }
         let of_nodes =
@@ -50,8 +51,8 @@ impl Health {
         let outages = Spans::of(of_cluster.map(|trouble| trouble.span.clone()));
         let waits = |process| record.without_core.get(process).into_iter().flatten().cloned();
         let waits = excuses.keys().map(|process| (*process, Spans::of(waits(process))));
-        let without_core = record.flood.is_some().then(|| waits.collect());
-        let stalls = Spans::of(record.stalls.iter().cloned());
+        let without_core = waits.collect();
+        let stalls = Spans::of(record.stalls.iter().filter(|_| record.flood.is_none()).cloned());
         Some(Self { excuses, unsettled, outages, stalls, without_core })
     }
 
@@ -60,11 +61,9 @@ impl Health {
         &self.excuses[&process]
     }
 
-    /// The stalls that can explain a late wakeup of `process`. Overload delays the probes that
-    /// detect the machine's stalls, but overload is no excuse. So in an overloaded run only the
-    /// process's own waits for a core count.
+    /// The only stalls that can explain a late wakeup of `process`: its own waits for a core.
     pub fn stalls_of(&self, process: usize) -> &Spans {
-        self.without_core.as_ref().map_or(&self.stalls, |waits| &waits[&process])
+        &self.without_core[&process]
     }
 
     /// Checks a wait against a limit.
@@ -108,25 +107,6 @@ impl Health {
         } else {
             findings.starved.push(what);
         }
-    }
-}
-
-fn felt(
-    trouble: &Trouble,
-    process: usize,
-    attachments: &[(Nanos, tessel::NodeId)],
-) -> Vec<Range<Nanos>> {
-    let Range { start, end } = trouble.span;
-    match trouble.scope {
-        Scope::Cluster => vec![trouble.span.clone()],
-        Scope::Process(troubled) if troubled == process => vec![trouble.span.clone()],
-        Scope::Node(troubled) => {
-            let departures = attachments.iter().skip(1).map(|&(at, _)| at).chain([Nanos::MAX]);
-            let visits =
-                attachments.iter().zip(departures).filter(|((_, node), _)| *node == troubled);
-            visits.map(|(&(came, _), left)| came.max(start)..left.min(end)).collect()
-        }
-        Scope::Process(_) | Scope::Failover => Vec::new(),
     }
 }
 

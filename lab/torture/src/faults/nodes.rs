@@ -59,6 +59,13 @@ const WITH_FOLLOWERS: [Fault; 22] = [
 const LONG_MS: std::ops::Range<u64> = 2_400..2_800;
 const ANY_MS: std::ops::Range<u64> = 100..1_500;
 
+/// Whether a fault of `struck` nodes may leave some host without a majority. No other fault of a
+/// node excuses a time limit, even for the workers that use that node, since they can move.
+fn is_outage(fault: Fault, struck: usize, nodes: usize) -> bool {
+    let stops_none = matches!(fault, CutLink | SlowLinks | LargeCommits);
+    nodes < 3 || (struck > 1 && !stops_none)
+}
+
 pub struct NodeFaults<'a> {
     pub injector: &'a Injector,
     pub cluster: &'a mut Cluster,
@@ -108,12 +115,9 @@ impl NodeFaults<'_> {
         let fired = self.inflict(fault, victims, others, rng)?;
         self.heal()?;
 
-        let spares_majority = (struck == 1 || fault == CutLink) && self.nodes >= 3;
-        if !spares_majority {
+        if is_outage(fault, struck, self.nodes) {
             self.wait_for_answers();
             self.injector.trouble(Scope::Cluster, start);
-        } else if matches!(fault, PauseNode | CutNode | CutOneWay | CutLink | Partition) {
-            ids.iter().for_each(|&id| self.injector.trouble(Scope::Node(id), start));
         }
         self.cluster
             .wait_until_settled(HEALED_TIMEOUT)
@@ -386,4 +390,12 @@ impl NodeFaults<'_> {
         let what = format!("node {} stopped by itself ({status}): {last_words}", node + 1);
         self.injector.log().violations.push(Violation::new(Promise::P6, what));
     }
+}
+
+#[test]
+fn only_a_fault_that_may_stop_a_host_is_an_outage() {
+    for (fault, struck) in [(SlowLinks, 5), (LargeCommits, 5), (CutLink, 2), (CutNode, 1)] {
+        assert!(!is_outage(fault, struck, 5), "{fault:?}");
+    }
+    assert!(is_outage(KillSeveral, 2, 5) && is_outage(FullDisk, 1, 1));
 }

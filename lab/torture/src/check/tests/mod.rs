@@ -10,7 +10,7 @@ mod timing;
 
 use std::ops::Range;
 
-use tessel::{NodeId, Reason};
+use tessel::Reason;
 
 use super::*;
 use crate::clock::MILLISECOND;

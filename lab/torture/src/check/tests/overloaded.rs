@@ -86,3 +86,10 @@ fn under_overload_only_the_workers_own_wait_for_a_core_explains_a_late_wakeup() 
     assert_eq!(judged(1, 500..799), (vec![P4], 0));
     assert_eq!(judged(2, 500..800), (vec![P4], 0));
 }
+
+#[test]
+fn under_overload_no_stall_explains_a_slow_call() {
+    let (flood, stalls) = (Some(steady()), vec![nanos(0..2_000)]);
+    let slow = super::timing::bump(0..2_001);
+    assert_eq!(timed(&Record { flood, stalls, ..record([slow]) }), (vec![P6], 0));
+}

@@ -39,15 +39,14 @@ fn a_wakeup_has_one_second() {
 fn only_the_troubles_that_the_promise_names_put_the_second_off() {
     let judged = |scope, until| {
         let mut record = record([raise(), waiter(3_000, 1)]);
-        record.attachments.insert(1, vec![(0, NodeId(1))]);
         record.troubles = Some(vec![Trouble { scope, span: nanos(200..until) }]);
         timed(&record).0
     };
-    for scope in [Scope::Cluster, Scope::Process(1), Scope::Node(NodeId(1))] {
+    for scope in [Scope::Cluster, Scope::Process(1)] {
         assert_eq!(judged(scope, 2_000), []);
         assert_eq!(judged(scope, 1_999), [P4]);
     }
-    for scope in [Scope::Failover, Scope::Process(2), Scope::Node(NodeId(2))] {
+    for scope in [Scope::Failover, Scope::Process(2)] {
         assert_eq!(judged(scope, 2_900), [P4]);
     }
 }
@@ -55,10 +54,23 @@ fn only_the_troubles_that_the_promise_names_put_the_second_off() {
 #[test]
 fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
     let judged = |stall: Range<u64>| {
-        timed(&Record { stalls: vec![nanos(stall)], ..record([raise(), waiter(1_400, 1)]) })
+        timed(&Record { stalls: vec![nanos(stall)], ..record([bump(0..2_300)]) })
     };
     assert_eq!(judged(500..800), (vec![], 1));
-    assert_eq!(judged(500..799), (vec![P4], 0));
+    assert_eq!(judged(500..799), (vec![P6], 0));
+}
+
+#[test]
+fn only_the_workers_own_wait_for_a_core_explains_a_late_wakeup() {
+    let judged = |process, without_core: Range<u64>| {
+        let mut record = record([raise(), waiter(1_400, 1)]);
+        record.stalls = vec![nanos(0..2_000)];
+        record.without_core.insert(process, vec![nanos(without_core)]);
+        timed(&record)
+    };
+    assert_eq!(judged(1, 500..800), (vec![], 1));
+    assert_eq!(judged(1, 500..799), (vec![P4], 0));
+    assert_eq!(judged(2, 500..800), (vec![P4], 0));
 }
 
 #[test]
@@ -73,7 +85,7 @@ fn nothing_wakes_no_one() {
     assert_eq!(judged(&[never_parked]), [P4]);
 }
 
-fn bump(ms: Range<u64>) -> Call {
+pub fn bump(ms: Range<u64>) -> Call {
     ok(ms, Job::Bump { long: false }, wrote(&[0]))
 }
 
