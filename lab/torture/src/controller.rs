@@ -39,7 +39,7 @@ impl<'a> Controller<'a> {
         workers: usize,
     ) -> Result<Self> {
         let name = format!("torture/{:016x}", rand::random::<u64>());
-        // A run may overrun, and then takes up to twice as long.
+        // A run may overrun. The last lists then take all the later appends.
         let (seconds, processes) = (2 * seconds + 10, workers + 2 * seconds as usize + 20);
         let (tessel, world) = runtime.block_on(async {
             let tessel = Tessel::connect(addresses).await?;

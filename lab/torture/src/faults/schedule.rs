@@ -104,10 +104,12 @@ impl Injector {
     ) -> Result<()> {
         self.log().fired.extend(deck.iter().map(|&fault| (fault, 0)));
         let mut dealer = StdRng::seed_from_u64(seed);
+        let mut deals = 0;
         loop {
             deck.shuffle(&mut dealer);
             for &fault in &deck {
-                if self.is_over(&deck) {
+                let all_fired = deck.iter().all(|fault| self.log().fired[fault] > 0);
+                if is_over(now() - self.started, self.length, all_fired, deals) {
                     return Ok(());
                 }
                 let rng = &mut StdRng::from_rng(&mut dealer);
@@ -115,6 +117,7 @@ impl Injector {
                 let fired = strike(fault, rng)?;
                 *self.log().fired.entry(fault).or_default() += u64::from(fired);
             }
+            deals += 1;
         }
     }
 
@@ -126,14 +129,6 @@ impl Injector {
             }
             Ok(true)
         })
-    }
-
-    fn is_over(&self, deck: &[Fault]) -> bool {
-        let elapsed = now() - self.started;
-        let log = self.log();
-        let all_fired = deck.iter().all(|fault| log.fired[fault] > 0);
-        elapsed >= self.length
-            && (all_fired || self.length < FULL_RUN || elapsed >= 2 * self.length)
     }
 
     /// The kinds that a full run should have fired, and did not.
@@ -157,6 +152,21 @@ impl Injector {
     }
 }
 
+/// A full run gives up on a kind of fault only once it has tried it twice, however long that takes.
+fn is_over(elapsed: Nanos, length: Nanos, all_fired: bool, deals: u32) -> bool {
+    let gives_up = elapsed >= 2 * length && deals >= 2;
+    elapsed >= length && (all_fired || length < FULL_RUN || gives_up)
+}
+
 pub fn sleep_ms(rng: &mut StdRng, ms: Range<u64>) {
     thread::sleep(Duration::from_millis(rng.random_range(ms)));
+}
+
+#[test]
+fn a_full_run_deals_its_whole_deck_however_slowly() {
+    assert!(!is_over(10 * FULL_RUN, FULL_RUN, false, 0));
+    assert!(!is_over(10 * FULL_RUN, FULL_RUN, false, 1));
+    assert!(is_over(2 * FULL_RUN, FULL_RUN, false, 2));
+    assert!(is_over(FULL_RUN, FULL_RUN, true, 1));
+    assert!(is_over(SECOND, SECOND, false, 0));
 }
