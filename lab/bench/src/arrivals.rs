@@ -121,6 +121,7 @@ impl Arrivals {
             }
             if due < last_full {
                 offered.held_back += 1;
+                offered.longest_hold = offered.longest_hold.max(now() - due);
             } else {
                 offered.longest_lag = offered.longest_lag.max(now() - due);
             }
@@ -243,6 +244,7 @@ mod tests {
         let begun = Cell::new(0);
         let offered = overdue(100, 100, &begun).await;
         assert_eq!((offered.most_open, offered.held_back), (100, u64::from(begun.get()) - 100));
+        assert!(offered.longest_hold > SECOND / 2, "the first of them was most of a second late");
     }
 
     #[tokio::test]

@@ -60,7 +60,7 @@ pub struct Common {
     #[arg(long, help_heading = "This machine")]
     pub pinned: bool,
     /// The memory that this machine's open calls may take. Later calls are held back, and counted
-    /// [default: a quarter of the machine's]
+    /// [default: 1024, or a quarter of the machine's if that is less]
     #[arg(long, value_name = "MIB", help_heading = "This machine")]
     pub backlog_memory: Option<u64>,
 
@@ -92,14 +92,20 @@ impl Common {
 
     /// The memory that the open calls of all this machine's workers may use.
     pub(crate) fn backlog_bytes(&self) -> u64 {
-        let quarter = || crate::kernel::memory_bytes().map_or(1 << 30, |bytes| bytes / 4);
-        self.backlog_memory.map_or_else(quarter, |mib| mib << 20)
+        let usual = || usual_backlog_bytes(crate::kernel::memory_bytes());
+        self.backlog_memory.map_or_else(usual, |mib| mib << 20)
     }
 
     /// The folder in which data folders are made.
     pub(crate) fn parent_dir(&self) -> PathBuf {
         self.dir.clone().unwrap_or_else(std::env::temp_dir)
     }
+}
+
+/// The kernel clears each page that a growing backlog touches, on the cores that the cluster needs.
+/// So a larger machine gets no larger backlog.
+fn usual_backlog_bytes(memory_bytes: Option<u64>) -> u64 {
+    (memory_bytes.unwrap_or(u64::MAX) / 4).min(1 << 30)
 }
 
 /// The value of `T` when no flag is given.
@@ -144,6 +150,13 @@ impl FromStr for Cores {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_backlog_does_not_grow_with_the_machine() {
+        assert_eq!(usual_backlog_bytes(Some(2 << 30)), 512 << 20);
+        assert_eq!(usual_backlog_bytes(Some(128 << 30)), 1 << 30);
+        assert_eq!(usual_backlog_bytes(None), 1 << 30);
+    }
 
     #[test]
     fn cores_are_written_as_for_taskset() {

@@ -262,6 +262,8 @@ pub struct Offered {
     pub most_open: u64,
     /// The calls that were made late because `max_open` others were open.
     pub held_back: u64,
+    /// The longest from when one of those was due until it was made.
+    pub longest_hold: Micros,
     /// The longest from when any other call was due until it was made.
     pub longest_lag: Micros,
 }

@@ -38,7 +38,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const CROWD_GRAIN: Micros = 500;
 /// What an open call holds on the heap, beside its future. Dispatch's were measured at 2.5 KiB.
 const CALL_HEAP_BYTES: u64 = 3 << 10;
-const MIN_OPEN_CALLS: u64 = 64;
 const RESOLVING: Duration = Duration::from_secs(30);
 
 /// A scenario's part in a worker process.
@@ -261,7 +260,7 @@ impl Worker {
         let Some(rate) = round.rate else { return closed_loop(span, call).await };
         let per_second = rate * share / f64::from(self.configuration().workers);
         let fit = self.process.backlog_bytes / (size_of::<F>() as u64 + CALL_HEAP_BYTES);
-        let (grain, max_open) = (self.process.grain, fit.max(MIN_OPEN_CALLS) as usize);
+        let (grain, max_open) = (self.process.grain, fit.max(1) as usize);
         let arrivals = Arrivals { span, per_second, burst: round.burst, grain, max_open };
         self.record(Record::Offered(arrivals.offer(self.draw(SmallRng::from_rng), call).await?));
         Ok(())

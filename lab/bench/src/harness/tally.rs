@@ -131,6 +131,7 @@ impl Tally {
         let all = self.offered.get_or_insert_default();
         all.most_open = all.most_open.max(worker.most_open);
         all.longest_lag = all.longest_lag.max(worker.longest_lag);
+        all.longest_hold = all.longest_hold.max(worker.longest_hold);
         all.held_back += worker.held_back;
     }
 
@@ -217,9 +218,10 @@ impl Tally {
         report.set("max_attempts_but_wakes", but_wakes.max().unwrap_or(0));
         report.set("unreachable_errors", self.errors);
         report.set("drained_after_s", self.drained_after.map(|it| rounded(in_ms(it) / 1_000.0)));
-        if let Some(Offered { most_open, held_back, longest_lag }) = self.offered {
+        if let Some(Offered { most_open, held_back, longest_hold, longest_lag }) = self.offered {
             report.set("most_open_calls", most_open);
             report.set("calls_held_back", held_back);
+            report.set("held_back_max_ms", in_ms(longest_hold));
             report.set("offer_lag_max_ms", in_ms(longest_lag));
         }
         if self.light.count() > 0 {
