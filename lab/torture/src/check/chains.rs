@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use super::health::{Health, Limit};
 use crate::chain::Action;
-use crate::clock::{COLLECT_EVERY, Nanos};
+use crate::clock::{COLLECT_EVERY, MILLISECOND, Nanos};
 use crate::findings::{Findings, Promise, Violation};
 use crate::reclaim_wait::Goal;
 use crate::record::{ChainRecord, Record};
@@ -29,13 +29,14 @@ pub fn check_walks(record: &Record, findings: &mut Findings) {
     }
 }
 
-/// Times each link from when it was owed. The limit starts afresh only after a time in which some
-/// host may have had no majority.
+/// Times each link from when it was owed. The time of a node's fault is only reported: a collector
+/// waits up to nine of these short periods for a silent node, but about one of the default periods.
 pub fn check_stays(record: &Record, health: &Health, findings: &mut Findings) {
     for (link, stay) in &record.stays {
         findings.count("evictions_timed");
         let what = || format!("{link}, with no live owner from {}, stayed in memory", stay.start);
-        health.time(stay.clone(), &health.outages, &OUT_OF_MEMORY, findings, what);
+        findings.most("longest_stay_ms", (stay.end - stay.start) / MILLISECOND);
+        health.time_settled(stay.clone(), &OUT_OF_MEMORY, findings, what);
     }
 }
 

@@ -78,6 +78,19 @@ impl Health {
         Self::time_beside(&self.stalls, wait, excuses, limit, findings, what);
     }
 
+    /// Like `time`, but a wait is as long as its settled parts together, and starts afresh after an
+    /// outage.
+    pub fn time_settled(
+        &self,
+        wait: Range<Nanos>,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
+        let stretches = self.outages.gaps(wait).into_iter().map(|it| self.unsettled.gaps(it));
+        Self::judge(&self.stalls, stretches.collect(), limit, findings, what);
+    }
+
     /// Like `time`, but with the given `stalls` in place of the machine's.
     pub fn time_beside(
         stalls: &Spans,
@@ -87,11 +100,22 @@ impl Health {
         findings: &mut Findings,
         what: impl Fn() -> String,
     ) {
-        let length = |span: &Range<Nanos>| span.end - span.start;
-        let stretches = excuses.gaps(wait);
-        let Some(gross) = stretches.iter().map(length).max() else { return };
-        let net = stretches.into_iter().map(|span| stalls.gaps(span).iter().map(length).sum());
-        let net: Nanos = net.max().unwrap_or(0);
+        let stretches = excuses.gaps(wait).into_iter().map(|it| vec![it]);
+        Self::judge(stalls, stretches.collect(), limit, findings, what);
+    }
+
+    /// Holds each stretch, which is as long as its parts together, to the limit.
+    fn judge(
+        stalls: &Spans,
+        stretches: Vec<Vec<Range<Nanos>>>,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
+        let length = |parts: &[Range<Nanos>]| parts.iter().map(|it| it.end - it.start).sum();
+        let Some::<Nanos>(gross) = stretches.iter().map(|it| length(it)).max() else { return };
+        let unstalled = |parts: Vec<_>| parts.into_iter().map(|it| length(&stalls.gaps(it))).sum();
+        let net: Nanos = stretches.into_iter().map(unstalled).max().unwrap_or(0);
         findings.most(limit.figure, gross / MILLISECOND);
         if gross <= limit.most {
             return;

@@ -75,10 +75,9 @@ fn garbage_is_timed_while_the_faults_go_on() {
         let mut record = Record { stays, troubles, ..record([]) };
         broken(|findings| _ = judge(&mut record, findings)).contains(&P5)
     };
-    for scope in [Scope::Failover, Scope::Process(1)] {
-        assert!(!judged(4_750, scope));
-        assert!(judged(4_751, scope));
+    for (scope, due) in
+        [(Scope::Process(1), 4_750), (Scope::Failover, 5_750), (Scope::Cluster, 6_750)]
+    {
+        assert!(!judged(due, scope) && judged(due + 1, scope), "{scope:?}");
     }
-    assert!(!judged(6_750, Scope::Cluster));
-    assert!(judged(6_751, Scope::Cluster));
 }
