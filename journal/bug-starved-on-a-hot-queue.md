@@ -3,12 +3,20 @@
 **How it showed.** In one run of `hot --kind queue` on 80 machines, with 24,000 workers, 447 of them had no commit in its
 10 s ([the run](jobs.md#on-80-machines)). The queue gave out only 1,721 items a second. That run was not traced.
 
-**What was tried.** In the simulator, 100 to 1,500 consumers on 3 or 9 nodes popped one queue flat out, beside producers.
-Some runs gave one node's consumers slower bodies, so that batches would favour the others. While the queue had items,
-no call took more than two attempts, and the longest took at most 1.7 times as long as the median.
+**The cause.** The line was long, and the run short. Half of the workers are consumers, so one turn of the line took 7 s,
+and 10 s were 1.4 turns. Every call had ended 2.9 s after the load. The line is not exactly fair, and its longest waits
+are of that size:
 
-**The likely cause.** A queue's consumers stand in one line. At 1,721 items a second, a fair line of 17,700 takes over
-10 s. So the run may show a slow queue and no starvation. That has not been shown either, and the simulator's runs were
-far smaller.
+| | consumers | the longest wait, in turns of the line |
+| --- | ---: | ---: |
+| simulated, 3 nodes | 300 | 1.3 |
+| simulated, 9 nodes | 1,000 | 1.2 |
+| simulated, 20 busy nodes | 600 | 1.7 |
+| real, 4 nodes on starved cores | 1,000 | 1.9 |
 
-**The test.** There is none, since the bug could not be made to show. No fix was tried.
+The simulated runs lasted for 7 to 14 turns, so a consumer that starved would have shown. This is a slow queue, and no
+breach of P6. The run on 80 machines was not repeated.
+
+**The fix.** None was needed. A bag is faster, where the order does not matter.
+
+**The test.** `no_consumer_of_a_hot_queue_is_passed_over_for_long` holds every consumer to three turns.

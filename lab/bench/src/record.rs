@@ -84,8 +84,22 @@ pub struct Timing {
     pub attempts: u32,
     /// The attempts that followed a park.
     pub wakes: u32,
+    /// The most attempts from its start, or from a wakeup, until it committed or was woken again.
+    pub most_in_a_row: u32,
     /// Times that it failed with `Unreachable` and was made again.
     pub errors: u32,
+}
+
+impl Timing {
+    /// Counts an attempt that follows `in_a_row` others, and returns how many are in a row now.
+    pub fn count_attempt(&mut self, reason: tessel::Reason, in_a_row: u32) -> u32 {
+        let is_woken = reason == tessel::Reason::Woken;
+        let in_a_row = if is_woken { 1 } else { in_a_row + 1 };
+        self.attempts += 1;
+        self.wakes += u32::from(is_woken);
+        self.most_in_a_row = self.most_in_a_row.max(in_a_row);
+        in_a_row
+    }
 }
 
 /// What a call set out to do.
@@ -281,4 +295,13 @@ impl Call {
             Timing { due: moment, sent: moment, ended: moment, attempts: 1, ..Timing::default() };
         Self { worker, operation, outcome: Outcome::Done, timing }
     }
+}
+
+#[test]
+fn attempts_in_a_row_start_afresh_at_each_wakeup() {
+    use tessel::Reason::*;
+    let mut timing = Timing::default();
+    let reasons = [First, Woken, Conflict, Conflict, Woken, Conflict, Woken, Conflict];
+    reasons.into_iter().fold(0, |in_a_row, reason| timing.count_attempt(reason, in_a_row));
+    assert_eq!((timing.attempts - timing.wakes, timing.most_in_a_row), (5, 3));
 }

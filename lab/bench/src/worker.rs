@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::{Signal, getpid, kill_process};
-use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
+use tessel::{Attempt, Error, Failure, Tessel, Tx};
 use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -275,9 +275,9 @@ impl Worker {
         let timing = &RefCell::new(Timing { due, sent: due, ..Timing::default() });
         // The result is saved here, because a commit that was in doubt returns no value.
         let last = &Cell::new(None);
+        let in_a_row = &Cell::new(0);
         let observed = async move |tx: &Tx| {
-            timing.borrow_mut().attempts += 1;
-            timing.borrow_mut().wakes += u32::from(tx.reason() == Reason::Woken);
+            in_a_row.set(timing.borrow_mut().count_attempt(tx.reason(), in_a_row.get()));
             last.set(Some(body(tx).await?));
             timing.borrow_mut().sent = now();
             Ok(())

@@ -49,6 +49,7 @@ pub struct Begun {
     pub max_attempts: u32,
     /// The most attempts of any call, not counting those that followed a park.
     pub max_attempts_but_wakes: u32,
+    pub max_attempts_in_a_row: u32,
 }
 
 /// What happened in one second.
@@ -93,6 +94,8 @@ impl Tally {
             begun.max_attempts = begun.max_attempts.max(call.timing.attempts);
             let but_wakes = call.timing.attempts - call.timing.wakes;
             begun.max_attempts_but_wakes = begun.max_attempts_but_wakes.max(but_wakes);
+            begun.max_attempts_in_a_row =
+                begun.max_attempts_in_a_row.max(call.timing.most_in_a_row);
         }
         if !self.window.contains(&ended) {
             return;
@@ -216,6 +219,8 @@ impl Tally {
         report.set_ratio("wakes_per_commit", wakes as f64, (done + short) as f64);
         let but_wakes = self.kinds.values().map(|counts| counts.begun.max_attempts_but_wakes);
         report.set("max_attempts_but_wakes", but_wakes.max().unwrap_or(0));
+        let in_a_row = self.kinds.values().map(|counts| counts.begun.max_attempts_in_a_row);
+        report.set("max_attempts_in_a_row", in_a_row.max().unwrap_or(0));
         report.set("unreachable_errors", self.errors);
         report.set("drained_after_s", self.drained_after.map(|it| rounded(in_ms(it) / 1_000.0)));
         if let Some(Offered { most_open, held_back, longest_hold, longest_lag }) = self.offered {

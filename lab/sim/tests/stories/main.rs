@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod batches;
+mod busy_queues;
 mod crowds;
 mod faults;
 mod large;
