@@ -1,16 +1,23 @@
 # Garbage left memory late under overload
 
 **How it showed.** In 6 overloaded runs of `tessel torture`, garbage took up to 12.2 s to leave memory,
-against a limit of 3.75 s (P5). That limit is 15 of those runs' periods, as five minutes are of the shipped
-period.
+against a limit of 3.75 s. That limit is 15 of those runs' periods, as P5's five minutes are of the default period.
 
-**The cause.** [Two causes](reclaiming.md#under-overload) were found and removed: a collector gave way to
-calls for too long, and waited too long for a reply that was lost. Neither was traced in a run that failed.
-The runs that passed afterwards prove little, because they timed eviction only once the faults were over.
+**The causes.** [Two](reclaiming.md#under-overload) were removed earlier. With [eviction timed from each
+drop](bug-eviction-timed-after-the-faults.md), the simulator showed a third. A collector asks a silent node by three
+routes in turn, and more than once in a period. Each try waits for 1.5 periods, or 3 under overload, but never for more
+than 2 s, or 8 s. So the waits that fill torture's limit are a small part of the promise's. These are the longest stays
+on five simulated nodes, over a pause, a kill and three kinds of cut of one node:
 
-**Open.** It has not been reproduced. In the simulator, 24 nodes were offered four times their capacity, on
-slow cores and on a slow network, with a period of 250 ms. A killed worker's variables left memory within 0.6
-s, and a paused worker's within 1.4 s. That try had no faults of nodes or links.
+| period | limit | no fault | overload | a silent node | both |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 250 ms, with a fault of 8 s | 3.75 s | 1.0 s | 2.1 s | 6.1 s | 14.3 s |
+| 20 s, with a fault that never ends | 300 s | | | 87 s | 149 s |
 
-**The test.** There is none that fails. `overload_does_not_make_collections_late` in
-`lab/sim/tests/overload.rs` passes.
+**No promise is broken.** Five minutes hold at both periods, and 15 periods hold under overload alone. It was torture's
+scaling of the limit that was wrong during a node's fault, so that time is now reported and not counted. Tessel has not
+changed.
+
+**The tests.** `garbage_leaves_memory_in_time_under_overload_while_a_node_is_silent` holds the default period to five
+minutes, and `overload_does_not_make_collections_late` holds the short one to 15 periods. Both are in
+`lab/sim/tests/overload.rs`.

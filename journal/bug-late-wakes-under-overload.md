@@ -2,16 +2,20 @@
 
 **How it showed.** With 520,000 calls a second offered to 8 nodes on one machine, four times their capacity,
 632 wakes took over a second (P4). Two other runs had a few. [The list](bugs.md#not-explained) has the
-figures.
+figures. In that run [the benchmark's own backlog](bug-benchmark-backlog.md) took most of the machine from the nodes.
 
-**The cause.** It is not known. Long turns of the event loop are suspected, as with [wide
-transactions](bug-wide-request-in-one-turn.md) and [a crowd on one counter](bug-crowd-on-one-counter.md). In
-that benchmark the load generator's own backlog also takes most of the machine.
+**The cause.** A gateway [puts off](parking.md) a due park for up to 590 ms, if it is one of a crowd of readers, or a
+consumer that was offered no item. A worker takes up to 800 ms to leave a silent node. Each fits in the second, but not
+both. So a wakeup is late if its worker's node stands still for over about 400 ms, just before it would have woken the
+park. A node that is starved of its core does that. Those runs were not traced, so they may have had other causes too.
 
-**Open.** It has not been reproduced. Nine more runs of real processes did not show it. Nor did the simulator,
-with 24 nodes at four times their capacity, on slow cores and on a slow network, and with 96 or 768 consumers
-parked on the flooding workers. The slowest wake there took 622 ms. But the simulator charges the same for
-every input, so it has no long turns.
+Overload alone did not do it. In the simulator, 8 nodes at 3 to 15 times their capacity woke every park within 880 ms,
+through a kill and a restart, with flushes of 100 ms, or with half their CPU in slices of 100 ms.
 
-**The test.** There is none that fails. `a_light_worker_is_served_and_woken_promptly_beside_a_flood` in
-`lab/sim/tests/overload.rs` is the nearest, and passes.
+**Open.** No fix was tried, since neither is small. To put off no park for more than about 150 ms would wake a crowd of
+20,000 in a quarter of the time, and rerun idle consumers up to four times as often, which itself overloads a node. To
+leave a silent node after 300 ms would have workers flee every busy one.
+
+**The tests.** `known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off` is expected to fail, with a
+wakeup of about 1.1 s. `a_wakeup_is_in_time_though_its_node_stalls_briefly_or_early` passes. Both are in
+`lab/sim/tests/overload.rs`.

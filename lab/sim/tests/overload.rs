@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessel_core::Time;
 use tessel_core::reclaim::Pace;
+use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::history::End;
@@ -183,6 +184,43 @@ fn overload_does_not_make_collections_late() -> Verdict {
     Ok(())
 }
 
+/// At the default pace, where the limit is P5's own. Every question to the silent node runs into the
+/// longest timeout.
+#[test]
+fn garbage_leaves_memory_in_time_under_overload_while_a_node_is_silent() -> Verdict {
+    const FLOODERS: usize = 5;
+    let mut world = World::ready_on(Hardware::plain(5, FLOODERS + 10), 0)?;
+    let owners = FLOODERS..FLOODERS + 10;
+    let mut garbage = Vec::new();
+    for owner in owners.clone() {
+        let hosts = (owner..owner + 3).map(|nth| Make(HostId(nth as u32 % 5 + 1)));
+        garbage.extend(world.create(owner, Vec::from_iter(hosts))?);
+        world.complete(owner, [Tie(0, 1), Tie(1, 2), Tie(2, 0)])?;
+    }
+    world.set_costs(Costs { input: ms(2), send: ms(2), packet: us(0) });
+    let deadline = world.now() + 300 * SECOND;
+    for task in 0..1000 {
+        let key = VarId::root(HostId(task as u32 / 200 + 1)).at(task as u64);
+        world.repeat(task % FLOODERS, [Set(key)], 300 * SECOND);
+    }
+    world.run_for(5 * SECOND);
+    world.inflict(Fault::Pause(NodeId(2)));
+    for owner in owners {
+        match owner % 2 {
+            0 => world.inflict(Fault::PauseWorker(owner)),
+            _ => _ = world.call(owner, [Discard(0), Discard(1), Discard(2)]),
+        }
+    }
+    while !garbage.is_empty() {
+        assert!(world.now() < deadline, "{garbage:?} stayed in memory");
+        world.run_for(SECOND);
+        garbage.retain(|&it| {
+            world.leader(it.host).is_none() || world.residence(it) == Residence::Live
+        });
+    }
+    Ok(())
+}
+
 #[test]
 fn the_rate_comes_back_after_a_kill_under_overload() -> Verdict {
     for costs in [SLOW_NETWORK, SLOW_CORES] {
@@ -233,4 +271,39 @@ fn a_light_worker_is_served_and_woken_promptly_beside_a_flood() -> Verdict {
         assert_eq!(warehouse.world.history().calls[parked].attempts.len(), 2);
     }
     Ok(())
+}
+
+/// Two consumers are parked on a bag that gets one item, and their node stands still for `stall`, as
+/// one that is starved of its core does. Returns the slowest wakeup, over the times after the commit
+/// at which the stall may begin.
+fn slowest_wake_beside(stall: Duration, begins_ms: Range<u64>) -> Duration {
+    let wake = |(parked_ms, stall_at_ms)| {
+        let mut world = World::ready(3, 3, 0).unwrap();
+        let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0]);
+        let consumers = [2, 2].map(|worker| world.call(worker, [Pop(bag)]));
+        world.run_for(ms(parked_ms));
+        world.complete(0, [Put(bag)]).unwrap();
+        let committed = world.now();
+        world.direct(2, NodeId(1));
+        world.inflict_after(ms(stall_at_ms), Fault::Pause(NodeId(3)));
+        world.inflict_after(ms(stall_at_ms) + stall, Fault::Resume(NodeId(3)));
+        world.run_for(3 * SECOND);
+        let reruns = consumers.map(|call| world.history().calls[call].attempts[1].began);
+        reruns[0].max(reruns[1]) - committed
+    };
+    let times = begins_ms.step_by(25).flat_map(|at| [500, 600, 700].map(|parked| (parked, at)));
+    times.map(wake).max().unwrap()
+}
+
+#[test]
+fn a_wakeup_is_in_time_though_its_node_stalls_briefly_or_early() {
+    let slowest = slowest_wake_beside(ms(350), 0..600).max(slowest_wake_beside(SECOND, 0..150));
+    assert!(slowest <= SECOND, "a wakeup took {slowest:?}");
+}
+
+#[test]
+#[should_panic(expected = "a wakeup took")]
+fn known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off() {
+    let slowest = slowest_wake_beside(SECOND, 150..600);
+    assert!(slowest <= SECOND, "a wakeup took {slowest:?}");
 }
