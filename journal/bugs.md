@@ -130,8 +130,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
-- [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md). **Open.**
-- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
+- [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
+- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md), by a figure that added up many parks.
 
 ### Wakeups
 
@@ -163,7 +163,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md). **Open.**
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
-- [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
+- [Garbage left memory late under overload](bug-late-eviction-under-overload.md), by torture's limit and not by the promise's.
 
 ### Checks and suspicions
 
@@ -175,6 +175,11 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
 - [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
 - [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).
+- [Torture timed eviction only once the faults were over](bug-eviction-timed-after-the-faults.md).
+- [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
+- [Torture excused more than the promises do](bug-torture-excused-too-much.md).
+- [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
+- [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
 ## Simulator seeds
 
@@ -277,10 +282,9 @@ seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all o
 
 - Two were long transactions that stood still for 2 and 5.5 s. Their first attempts had taken over 250 ms, so their gateway did not believe their
   age, and a line that crawled put them behind calls that had begun 200 ms later. That is [fixed](security.md#forged-tickets).
-- **Open.** The rest were calls in a queue's line, for up to 3.4 s. A queue hands on once a commit, 20 times a second there, and 120 takers
+- The rest were calls in a queue's line, for up to 3.4 s. A queue hands on once a commit, 20 times a second there, and 120 takers
   share nine chests. Those lines moved: some older call committed at least every 0.9 s, but for one taker that had been woken and ranked from then.
-  The check allows for the older calls in the lines of lists and accounts, and not of chests. It has been left as strict as it is. To
-  pass it, takers would have to ride in convoys.
+  The check allowed for the older calls in the lines of lists and accounts, and not of chests. It [now allows for those too](bug-takers-blamed-in-a-moving-line.md).
 
 At `6b9bb07` the third seed failed again, with 101 violations, all of takers in lines that moved.
 
