@@ -12,11 +12,16 @@ majority. Lost messages count as such a fault, since they may cut any node off. 
 kernel's account of its own worker's waits for a core, in every run. In an overloaded run the probes explain nothing. In
 other runs they can still move a slow call or a late eviction to `starved`, which is reported, and is no pass.
 
-**What the stricter check found.** Two full runs, at a load average of 90 to 140, had wakeups of up to 2.7 s. Each that
+**One allowance remains.** On slow links, calls stood still for 3.1 to 3.5 s with no election. A commit across hosts is
+logged twice, and each 8 MiB takes 1.34 s there, while later commits on that host wait. P6 sets no time, so a call there
+may take 2.7 s more than torture's 2 s. A wakeup may not, and the slowest took 583 ms.
+
+**What the stricter check found.** Three full runs, at a load average of 90 to 140, had wakeups of up to 2.7 s. Each that
 they listed was of [a worker whose node was cut off](bug-parked-on-a-node-that-is-cut-off.md). Calls also stood still
-for over 2 s, most of them behind large commits or slow links. That machine was too busy to tell whose fault that was.
+for up to 4.9 s. That machine was too busy to tell whose fault that was.
 
 **The cost.** A full run fails more readily on a busy machine. The test suite asserts no verdict on time, as before.
 
 **The tests.** `only_a_fault_that_may_stop_a_host_is_an_outage`,
+`slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transaction`,
 `only_the_workers_own_wait_for_a_core_explains_a_late_wakeup` and `under_overload_no_stall_explains_a_slow_call`.

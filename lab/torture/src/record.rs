@@ -89,6 +89,9 @@ pub enum Scope {
     Cluster,
     /// This worker was paused, cut off or dead.
     Process(usize),
+    /// Slow links were carrying a transaction of the largest size. That excuses no late wakeup, but
+    /// a call may wait for those bytes.
+    SlowLinks,
     /// The cluster had not settled. That alone excuses neither a late wakeup nor a slow call.
     Failover,
 }

@@ -21,6 +21,7 @@ pub struct Health {
     pub unsettled: Spans,
     /// The periods in which some host may have had no majority, or messages were being lost.
     pub outages: Spans,
+    pub slow_links: Spans,
     /// The machine's stalls. An overloaded run has none, since its own load delays the probes.
     pub stalls: Spans,
     /// When each process waited for a core.
@@ -47,13 +48,14 @@ impl Health {
         let of_nodes =
             troubles.iter().filter(|trouble| !matches!(trouble.scope, Scope::Process(_)));
         let unsettled = Spans::of(of_nodes.map(|trouble| trouble.span.clone()));
-        let of_cluster = troubles.iter().filter(|trouble| trouble.scope == Scope::Cluster);
-        let outages = Spans::of(of_cluster.map(|trouble| trouble.span.clone()));
+        let [outages, slow_links] = [Scope::Cluster, Scope::SlowLinks].map(|scope| {
+            Spans::of(troubles.iter().filter(|it| it.scope == scope).map(|it| it.span.clone()))
+        });
         let waits = |process| record.without_core.get(process).into_iter().flatten().cloned();
         let waits = excuses.keys().map(|process| (*process, Spans::of(waits(process))));
         let without_core = waits.collect();
         let stalls = Spans::of(record.stalls.iter().filter(|_| record.flood.is_none()).cloned());
-        Some(Self { excuses, unsettled, outages, stalls, without_core })
+        Some(Self { excuses, unsettled, outages, slow_links, stalls, without_core })
     }
 
     /// The periods in which `process` was paused or cut off, or a host may have had no majority.

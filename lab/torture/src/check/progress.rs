@@ -4,8 +4,11 @@
 use std::mem;
 use std::ops::Range;
 
+use tessel_wire::limits::TRANSACTION_BYTES;
+
 use super::health::{Health, Limit};
 use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::faults::SLOW_MBIT_PER_SECOND;
 use crate::findings::{Findings, Promise, Violation};
 use crate::journal::Job;
 use crate::record::{Call, Record};
@@ -18,6 +21,10 @@ const CALL: Limit =
 /// The total wait may be longer by this much for each commit ahead of the call. So a queue that
 /// moves too slowly fails, as well as one that stands still.
 const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
+/// On slow links a wait may be longer by the time that they need for the large transaction ahead of
+/// it in its host's log. That is logged twice, as it is prepared and as it is decided.
+const ON_SLOW_LINKS: Nanos =
+    2 * 8 * TRANSACTION_BYTES as Nanos * 1_000 / SLOW_MBIT_PER_SECOND as Nanos;
 /// The limit from the halt of a lock's holder to the next commit of that variable. The lock expires
 /// within 100 ms. The next call in the wait queue, which may be a long transaction, must then run
 /// and commit.
@@ -97,16 +104,20 @@ fn contend(one: &Job, other: &Job) -> bool {
 
 fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
+    let usual = |wait: &Range<Nanos>| {
+        CALL.most + if health.slow_links.touches(wait) { ON_SLOW_LINKS } else { 0 }
+    };
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
         let places = line.split(call, wait.clone());
         let ahead = places.len() as u64 - 1;
         if ahead > 0 {
-            let most = CALL.most + ahead * PER_COMMIT_AHEAD;
+            let most = usual(&wait) + ahead * PER_COMMIT_AHEAD;
             let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
             health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
         }
         for wait in places {
-            health.time(wait, excuses, &CALL, findings, || format!("{call} made no progress"));
+            let limit = Limit { most: usual(&wait), ..CALL };
+            health.time(wait, excuses, &limit, findings, || format!("{call} made no progress"));
         }
     };
     if call.attempts.is_empty() {

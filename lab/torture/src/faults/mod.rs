@@ -13,6 +13,6 @@ pub mod shim;
 mod twins;
 mod workers;
 
-pub use self::nodes::NodeFaults;
+pub use self::nodes::{NodeFaults, SLOW_MBIT_PER_SECOND};
 pub use self::schedule::{Fault, Injector};
 pub use self::workers::WorkerFaults;

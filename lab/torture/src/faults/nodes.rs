@@ -54,6 +54,8 @@ const WITH_FOLLOWERS: [Fault; 22] = [
     ReplaceNode,
 ];
 
+pub const SLOW_MBIT_PER_SECOND: u32 = 50;
+
 /// This is longer than any limit that is checked, so that no call meets its limit only because the
 /// fault ended.
 const LONG_MS: std::ops::Range<u64> = 2_400..2_800;
@@ -118,6 +120,8 @@ impl NodeFaults<'_> {
         if is_outage(fault, struck, self.nodes) {
             self.wait_for_answers();
             self.injector.trouble(Scope::Cluster, start);
+        } else if fault == SlowLinks {
+            self.injector.trouble(Scope::SlowLinks, start);
         }
         self.cluster
             .wait_until_settled(HEALED_TIMEOUT)
@@ -149,7 +153,7 @@ impl NodeFaults<'_> {
             CutLink => self.sever(&victims[..1], &victims[1..]),
             LoseMessages => self.lose(rng),
             SlowLinks => {
-                self.injector.network.change(|conditions| conditions.mbit_per_second = Some(50));
+                self.injector.network.change(|it| it.mbit_per_second = Some(SLOW_MBIT_PER_SECOND));
                 self.load(first, 1);
             }
             LargeCommits => self.load(first, 5),

@@ -46,7 +46,7 @@ fn only_the_troubles_that_the_promise_names_put_the_second_off() {
         assert_eq!(judged(scope, 2_000), []);
         assert_eq!(judged(scope, 1_999), [P4]);
     }
-    for scope in [Scope::Failover, Scope::Process(2)] {
+    for scope in [Scope::Failover, Scope::SlowLinks, Scope::Process(2)] {
         assert_eq!(judged(scope, 2_900), [P4]);
     }
 }
@@ -108,6 +108,17 @@ fn no_call_starves() {
     };
     assert_eq!(after(20), []);
     assert_eq!(after(21), [P6]);
+}
+
+#[test]
+fn slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transaction() {
+    let judged = |ms| {
+        let troubles = Some(vec![Trouble { scope: Scope::SlowLinks, span: nanos(0..9_000) }]);
+        timed(&Record { troubles, ..record([bump(ms)]) }).0
+    };
+    assert_eq!(judged(0..4_684), []);
+    assert_eq!(judged(0..4_685), [P6]);
+    assert_eq!(judged(9_000..11_001), [P6]);
 }
 
 /// Container 0 is a bag, and 1 and 2 are queues.
