@@ -12,9 +12,10 @@ park. A node that is starved of its core does that. Those runs were not traced, 
 Overload alone did not do it. In the simulator, 8 nodes at 3 to 15 times their capacity woke every park within 880 ms,
 through a kill and a restart, with flushes of 100 ms, or with half their CPU in slices of 100 ms.
 
-**Open.** No fix was tried, since neither is small. To put off no park for more than about 150 ms would wake a crowd of
-20,000 in a quarter of the time, and rerun idle consumers up to four times as often, which itself overloads a node. To
-leave a silent node after 300 ms would have workers flee every busy one.
+**Open.** One fix was tried: `MAX_WAKE_DELAY` of 160 ms, with `CONSUMER_WATCH_DELAY` of 50 ms. The expected failure then
+passed. But 2,400 simulated consumers reran 2.6 times as often, and `a_write_that_suits_none_wakes_one_a_node_at_first_and_each_once`
+failed, since a crowd was no longer spread out. It was not kept, because more reruns may overload a large cluster, and that
+could not be measured. To leave a silent node after 300 ms instead would have workers flee every busy one.
 
 **The tests.** `known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off` is expected to fail, with a
 wakeup of about 1.1 s. `a_wakeup_is_in_time_though_its_node_stalls_briefly_or_early` passes. Both are in
