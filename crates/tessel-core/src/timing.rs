@@ -117,6 +117,7 @@ pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 /// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
 /// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
+/// It is also the longest that a leader holds back a delay which its wall clock has cut short.
 pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
 /// How often a leader looks for emptied elements of tables that are old enough to purge.
 pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);

@@ -454,8 +454,9 @@ impl Leader {
         if key.index != 0 {
             return;
         }
-        let (priority, now) = (self.participant.draw_priority(step.now), self.wall_time(step.now));
-        if let Some(void) = self.timers.on_changed(key, priority, now, step.state()) {
+        let (priority, clock) =
+            (self.participant.draw_priority(step.now), self.participant.wall_clock());
+        if let Some(void) = self.timers.on_changed(key, priority, clock, step.now, step.state()) {
             self.scheduler.cancel(void);
         }
     }

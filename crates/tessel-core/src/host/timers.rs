@@ -9,10 +9,14 @@
 //! A new leader also scans the whole index once, for delays that were started by a wall clock ahead
 //! of its own. A leader whose wall clock is set back does the same.
 //!
+//! A delay that this leader started is also timed by its monotonic clock, in case the wall clock steps
+//! ahead. That holds it back for at most [`timing::WALL_CLOCK_TOLERANCE`], since a larger step looks
+//! just like the end of a suspension, during which the monotonic clock stood still.
+//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::{Key, Priority, RequestId, VarId, WallTime};
@@ -33,13 +37,18 @@ const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Timers {
-    /// Every armed timer that comes before this deadline is in `due`. With `None`, they all are.
+    /// Every armed timer that comes before this deadline is in `due` or `early`. With `None`, they
+    /// all are.
     cursor: Option<Deadline>,
     /// How far the scan for delays that were started by a clock ahead has got, if a scan is under
     /// way.
     search: Option<Deadline>,
     /// The latest that the wall clock has shown since that search began.
     latest: WallTime,
+    /// When each running delay that this leader started ends, by the monotonic clock.
+    ends: BTreeMap<VarId, Time>,
+    /// The delays that are over only by the wall clock, with their `ends`.
+    early: BTreeSet<(Time, VarId)>,
     /// The timers that have been taken from the index, and have not fired.
     due: FxHashMap<VarId, DueTimer>,
     backlogs: FxHashMap<VarId, Backlog>,
@@ -104,7 +113,8 @@ impl Timers {
             return Time(0);
         }
         let due = self.cursor.map(|deadline| clock.reaches(deadline.time));
-        due.into_iter().chain(self.postponed.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
+        let held = self.postponed.front().into_iter().chain(self.early.first()).map(|it| it.0);
+        held.chain(due).fold(Time::NEVER, Time::min)
     }
 
     /// Takes the timers that have come due, to be fired with this priority.
@@ -120,14 +130,19 @@ impl Timers {
         }
         let state = speculative.state();
         for _ in 0..MAX_TAKEN {
+            let Some(&(end, timer)) = self.early.first().filter(|it| it.0 <= now) else { break };
+            self.early.remove(&(end, timer));
+            self.follow(timer, priority, clock, now, state);
+        }
+        for _ in 0..MAX_TAKEN {
             let Some(next) = self.cursor.filter(|it| it.time <= clock.read(now)) else { break };
             self.cursor = state.timers().after(next);
-            self.take(next.timer, priority, clock.read(now), state);
+            self.take(next.timer, priority, clock, now, state);
         }
         for _ in 0..MAX_TAKEN {
             let Some(next) = self.search else { break };
             self.search = state.timers().after(next);
-            self.take(next.timer, priority, clock.read(now), state);
+            self.take(next.timer, priority, clock, now, state);
         }
         Slice {
             attempts: if self.unflushed.len() < MAX_UNFLUSHED_SLICES { SLICE_FIRINGS } else { 0 },
@@ -188,19 +203,22 @@ impl Timers {
         &mut self,
         key: Key,
         priority: Priority,
-        now: WallTime,
+        clock: WallClock,
+        now: Time,
         state: &State,
     ) -> Option<Asker> {
         // A delay may just have started at this time, which the next reading could show to be wrong.
-        self.latest = self.latest.max(now);
-        let void = self.forget(key.var);
-        match state.timers().get(key.var) {
-            // Take this timer directly. Moving the cursor back to it would read the whole backlog
-            // again.
-            Some(armed) if armed.time <= now => self.take(key.var, priority, now, state),
-            Some(armed) => self.rewind(Deadline { time: armed.time, timer: key.var }),
-            None => {}
+        self.latest = self.latest.max(clock.read(now));
+        let timer = key.var;
+        let void = self.forget(timer);
+        if let Some(end) = self.ends.remove(&timer) {
+            self.early.remove(&(end, timer));
         }
+        if let Some(armed) = state.timers().get(timer).filter(|it| it.started != WallTime(0)) {
+            self.ends
+                .insert(timer, WallClock { reading: armed.started, at: now }.reaches(armed.time));
+        }
+        self.follow(timer, priority, clock, now, state);
         void
     }
 
@@ -229,13 +247,46 @@ impl Timers {
         self.cursor = Some(self.cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }
 
+    /// Sees to it that a timer is taken when it is due, though the cursor may have passed it.
+    fn follow(
+        &mut self,
+        timer: VarId,
+        priority: Priority,
+        clock: WallClock,
+        now: Time,
+        state: &State,
+    ) {
+        match state.timers().get(timer).map(|armed| armed.time) {
+            // Take this timer directly. Moving the cursor back to it would read the whole backlog
+            // again.
+            Some(time) if time <= clock.read(now) => self.take(timer, priority, clock, now, state),
+            Some(time) => self.rewind(Deadline { time, timer }),
+            None => {}
+        }
+    }
+
     /// Adds a timer to its target's backlog, if it needs firing and is not there already.
-    fn take(&mut self, timer: VarId, priority: Priority, now: WallTime, state: &State) {
-        let armed = state.timers().get(timer).filter(|armed| armed.needs_firing(now));
+    fn take(
+        &mut self,
+        timer: VarId,
+        priority: Priority,
+        clock: WallClock,
+        now: Time,
+        state: &State,
+    ) {
+        let armed = state.timers().get(timer).filter(|armed| armed.needs_firing(clock.read(now)));
         let Some(Armed { time, target, .. }) = armed.filter(|_| !self.due.contains_key(&timer))
         else {
             return;
         };
+        if let Some(&end) = self.ends.get(&timer)
+            && time <= clock.read(now)
+            && now < end
+            && end - now <= timing::WALL_CLOCK_TOLERANCE
+        {
+            self.early.insert((end, timer));
+            return;
+        }
         let deadline = Deadline { time, timer };
         self.last_id += 1;
         let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
