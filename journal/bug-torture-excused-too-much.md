@@ -14,11 +14,15 @@ other runs they can still move a slow call or a late eviction to `starved`, whic
 
 **One allowance remains.** On slow links, calls stood still for 3.1 to 3.5 s with no election. A commit across hosts is
 logged twice, and each 8 MiB takes 1.34 s there, while later commits on that host wait. P6 sets no time, so a call there
-may take 2.7 s more than torture's 2 s. A wakeup may not, and the slowest took 583 ms.
+may take 2.7 s more than torture's 2 s, but never more than the time that it spent on slow links. A wakeup may not, and the slowest took 583 ms.
 
 **What the stricter check found.** Three full runs, at a load average of 90 to 140, had wakeups of up to 2.7 s. Each that
 they listed was of [a worker whose node was cut off](bug-parked-on-a-node-that-is-cut-off.md). Calls also stood still
 for up to 4.9 s. That machine was too busy to tell whose fault that was.
+
+**What it catches.** Four bugs were planted in Tessel itself, and runs of 30 s or less on three nodes caught each. They were
+wakeups put off for 1.2 s, one taker in 97 held for 2.4 s, a collector that rests for 5 s, and a new leader that collects
+nothing for 7 s. One run missed the takers, since it consisted of slow links and outages.
 
 **The cost.** A full run fails more readily on a busy machine. The test suite asserts no verdict on time, as before.
 

@@ -165,6 +165,12 @@ impl Spans {
         gaps
     }
 
+    /// How much of `span` they cover.
+    pub fn overlap(&self, span: &Range<Nanos>) -> Nanos {
+        let touched = self.after(span.start).iter().take_while(|it| it.start < span.end);
+        touched.map(|it| it.end.min(span.end).saturating_sub(it.start.max(span.start))).sum()
+    }
+
     fn after(&self, at: Nanos) -> &[Range<Nanos>] {
         &self.0[self.0.partition_point(|span| span.end <= at)..]
     }

@@ -22,7 +22,8 @@ const CALL: Limit =
 /// moves too slowly fails, as well as one that stands still.
 const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
 /// On slow links a wait may be longer by the time that they need for the large transaction ahead of
-/// it in its host's log. That is logged twice, as it is prepared and as it is decided.
+/// it in its host's log. That is logged twice, as it is prepared and as it is decided. A wait that
+/// has less time on slow links is allowed only that much.
 const ON_SLOW_LINKS: Nanos =
     2 * 8 * TRANSACTION_BYTES as Nanos * 1_000 / SLOW_MBIT_PER_SECOND as Nanos;
 /// The limit from the halt of a lock's holder to the next commit of that variable. The lock expires
@@ -104,9 +105,8 @@ fn contend(one: &Job, other: &Job) -> bool {
 
 fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
-    let usual = |wait: &Range<Nanos>| {
-        CALL.most + if health.slow_links.touches(wait) { ON_SLOW_LINKS } else { 0 }
-    };
+    let usual =
+        |wait: &Range<Nanos>| CALL.most + ON_SLOW_LINKS.min(health.slow_links.overlap(wait));
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
         let places = line.split(call, wait.clone());
         let ahead = places.len() as u64 - 1;

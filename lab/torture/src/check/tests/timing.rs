@@ -119,6 +119,8 @@ fn slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transactio
     assert_eq!(judged(0..4_684), []);
     assert_eq!(judged(0..4_685), [P6]);
     assert_eq!(judged(9_000..11_001), [P6]);
+    assert_eq!(judged(8_900..11_000), []);
+    assert_eq!(judged(8_900..11_001), [P6], "the links were fast again");
 }
 
 /// Container 0 is a bag, and 1 and 2 are queues.
