@@ -14,6 +14,9 @@ on five simulated nodes, over a pause, a kill and three kinds of cut of one node
 | 250 ms, with a fault of 8 s | 3.75 s | 1.0 s | 2.1 s | 6.1 s | 14.3 s |
 | 20 s, with a fault that never ends | 300 s | | | 87 s | 149 s |
 
+At the default period, eight more overloaded runs had 3 to 9 nodes, one to three of them silent, and cycles over up to
+eight hosts. The longest stay was 134 s.
+
 **No promise is broken.** Five minutes hold at both periods, and 15 periods hold under overload alone. It was torture's
 scaling of the limit that was wrong during a node's fault, so that time is now reported and not counted. Tessel has not
 changed.

@@ -3,16 +3,27 @@
 **How it showed.** In three runs on 32 cores with 2,400 workers, `max_attempts_but_wakes` was 16, 26 and 29
 ([the runs](jobs.md)). Every call ended. Those runs were not traced.
 
-**The cause.** That figure does not measure what P6 bounds, which is the attempts until a call commits *or parks*. It
-adds up a call's conflicts over all its wakeups. A consumer that is woken for a job, loses it to another and parks again
-adds one each time, and so does a producer at a full queue. So the figure grows with the length of the wait.
+**A part of the cause is in the figure.** It adds up a call's conflicts over all its wakeups, and P6 bounds only the
+attempts until a call commits *or parks*. The benchmarks now also report `max_attempts_in_a_row`. On five or six cores,
+with 900 to 2,400 workers, that was 5 or 6, and the old figure 7 to 9.
 
-With 2,400 real workers on five cores the figure was 8. The three calls that reached it had each been woken 15 to 22
-times, and made at most 5 attempts in a row. In the simulator a producer at full queues reached 14, with no more than 3
-in a row. No run here was fast enough to reach 29, so it is an inference that those calls were of the same kind.
+**But long runs of losses are real.** In the simulator, each consumer popped one of four queues, or else a fifth that all
+of them shared. Producers offered 2,000 items a second, and the queues held 4 to 256.
 
-**The fix.** The benchmarks now also report `max_attempts_in_a_row`, which starts afresh at each wakeup. A run with 900
-workers had 6 for it, and 9 for the old figure. Tessel itself has not changed.
+| the queues are on | consumers | load | the most attempts in a row |
+| --- | ---: | ---: | ---: |
+| one host | 600 | 4 s | 3 |
+| five hosts | 600 | 1 s | 9 |
+| five hosts | 600 | 4 s | 16 |
+| five hosts | 600 | 8 s or 24 s | 19 |
+| five hosts | 1,200 | 10 s | 21 |
 
-**The tests.** `a_call_at_full_queues_commits_or_parks_within_a_few_attempts` holds every call of such a load to eight
-attempts in a row. `attempts_in_a_row_start_afresh_at_each_wakeup` tests the new figure.
+The worst call lost every 100 to 700 ms, for up to 7 s. With 600 consumers the count stopped growing, so this
+may be within wound-wait's bound, which is the number of older calls. But it is over the 20 that `tessel torture` allows.
+
+**Open.** The losses were not traced, and no fix was tried. The suspect is a consumer that relies on one host's queue
+being empty while it waits in line on another host, and so loses to each older push there.
+
+**The tests.** `known_issue_a_call_at_queues_on_two_hosts_commits_or_parks_within_a_few_attempts` is expected to fail.
+`a_call_at_full_queues_commits_or_parks_within_a_few_attempts` holds queues on one host to the same eight attempts.
+`attempts_in_a_row_start_afresh_at_each_wakeup` tests the new figure.

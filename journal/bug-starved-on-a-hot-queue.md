@@ -14,8 +14,9 @@ are of that size:
 | simulated, 20 busy nodes | 600 | 1.7 |
 | real, 4 nodes on starved cores | 1,000 | 1.9 |
 
-The simulated runs lasted for 7 to 14 turns, so a consumer that starved would have shown. This is a slow queue, and no
-breach of P6. The run on 80 machines was not repeated.
+The simulated runs lasted for 7 to 14 turns, so a consumer that starved would have shown. With 200 consumers the longest
+wait was 2.2 turns, after 16 turns and after 68. It stayed within 2.3 when some had slow bodies, used a second host, or were
+on a slow node. This is a slow queue, and no breach of P6. The run on 80 machines was not repeated.
 
 **The fix.** None was needed. A bag is faster, where the order does not matter.
 

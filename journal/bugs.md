@@ -131,7 +131,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
-- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md), by a figure that added up many parks.
+- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
 
 ### Wakeups
 
@@ -149,7 +149,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**
 - [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
-- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
+- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Small steps of a leader's clock are fixed, and large ones and failovers are not. **Open.**
 
 ### Reclaiming
 

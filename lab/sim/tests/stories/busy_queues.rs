@@ -1,8 +1,12 @@
 //! Queues that far more calls want than can use them at once.
 
+use std::time::Duration;
+
 use tessel_sim::{Costs, Hardware, us};
 
 use super::*;
+
+const PRODUCERS: usize = 30;
 
 fn busy_world(nodes: usize, workers: usize) -> World {
     let mut world = World::ready_on(Hardware::plain(nodes, workers), 0).unwrap();
@@ -35,29 +39,46 @@ fn no_consumer_of_a_hot_queue_is_passed_over_for_long() {
     assert!(most <= 3 * CONSUMERS, "one consumer waited for {most} others' pops");
 }
 
-/// Each consumer pops its own queue or else a shared one, and the producers keep them all full.
-#[test]
-fn a_call_at_full_queues_commits_or_parks_within_a_few_attempts() {
-    const QUEUES: usize = 16;
-    const CAPACITY: i64 = 16;
-    let (mut world, span) = (busy_world(3, 330), ms(2000));
-    let create = Create(HostId(1), Shape::Queue { capacity: Some(CAPACITY) });
-    let queues = world.create(0, vec![create; QUEUES + 1]).unwrap();
+/// Each consumer pops its own queue or else the last one, and a producer begins a push at each `gap`.
+/// Returns the most attempts that a call took to commit or park.
+fn most_attempts_in_a_row(
+    mut world: World,
+    consumers: usize,
+    (hosts, capacity): (&[HostId], i64),
+    (gap, span): (Duration, Duration),
+) -> usize {
+    let create = |&host| Create(host, Shape::Queue { capacity: Some(capacity) });
+    let queues = world.create(0, Vec::from_iter(hosts.iter().map(create))).unwrap();
+    let shared = queues.len() - 1;
     let pop = |queue: usize| vec![Pop(Items::Queue(queues[queue]))];
-    for worker in 0..300 {
-        world.repeat(worker, [OrElse(pop(worker % QUEUES), pop(QUEUES)), Sleep(ms(3))], span);
+    for worker in 0..consumers {
+        world.repeat(worker, [OrElse(pop(worker % shared), pop(shared)), Sleep(ms(3))], span);
     }
     let (mut random, end) = (fastrand::Rng::with_seed(0), world.now() + span);
     while world.now() < end {
-        let queue = queues[random.usize(..=QUEUES)];
-        world.call(random.usize(300..330), [PutBounded(queue, CAPACITY)]);
-        world.run_for(us(125));
+        let queue = queues[random.usize(..=shared)];
+        world.call(random.usize(consumers..consumers + PRODUCERS), [PutBounded(queue, capacity)]);
+        world.run_for(gap);
     }
 
     let history = world.history();
     let runs = history.calls.iter().flat_map(|call| {
         call.attempts.split_inclusive(|attempt| attempt.retried.is_some()).map(<[_]>::len)
     });
-    let most = runs.max().unwrap();
+    runs.max().unwrap()
+}
+
+#[test]
+fn a_call_at_full_queues_commits_or_parks_within_a_few_attempts() {
+    let world = busy_world(3, 300 + PRODUCERS);
+    let most = most_attempts_in_a_row(world, 300, (&[HostId(1); 17], 16), (us(125), ms(2000)));
+    assert!(most <= 8, "a call took {most} attempts to commit or park");
+}
+
+#[test]
+#[should_panic(expected = "attempts to commit or park")]
+fn known_issue_a_call_at_queues_on_two_hosts_commits_or_parks_within_a_few_attempts() {
+    let (world, hosts) = (busy_world(8, 600 + PRODUCERS), [1, 2, 3, 4, 5].map(HostId));
+    let most = most_attempts_in_a_row(world, 600, (&hosts, 256), (us(500), ms(4000)));
     assert!(most <= 8, "a call took {most} attempts to commit or park");
 }
