@@ -17,7 +17,7 @@ because it suspects the very host that is asking about it (`gateway/scheduler/le
 
 **The cost.** If the gateway of such a call then really dies, the call's locks last longer by its grace. That is at most
 5 s, after five losses by the one call, since a lock that is granted meanwhile does not begin the grace again. The call
-still spends several attempts on lengthening its limits. A link that *breaks* during every transfer still starves it.
+still spends several attempts on lengthening its limits. A link that *breaks* during every transfer [still starves it](small-print.md#known-issues).
 
 **The tests.** `the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive`, in `lab/sim/tests/stories/large.rs`,
 and `a_host_that_asks_about_a_lock_is_not_taken_to_be_down`, in `gateway/scheduler/admission/tests.rs`.

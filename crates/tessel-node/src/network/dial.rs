@@ -271,3 +271,22 @@ impl Dial {
         self.due = now + dialler.pause(RETRY_AFTER);
     }
 }
+
+/// A node of a large cluster has been cut off from all its peers. Its parked calls have a second to
+/// wake once the network is mended.
+#[test]
+#[should_panic(expected = "a link may come back after")]
+fn known_issue_each_of_a_thousand_dials_is_repeated_within_a_second() {
+    let reactor = crate::reactor::Reactor::new().unwrap();
+    let dialler = Dialler {
+        me: NodeId(1),
+        addresses: Addresses::new(super::tests::map_of(&[""]), reactor.mailbox.clone()),
+        registry: reactor.registry().unwrap(),
+        identity: None,
+        last_link: LinkId { run: 1, serial: 0 },
+        slowdown: 1,
+        dials: 999,
+    };
+    let pause = dialler.pause(CONNECT_EVERY);
+    assert!(pause < Duration::from_secs(1), "a link may come back after {pause:?}");
+}

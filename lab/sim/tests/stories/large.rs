@@ -91,6 +91,34 @@ fn a_wakeup_does_not_wait_behind_the_large_commits_of_many_gateways() {
     assert!(took < ms(1000), "{took:?}");
 }
 
+/// A small commit across hosts has returned, and its decision reaches a host just after a large
+/// commit. The parked call's node then dies, and the host must log its new node as a subscriber.
+#[test]
+#[should_panic(expected = "the wakeup took")]
+fn known_issue_a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
+    let delay_of_wakeup = |mbit_per_second| {
+        let (mbit_per_second, flag) = (Some(mbit_per_second), A.var.at(100));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(5, 5) }, 1);
+        world.run_for(ms(1000));
+        world.complete(0, [Set(A)]).unwrap();
+        let parked = world.call(2, [AwaitChange(flag)]);
+        world.run_for(ms(100));
+        world.hold(|it| {
+            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        let writer = world.complete(4, [Set(flag), Set(B)]).unwrap();
+        world.call(0, largest(A, 0));
+        world.run_for(ms(20));
+        world.inflict(Fault::Kill(NodeId(3)));
+        world.release();
+        world.run_for(ms(20_000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    assert!(delay_of_wakeup(1000) < ms(1000));
+    let took = delay_of_wakeup(10);
+    assert!(took < ms(1000), "the wakeup took {took:?}");
+}
+
 /// The link takes over a second to carry the decision, which logs the commit's writes again.
 #[test]
 fn decisions_go_ahead() {
@@ -317,4 +345,25 @@ fn the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive() {
     let call = the_call(&world, large);
     assert!(call.attempts.len() <= 4, "the oldest call took {} attempts", call.attempts.len());
     assert_done(&world, large);
+}
+
+/// The commit needs six seconds to cross its node's link, which is cut for a moment more often than that.
+#[test]
+#[should_panic(expected = "the large call never ended")]
+fn known_issue_a_large_commit_crosses_a_link_that_keeps_breaking() {
+    let ends = |cut_every_ms: u64| {
+        let mut world =
+            World::new(Hardware { mbit_per_second: Some(10), ..Hardware::plain(5, 5) }, 1);
+        world.run_for(ms(1000));
+        let large = world.call(4, largest(A, 0));
+        for _ in 0..60_000 / cut_every_ms {
+            world.run_for(ms(cut_every_ms));
+            world.inflict(Fault::Isolate(NodeId(5)));
+            world.run_for(ms(500));
+            world.inflict(Fault::Heal);
+        }
+        the_call(&world, large).end.is_some()
+    };
+    assert!(ends(20_000));
+    assert!(ends(3000), "the large call never ended");
 }

@@ -34,7 +34,7 @@ fn listener() -> Listener {
     Listener::bind(&format!("127.{}.{b}.{}:0", a | 1, c % 250 + 1)).unwrap()
 }
 
-fn map_of(addresses: &[&str]) -> Arc<ClusterMap> {
+pub(super) fn map_of(addresses: &[&str]) -> Arc<ClusterMap> {
     let member = |address: &&str| Member {
         address: address.to_string(),
         machine: String::new(),

@@ -1,0 +1,69 @@
+# The small print
+
+In several places the documents promise less than a reader of the six promises might expect. This entry sorts those
+that have no bug's file of their own. Each has been corrected, or is a known issue, or cannot be removed.
+
+## Corrected
+
+- **Closing a client gives `InDoubt`** in Go, Java and TypeScript. That is the caller's own cancellation, and the outcome
+  really is unknown. P3 used to name only a deadline, and now names every way in which a caller can stop waiting.
+- **Torture excused a worker whose node was paused or cut off**, and put late wakeups down to the machine. It
+  [no longer does](bug-torture-excused-too-much.md). It still lists a slow call or eviction as `starved` if the machine
+  stalled, but those limits are its own, and far shorter than any promise's.
+
+## Known issues
+
+Each has a line in [the README](../README.md#known-issues). No fix was tried for any of them.
+
+| what | why | the expected failure |
+| --- | --- | --- |
+| Calls, and some wakeups, wait behind a large commit on a slow link. | A host has one log. A wakeup normally [goes ahead](fault-runs.md#large-commits), but not if the host must first log a new subscriber. That took 1.3 s at 50 Mbit/s and 6.7 s at 10. Commits that store references are not paced, so several can be ahead. | `known_issue_a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link` |
+| A large commit never crosses a link that keeps breaking. | A transfer starts again from its first piece. | `known_issue_a_large_commit_crosses_a_link_that_keeps_breaking` |
+| Links come back late in a large cluster. | Beyond 16 dials at once, each is repeated less often, to avoid [a storm of them](cold-start.md). With 999 that is every 6.3 s. | `known_issue_each_of_a_thousand_dials_is_repeated_within_a_second`, which checks that interval and runs no cluster |
+| No run on 1,000 nodes has been checked to its end. | It needs hundreds of machines. | none |
+| Torture starts its limits afresh after lost messages or a fault of several nodes. | It does not work out which hosts kept a majority. | none, since the gap is in a check |
+| The test suite asserts no time limit of torture, or of the other checks from outside. | It may share two cores with other tests, so such a verdict would be unsteady. | none, likewise |
+
+## What no fix can remove
+
+**A program that is itself the node cannot move.** If it has no link left, it is a worker that is cut off, and nothing can
+reach it. If it has some, [it goes round the broken ones](bug-parked-behind-a-broken-link.md). The README has what is
+still slow about that in a large cluster.
+
+**A killed worker's variables stay on disk until a node on its machine sees that it is dead.** From any other machine,
+or from outside a container that shares nothing, a dead process looks just like a paused one. P5 says that a paused one
+keeps its variables for ever, so any timeout would break it. They do leave memory in time. A program that exits cleanly
+could say so, and the README lists the cases in which it does not.
+
+**`resolve` forgets.** A worker may hand out the id of a doubt and die, without telling the cluster. The id is only bytes,
+so no one can know that it will never be asked about. To answer for ever, the hosts would need at least a bit for each
+such commit of every process that ever died, and their disks would grow without bound though the data did not. So
+[the operator chooses the time](reclaiming.md#a-killed-workers-last-outcomes), and `--keep-outcomes` may be years. The
+answer is then "forgotten", and never a wrong one.
+
+**`deduct` tells a first attempt nothing.** It returns no value, so a body sees no state by it, and whatever the body then
+reads of that counter is checked against it. To promise that there was enough would take the round trip that `deduct`
+exists to save. That operation is `take`. As for a write of the same batch, P2 lets a discarded attempt see a whole commit
+that is then refused.
+
+**After two replicas are lost, a transaction may be partly applied.** The two lost disks may have been the only ones with
+one host's part, so it cannot be redone. The other hosts' parts have been read and built on, so to undo them would lose
+more commits, on hosts that lost nothing. The record of who refers to a variable can be such a part. Only more copies
+would help, and they would move the same limit to three disks. The promises allow for one lost disk, so the host stops
+instead, until an operator passes `--accept-data-loss`.
+
+**What a diverged replica served may have been wrong.** That takes a bug or faulty hardware, and none of the faults in
+the promises. [Comparing digests](divergence.md) finds it afterwards. To prevent it, a second replica would have to work
+out every answer before it was sent, and even that would miss a bug that both had.
+
+**A slow machine's workers stay slow, and a worker can slow others.** A worker's bodies run on its own machine, so Tessel
+cannot speed them up. One that only connects through a slow node is slowed too, which breaks no promise unless a wakeup
+is late, and [that is a known issue](bug-late-wakes-under-overload.md). A worker that hogs a variable [cannot be told
+from a slow body](security.md#not-solved), which P6 says must get its turn. A local program that tampers with the shared
+page could as well take its neighbours' cores, which only the operating system can prevent.
+
+**A silent node's replicas are rebuilt up to 33 s later in a large cluster.** No promise sets that time. Its hosts are
+served meanwhile by their other two replicas.
+
+**A variable lives on a host, and not in the process that made it.** P1 says that it survives that process, on two of
+three disks.
