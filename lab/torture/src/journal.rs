@@ -132,6 +132,7 @@ pub enum Event {
         at: Nanos,
         committed: bool,
     },
+    /// No check uses this. It helps a reader to explain a late call.
     Attached {
         at: Nanos,
         node: NodeId,
@@ -176,6 +177,6 @@ impl Journal {
     }
 }
 
-fn path(run: &Path, process: usize) -> PathBuf {
+pub fn path(run: &Path, process: usize) -> PathBuf {
     run.join(format!("process-{process}.jsonl"))
 }

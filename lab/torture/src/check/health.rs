@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::clock::{MILLISECOND, Nanos};
 use crate::findings::{Findings, Promise, Violation};
-use crate::record::{Record, Scope, Trouble};
+use crate::record::{Record, Scope};
 
 /// Sorted, and not overlapping.
 #[derive(Default)]
@@ -21,9 +21,11 @@ pub struct Health {
     pub unsettled: Spans,
     /// The periods in which some host may have had no majority, or messages were being lost.
     pub outages: Spans,
+    pub slow_links: Spans,
+    /// The machine's stalls. An overloaded run has none, since its own load delays the probes.
     pub stalls: Spans,
-    /// In an overloaded run, when each process waited for a core.
-    without_core: Option<HashMap<usize, Spans>>,
+    /// When each process waited for a core.
+    without_core: HashMap<usize, Spans>,
 }
 
 /// A promise's limit, and the figure that reports how close the run came.
@@ -38,21 +40,22 @@ impl Health {
         let troubles = record.troubles.as_ref()?;
         let mut excuses = HashMap::new();
         for call in &record.calls {
-            let attachments = record.attachments.get(&call.process).map_or(&[][..], |all| all);
-            let spans =
-                troubles.iter().flat_map(|trouble| felt(trouble, call.process, attachments));
+            let scopes = [Scope::Cluster, Scope::Process(call.process)];
+            let felt = troubles.iter().filter(|trouble| scopes.contains(&trouble.scope));
+            let spans = felt.map(|trouble| trouble.span.clone());
             excuses.entry(call.process).or_insert_with(|| Spans::of(spans));
         }
         let of_nodes =
             troubles.iter().filter(|trouble| !matches!(trouble.scope, Scope::Process(_)));
         let unsettled = Spans::of(of_nodes.map(|trouble| trouble.span.clone()));
-        let of_cluster = troubles.iter().filter(|trouble| trouble.scope == Scope::Cluster);
-        let outages = Spans::of(of_cluster.map(|trouble| trouble.span.clone()));
+        let [outages, slow_links] = [Scope::Cluster, Scope::SlowLinks].map(|scope| {
+            Spans::of(troubles.iter().filter(|it| it.scope == scope).map(|it| it.span.clone()))
+        });
         let waits = |process| record.without_core.get(process).into_iter().flatten().cloned();
         let waits = excuses.keys().map(|process| (*process, Spans::of(waits(process))));
-        let without_core = record.flood.is_some().then(|| waits.collect());
-        let stalls = Spans::of(record.stalls.iter().cloned());
-        Some(Self { excuses, unsettled, outages, stalls, without_core })
+        let without_core = waits.collect();
+        let stalls = Spans::of(record.stalls.iter().filter(|_| record.flood.is_none()).cloned());
+        Some(Self { excuses, unsettled, outages, slow_links, stalls, without_core })
     }
 
     /// The periods in which `process` was paused or cut off, or a host may have had no majority.
@@ -60,11 +63,9 @@ impl Health {
         &self.excuses[&process]
     }
 
-    /// The stalls that can explain a late wakeup of `process`. Overload delays the probes that
-    /// detect the machine's stalls, but overload is no excuse. So in an overloaded run only the
-    /// process's own waits for a core count.
+    /// The only stalls that can explain a late wakeup of `process`: its own waits for a core.
     pub fn stalls_of(&self, process: usize) -> &Spans {
-        self.without_core.as_ref().map_or(&self.stalls, |waits| &waits[&process])
+        &self.without_core[&process]
     }
 
     /// Checks a wait against a limit.
@@ -79,6 +80,19 @@ impl Health {
         Self::time_beside(&self.stalls, wait, excuses, limit, findings, what);
     }
 
+    /// Like `time`, but a wait is as long as its settled parts together, and starts afresh after an
+    /// outage.
+    pub fn time_settled(
+        &self,
+        wait: Range<Nanos>,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
+        let stretches = self.outages.gaps(wait).into_iter().map(|it| self.unsettled.gaps(it));
+        Self::judge(&self.stalls, stretches.collect(), limit, findings, what);
+    }
+
     /// Like `time`, but with the given `stalls` in place of the machine's.
     pub fn time_beside(
         stalls: &Spans,
@@ -88,11 +102,22 @@ impl Health {
         findings: &mut Findings,
         what: impl Fn() -> String,
     ) {
-        let length = |span: &Range<Nanos>| span.end - span.start;
-        let stretches = excuses.gaps(wait);
-        let Some(gross) = stretches.iter().map(length).max() else { return };
-        let net = stretches.into_iter().map(|span| stalls.gaps(span).iter().map(length).sum());
-        let net: Nanos = net.max().unwrap_or(0);
+        let stretches = excuses.gaps(wait).into_iter().map(|it| vec![it]);
+        Self::judge(stalls, stretches.collect(), limit, findings, what);
+    }
+
+    /// Holds each stretch, which is as long as its parts together, to the limit.
+    fn judge(
+        stalls: &Spans,
+        stretches: Vec<Vec<Range<Nanos>>>,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
+        let length = |parts: &[Range<Nanos>]| parts.iter().map(|it| it.end - it.start).sum();
+        let Some::<Nanos>(gross) = stretches.iter().map(|it| length(it)).max() else { return };
+        let unstalled = |parts: Vec<_>| parts.into_iter().map(|it| length(&stalls.gaps(it))).sum();
+        let net: Nanos = stretches.into_iter().map(unstalled).max().unwrap_or(0);
         findings.most(limit.figure, gross / MILLISECOND);
         if gross <= limit.most {
             return;
@@ -108,25 +133,6 @@ impl Health {
         } else {
             findings.starved.push(what);
         }
-    }
-}
-
-fn felt(
-    trouble: &Trouble,
-    process: usize,
-    attachments: &[(Nanos, tessel::NodeId)],
-) -> Vec<Range<Nanos>> {
-    let Range { start, end } = trouble.span;
-    match trouble.scope {
-        Scope::Cluster => vec![trouble.span.clone()],
-        Scope::Process(troubled) if troubled == process => vec![trouble.span.clone()],
-        Scope::Node(troubled) => {
-            let departures = attachments.iter().skip(1).map(|&(at, _)| at).chain([Nanos::MAX]);
-            let visits =
-                attachments.iter().zip(departures).filter(|((_, node), _)| *node == troubled);
-            visits.map(|(&(came, _), left)| came.max(start)..left.min(end)).collect()
-        }
-        Scope::Process(_) | Scope::Failover => Vec::new(),
     }
 }
 
@@ -157,6 +163,12 @@ impl Spans {
         gaps.push(span);
         gaps.retain(|gap| !gap.is_empty());
         gaps
+    }
+
+    /// How much of `span` they cover.
+    pub fn overlap(&self, span: &Range<Nanos>) -> Nanos {
+        let touched = self.after(span.start).iter().take_while(|it| it.start < span.end);
+        touched.map(|it| it.end.min(span.end).saturating_sub(it.start.max(span.start))).sum()
     }
 
     fn after(&self, at: Nanos) -> &[Range<Nanos>] {

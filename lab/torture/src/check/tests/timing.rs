@@ -39,15 +39,14 @@ fn a_wakeup_has_one_second() {
 fn only_the_troubles_that_the_promise_names_put_the_second_off() {
     let judged = |scope, until| {
         let mut record = record([raise(), waiter(3_000, 1)]);
-        record.attachments.insert(1, vec![(0, NodeId(1))]);
         record.troubles = Some(vec![Trouble { scope, span: nanos(200..until) }]);
         timed(&record).0
     };
-    for scope in [Scope::Cluster, Scope::Process(1), Scope::Node(NodeId(1))] {
+    for scope in [Scope::Cluster, Scope::Process(1)] {
         assert_eq!(judged(scope, 2_000), []);
         assert_eq!(judged(scope, 1_999), [P4]);
     }
-    for scope in [Scope::Failover, Scope::Process(2), Scope::Node(NodeId(2))] {
+    for scope in [Scope::Failover, Scope::SlowLinks, Scope::Process(2)] {
         assert_eq!(judged(scope, 2_900), [P4]);
     }
 }
@@ -55,10 +54,23 @@ fn only_the_troubles_that_the_promise_names_put_the_second_off() {
 #[test]
 fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
     let judged = |stall: Range<u64>| {
-        timed(&Record { stalls: vec![nanos(stall)], ..record([raise(), waiter(1_400, 1)]) })
+        timed(&Record { stalls: vec![nanos(stall)], ..record([bump(0..2_300)]) })
     };
     assert_eq!(judged(500..800), (vec![], 1));
-    assert_eq!(judged(500..799), (vec![P4], 0));
+    assert_eq!(judged(500..799), (vec![P6], 0));
+}
+
+#[test]
+fn only_the_workers_own_wait_for_a_core_explains_a_late_wakeup() {
+    let judged = |process, without_core: Range<u64>| {
+        let mut record = record([raise(), waiter(1_400, 1)]);
+        record.stalls = vec![nanos(0..2_000)];
+        record.without_core.insert(process, vec![nanos(without_core)]);
+        timed(&record)
+    };
+    assert_eq!(judged(1, 500..800), (vec![], 1));
+    assert_eq!(judged(1, 500..799), (vec![P4], 0));
+    assert_eq!(judged(2, 500..800), (vec![P4], 0));
 }
 
 #[test]
@@ -73,7 +85,7 @@ fn nothing_wakes_no_one() {
     assert_eq!(judged(&[never_parked]), [P4]);
 }
 
-fn bump(ms: Range<u64>) -> Call {
+pub fn bump(ms: Range<u64>) -> Call {
     ok(ms, Job::Bump { long: false }, wrote(&[0]))
 }
 
@@ -96,6 +108,43 @@ fn no_call_starves() {
     };
     assert_eq!(after(20), []);
     assert_eq!(after(21), [P6]);
+}
+
+#[test]
+fn slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transaction() {
+    let judged = |ms| {
+        let troubles = Some(vec![Trouble { scope: Scope::SlowLinks, span: nanos(0..9_000) }]);
+        timed(&Record { troubles, ..record([bump(ms)]) }).0
+    };
+    assert_eq!(judged(0..4_684), []);
+    assert_eq!(judged(0..4_685), [P6]);
+    assert_eq!(judged(9_000..11_001), [P6]);
+    assert_eq!(judged(8_900..11_000), []);
+    assert_eq!(judged(8_900..11_001), [P6], "the links were fast again");
+}
+
+/// Container 0 is a bag, and 1 and 2 are queues.
+fn take(ms: Range<u64>, containers: &[usize]) -> Call {
+    let job = Job::Take { containers: containers.into(), wait: true, pass_on: None };
+    ok(ms, job, Saw { taken: Some((containers[0], 7)), ..wrote(&[]) })
+}
+
+#[test]
+fn a_taker_may_wait_only_for_older_takers_at_its_own_queue() {
+    let judged = |other, end| timed(&record([other, take(10..end, &[0, 1])])).0;
+    assert_eq!(judged(take(0..1_500, &[1]), 2_210), [], "behind an older one");
+    assert_eq!(judged(take(0..1_500, &[1]), 2_211), [P6], "a line that crawls");
+    assert_eq!(judged(take(0..50, &[1]), 2_100), [P6], "stuck at its front");
+    assert_eq!(judged(take(11..1_500, &[1]), 2_011), [P6], "overtaken");
+    assert_eq!(judged(take(0..1_500, &[2]), 2_011), [P6], "another queue");
+    assert_eq!(judged(take(0..1_500, &[2, 1]), 2_011), [P6], "a queue that it never reached");
+    assert_eq!(judged(take(0..1_500, &[0]), 2_011), [P6], "a bag has no line");
+    let put = ok(0..1_500, Job::Put { container: 1, items: vec![7] }, wrote(&[]));
+    assert_eq!(judged(put, 2_011), [P6], "a producer");
+    let mut woken = take(0..1_500, &[1]);
+    woken.attempts.insert(0, attempt(0..0, Reason::First, Saw { parked: true, ..Saw::default() }));
+    woken.attempts[1] = attempt(11..11, Reason::Woken, woken.saw().clone());
+    assert_eq!(judged(woken, 2_011), [P6], "overtaken by one that was woken later");
 }
 
 #[test]
