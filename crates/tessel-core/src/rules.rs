@@ -274,6 +274,8 @@ rules! {
     QuietKeepsHolds,
     /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
+    /// A collection reads every page of a host's enrolments.
+    EveryEnrolmentIsRead,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
     /// A host that is absent keeps every variable that lists it.

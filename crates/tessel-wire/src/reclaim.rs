@@ -117,8 +117,8 @@ pub enum Request {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Questions {
-    /// Whether the collection has had no reply from this host yet.
-    pub is_first: bool,
+    /// Asks for a page of the host's enrolments, from this session on.
+    pub enrolled_from: Option<SessionId>,
     /// Variables of this host, each with the offset to continue from.
     pub describe: Vec<(VarId, u64)>,
     /// How many neighbours of each to describe as well: those with higher ids, or lower if negative.
@@ -191,8 +191,9 @@ pub struct Enrolled {
 pub struct Examined {
     /// The snapshot, named by the request that took it.
     pub snapshot: RequestId,
-    /// Only in reply to the first questions.
-    pub enrolled: Option<Enrolled>,
+    /// The page that was asked for, and where the next one starts if there is one. Only the first
+    /// page has the host's sponsors.
+    pub enrolled: Option<(Enrolled, Option<SessionId>)>,
     /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
     pub descriptions: Vec<Description>,
     /// One for each of [`Questions::count`].

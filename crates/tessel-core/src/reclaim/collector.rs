@@ -21,7 +21,7 @@ use super::graph::Mark;
 use super::outcomes::Orphans;
 use super::roots::{Absentee, RootSet, Turn};
 use super::{Outbox, Pace, Retention, Site};
-use crate::state::State;
+use crate::state::{HOLDERS_AT_ONCE, State};
 use crate::{Time, timing};
 
 /// The most variables that a collection takes in, unless the last one needed more or was interrupted.
@@ -39,11 +39,27 @@ const CLEARED_AT_ONCE: usize = 2048;
 
 enum Stage {
     Resting,
-    /// Step 1. The set names the condemned machines, whose unheard workers count as ended.
-    AskingGateways(Box<RootSet>, BTreeSet<String>),
+    /// These four are step 1. Each with a session is a pass over the enrolled connections, a page at a
+    /// time, which goes on from that session.
+    ChoosingGateways(SessionId),
+    ListingHolders(SessionId),
+    AskingGateways,
+    NotingHolders(SessionId),
     Collecting(Box<Collection>),
     ReviewingOutcomes,
     AskingEveryHost,
+}
+
+/// What step 1 has found in this period.
+#[derive(Default)]
+struct Survey {
+    /// The condemned machines, whose unheard workers count as ended.
+    condemned: BTreeSet<String>,
+    /// The gateways of all the enrolled connections, and the gateways to ask.
+    gateways: BTreeSet<NodeId>,
+    chosen: BTreeSet<NodeId>,
+    roots: RootSet,
+    unheard: BTreeMap<SessionId, Holder>,
 }
 
 pub struct Collector {
@@ -51,6 +67,9 @@ pub struct Collector {
     retention: Retention,
     pub exchange: Exchange,
     stage: Stage,
+    survey: Survey,
+    /// How many connections step 1 has looked at in this slice.
+    looked_at: usize,
     /// When this period began, and when to begin the next.
     began: Time,
     due: Time,
@@ -90,6 +109,8 @@ impl Collector {
             retention,
             exchange,
             stage: Stage::Resting,
+            survey: Survey::default(),
+            looked_at: 0,
             began: now,
             busy_since: now,
             // Hosts that are elected together do not collect together.
@@ -149,8 +170,9 @@ impl Collector {
             self.rests_until = now + pace.retry();
             return None;
         }
-        self.has_work = false;
-        while self.advance(site, out) {}
+        (self.has_work, self.looked_at) = (false, 0);
+        while self.looked_at < HOLDERS_AT_ONCE && self.advance(site, out) {}
+        self.has_work |= self.looked_at >= HOLDERS_AT_ONCE;
         self.exchange.poll(self.urgency(pace, now), site, out);
         matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
     }
@@ -194,30 +216,57 @@ impl Collector {
                 if step.speculative.state().heap().references().has_fresh_suspects() {
                     step.speculative.mutation(Mutation::Suspects(Suspicion::Examine));
                 }
-                let (state, condemned) =
-                    (step.speculative.state(), std::mem::take(&mut self.condemned));
-                let gateways = self.choose_gateways(state, &condemned);
-                let holders = state.holders().values().filter(|it| gateways.contains(&it.node));
-                let suspects = state.heap().references().suspects().clone();
+                self.survey.condemned = std::mem::take(&mut self.condemned);
+                let suspects = step.speculative.state().heap().references().suspects().clone();
                 let turn = Turn { host: self.host, period: self.periods as usize };
-                let mut roots = RootSet::new(suspects.hosts(), suspects, map, turn);
-                let holding_gateways = self.holding_gateways.iter().copied().chain([out.me]);
-                roots.ask(holders, holding_gateways, &mut self.exchange);
-                Stage::AskingGateways(Box::new(roots), condemned)
+                self.survey.roots = RootSet::new(suspects.hosts(), suspects, map, turn);
+                Stage::ChoosingGateways(SessionId(0))
             }
-            Stage::AskingGateways(roots, condemned) => {
+            &mut Stage::ChoosingGateways(first) => {
+                let (holders, next) = self.next_page(first, step.speculative.state());
+                self.choose_doubtful_gateways(&holders);
+                if next.is_none() {
+                    self.choose_routine_gateways();
+                }
+                next.map_or(Stage::ListingHolders(SessionId(0)), Stage::ChoosingGateways)
+            }
+            &mut Stage::ListingHolders(first) => {
+                let (holders, next) = self.next_page(first, step.speculative.state());
+                let Survey { roots, chosen, .. } = &mut self.survey;
+                roots.list(holders.into_iter().filter(|it| chosen.contains(&it.node)));
+                if next.is_none() {
+                    let holding_gateways = self.holding_gateways.iter().copied().chain([out.me]);
+                    roots.ask(holding_gateways, &mut self.exchange);
+                }
+                next.map_or(Stage::AskingGateways, Stage::ListingHolders)
+            }
+            Stage::AskingGateways => {
                 if let Some(response) = self.exchange.take() {
-                    roots.handle(response, &mut self.exchange);
+                    self.looked_at += self.survey.roots.handle(response, &mut self.exchange);
                     return true;
                 }
                 if !self.exchange.is_idle() {
                     return false;
                 }
-                let (roots, condemned) = (std::mem::take(roots), std::mem::take(condemned));
-                let ended = self.note_holders(&roots, &condemned, step.speculative.state());
+                Stage::NotingHolders(SessionId(0))
+            }
+            &mut Stage::NotingHolders(first) => {
+                let (holders, next) = self.next_page(first, step.speculative.state());
+                let ended = self.note_holders(&holders);
                 leader.participant().retire(&ended, &mut step);
+                if let Some(next) = next {
+                    self.stage = Stage::NotingHolders(next);
+                    return true;
+                }
+                let mut survey = std::mem::take(&mut self.survey);
+                std::mem::swap(&mut self.unheard, &mut survey.unheard);
                 let heap = step.speculative.state().heap().clone();
-                let RootSet { live, holding_gateways, suspects, .. } = *roots;
+                let RootSet { live, holding_gateways, suspects, .. } = &mut survey.roots;
+                let (live, suspects) = (std::mem::take(live), std::mem::take(suspects));
+                let holding_gateways = std::mem::take(holding_gateways);
+                if first != SessionId(0) {
+                    out.dispose(survey);
+                }
                 self.holding_gateways = holding_gateways;
                 let seed = move |var| {
                     let is_doubtful = !live.contains(var) || heap.is_dormant(var);
@@ -281,40 +330,50 @@ impl Collector {
         !matches!(self.stage, Stage::Resting)
     }
 
-    /// The gateways to ask in this period: the next few in rotation, and every one that there is a
-    /// reason to ask. In a small cluster that is all of them.
-    fn choose_gateways(&mut self, state: &State, condemned: &BTreeSet<String>) -> BTreeSet<NodeId> {
-        let all: BTreeSet<_> = state.holders().values().map(|holder| holder.node).collect();
-        let (before, after): (Vec<_>, Vec<_>) =
-            all.iter().partition(|&&it| it <= self.last_routine);
-        let routine = Vec::from_iter(after.into_iter().chain(before).take(ROUTINE_GATEWAYS));
-        self.last_routine = routine.last().copied().unwrap_or_default();
-        let is_doubtful = |holder: &&Holder| {
-            self.unheard.contains_key(&holder.session)
-                || condemned.contains(&holder.process.machine)
-        };
-        let doubtful = state.holders().values().filter(is_doubtful).map(|holder| holder.node);
-        let holding_gateways = self.holding_gateways.iter().copied().chain([NodeId(self.host.0)]);
-        routine.into_iter().chain(doubtful).chain(holding_gateways).collect()
+    fn next_page<'a>(
+        &mut self,
+        first: SessionId,
+        state: &'a State,
+    ) -> (Vec<&'a Holder>, Option<SessionId>) {
+        let (holders, next) = state.holders_from(first);
+        self.looked_at += holders.len();
+        (holders, next)
     }
 
-    /// Notes which of the enrolled connections are unheard. Returns the sessions that have ended.
-    fn note_holders(
-        &mut self,
-        roots: &RootSet,
-        condemned: &BTreeSet<String>,
-        state: &State,
-    ) -> Vec<SessionId> {
+    /// Notes the gateways of these connections, and chooses each that there is a reason to ask.
+    fn choose_doubtful_gateways(&mut self, holders: &[&Holder]) {
+        let Survey { condemned, gateways, chosen, .. } = &mut self.survey;
+        for Holder { session, node, process, .. } in holders {
+            gateways.insert(*node);
+            if self.unheard.contains_key(session) || condemned.contains(&process.machine) {
+                chosen.insert(*node);
+            }
+        }
+    }
+
+    /// Chooses the next few gateways in rotation, which in a small cluster is all of them. It also
+    /// chooses the host's home, and the gateways that held suspects.
+    fn choose_routine_gateways(&mut self) {
+        let (before, after): (Vec<_>, Vec<_>) =
+            self.survey.gateways.iter().partition(|&&it| it <= self.last_routine);
+        let routine = Vec::from_iter(after.into_iter().chain(before).take(ROUTINE_GATEWAYS));
+        self.last_routine = routine.last().copied().unwrap_or_default();
+        let holding_gateways = self.holding_gateways.iter().copied().chain([NodeId(self.host.0)]);
+        self.survey.chosen.extend(routine.into_iter().chain(holding_gateways));
+    }
+
+    /// Notes which of these connections are unheard. Returns the sessions that have ended.
+    fn note_holders(&mut self, holders: &[&Holder]) -> Vec<SessionId> {
+        let Survey { condemned, roots, unheard, .. } = &mut self.survey;
         let mut ended = Vec::new();
-        self.unheard.clear();
-        for holder in state.holders().values() {
+        for &holder in holders {
             match roots.status(holder) {
                 None | Some(Status::Heard) => {}
                 Some(Status::Ended) => ended.push(holder.session),
                 Some(_) if condemned.contains(&holder.process.machine) => {
                     ended.push(holder.session)
                 }
-                Some(_) => drop(self.unheard.insert(holder.session, holder.clone())),
+                Some(_) => drop(unheard.insert(holder.session, holder.clone())),
             }
         }
         ended

@@ -221,7 +221,9 @@ fn a_collection_asks_about_only_so_many_workers_at_once() {
     let holders =
         Vec::from_iter((0..130_000).map(|it| Holder { session: it.into(), ..first.clone() }));
     let mut exchange = Exchange::default();
-    super::roots::RootSet::default().ask(holders.iter(), None, &mut exchange);
+    let mut roots = super::roots::RootSet::default();
+    roots.list(holders.iter());
+    roots.ask(None, &mut exchange);
     let (mut reclaimer, mut effects) = (super::Reclaimer::new(node, 0), Vec::new());
     for (party, request) in exchange.waiting {
         let (origin, body) = (NodeId(2), Body::Request(party, request.into()));
@@ -245,21 +247,4 @@ fn a_collection_asks_about_only_so_many_workers_at_once() {
         assert!((1..10_000).contains(&(answered - before)), "one turn looked at too many or none");
         assert_eq!(reclaimer.next_timer() <= site.now, answered < holders.len());
     }
-}
-
-#[test]
-#[should_panic(expected = "one turn copied every enrolled worker")]
-fn known_issue_a_collection_lists_only_so_many_workers_in_one_turn() {
-    let (process, node) = (std::sync::Arc::default(), NodeId(1));
-    let first =
-        tessel_wire::reclaim::Holder { session: Default::default(), connection: 1, node, process };
-    let mut holders = vec![first; 130_000];
-    holders.iter_mut().zip(0u64..).for_each(|(holder, number)| holder.session = number.into());
-    let mut exchange = Exchange::default();
-    super::roots::RootSet::default().ask(holders.iter(), None, &mut exchange);
-    let listed = exchange.waiting.iter().map(|(_, request)| match request {
-        Request::Roots(asked, _) => asked.len(),
-        _ => 0,
-    });
-    assert!(listed.sum::<usize>() < holders.len(), "one turn copied every enrolled worker");
 }

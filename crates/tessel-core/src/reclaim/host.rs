@@ -74,7 +74,8 @@ impl Server {
             Request::Examine(collection, questions) => {
                 let snapshot = self.snapshot(collection, caller.id, leader, step, out);
                 snapshot.expires = expires;
-                let enrolled = questions.is_first.then(|| leader.participant().enrolled(step));
+                let enrolled =
+                    questions.enrolled_from.map(|it| leader.participant().enrolled(it, step));
                 let examined = Examined { enrolled, ..snapshot.answer(&questions) };
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }

@@ -127,6 +127,7 @@ use crate::host::{Leader, Step};
 use crate::io::Effect;
 use crate::node::HostedReplica;
 use crate::replica::Lead;
+use crate::state::HOLDERS_AT_ONCE;
 use crate::{Time, placement, timing};
 
 /// The time from one of a host's collections to the next. Every other interval follows from it.
@@ -291,7 +292,7 @@ impl Reclaimer {
         let mut asked_about = 0;
         loop {
             while let Some((from, message)) =
-                self.inbox.pop_front_if(|_| asked_about < roots::HOLDERS_AT_ONCE)
+                self.inbox.pop_front_if(|_| asked_about < HOLDERS_AT_ONCE)
             {
                 if let Body::Request(_, request) = &message.body
                     && let Request::Roots(holders, _) = &**request
@@ -314,7 +315,7 @@ impl Reclaimer {
                     false => effects.push(Effect::Peer(to, PeerMessage::Reclaim(message))),
                 }
             }
-            if self.inbox.is_empty() || asked_about >= roots::HOLDERS_AT_ONCE {
+            if self.inbox.is_empty() || asked_about >= HOLDERS_AT_ONCE {
                 self.yielded_at = if self.inbox.is_empty() { Time::NEVER } else { site.now };
                 return;
             }

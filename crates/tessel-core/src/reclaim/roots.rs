@@ -18,13 +18,10 @@ use tessel_wire::{Block, ClusterMap, HostId, NodeId, SessionId, Timestamp, VarId
 
 use super::exchange::{Exchange, Response};
 use crate::rules::Rule;
-use crate::state::VarSet;
+use crate::state::{HOLDERS_AT_ONCE, VarSet};
 
 /// How many nodes are asked whether an unheard connection's process is gone.
 const INSPECTORS: usize = 3;
-/// The most connections that one request asks about. A node answers about this many in one turn of
-/// its event loop.
-pub const HOLDERS_AT_ONCE: usize = 4096;
 
 /// A set of variables, built up from the bitmaps that several nodes have sent.
 #[derive(Default)]
@@ -75,6 +72,8 @@ pub struct RootSet {
     sponsored: BTreeMap<Sponsors, Sponsored>,
     /// The hosts whose variables are being asked about.
     hosts: Vec<HostId>,
+    /// The connections that are yet to be asked about, in a list for each request to their gateway.
+    listed: BTreeMap<NodeId, Vec<Vec<Holder>>>,
     statuses: BTreeMap<(SessionId, u32), Status>,
     ended: BTreeSet<SessionId>,
     pub suspects: VarSet,
@@ -88,33 +87,37 @@ impl RootSet {
         Self { hosts, suspects, map, turn, ..Self::default() }
     }
 
-    /// Asks the gateways of `holders` about them, and the `others` about their sponsored connections.
-    pub fn ask<'a>(
-        &mut self,
-        holders: impl Iterator<Item = &'a Holder>,
-        others: impl IntoIterator<Item = NodeId>,
-        exchange: &mut Exchange,
-    ) {
-        let others = others.into_iter().filter(|_| !self.hosts.is_empty());
-        let mut gateways = BTreeMap::from_iter(others.map(|node| (node, Vec::new())));
+    /// Adds a page of connections to those that the next [`Self::ask`] is about.
+    pub fn list<'a>(&mut self, holders: impl Iterator<Item = &'a Holder>) {
         for holder in holders {
             if let Entry::Vacant(status) = self.statuses.entry((holder.session, holder.connection))
             {
                 status.insert(Status::Unknown);
-                gateways.entry(holder.node).or_default().push(holder.clone());
+                let lists = self.listed.entry(holder.node).or_default();
+                match lists.last_mut().filter(|list| list.len() < HOLDERS_AT_ONCE) {
+                    Some(list) => list.push(holder.clone()),
+                    None => lists.push(vec![holder.clone()]),
+                }
             }
+        }
+    }
+
+    /// Asks the gateways of the listed connections about them, and the `others` about their
+    /// sponsored connections.
+    pub fn ask(&mut self, others: impl IntoIterator<Item = NodeId>, exchange: &mut Exchange) {
+        let mut gateways = std::mem::take(&mut self.listed);
+        for node in others.into_iter().filter(|_| !self.hosts.is_empty()) {
+            gateways.entry(node).or_insert_with(|| vec![Vec::new()]);
         }
         self.parties += gateways.len();
         let later = gateways.split_off(&NodeId(self.turn.host.0));
-        for (node, holders) in later.into_iter().chain(gateways) {
-            let mut lists = Vec::from_iter(holders.chunks(HOLDERS_AT_ONCE));
-            lists.resize(lists.len().max(1), &[]);
+        for (node, mut lists) in later.into_iter().chain(gateways) {
             // A node that is still looking for one list's processes skips the next list's. So the
             // lists take turns to go first.
             let first = self.turn.period % lists.len();
             lists.rotate_left(first);
             for list in lists {
-                exchange.ask(Party::Gateway(node), Request::Roots(list.into(), self.hosts.clone()));
+                exchange.ask(Party::Gateway(node), Request::Roots(list, self.hosts.clone()));
             }
         }
     }
@@ -129,7 +132,9 @@ impl RootSet {
         }
     }
 
-    pub fn handle(&mut self, response: Response, exchange: &mut Exchange) {
+    /// Returns how many connections the response's request was about.
+    pub fn handle(&mut self, response: Response, exchange: &mut Exchange) -> usize {
+        let count = if let Request::Roots(holders, _) = &response.1 { holders.len() } else { 0 };
         match response {
             (Party::Gateway(node), Request::Roots(holders, _), reply) => {
                 let roots = if let Some(Reply::Roots(it)) = reply { it } else { Roots::default() };
@@ -138,7 +143,8 @@ impl RootSet {
             }
             (_, Request::Sponsored(sponsors, _), Some(Reply::Sponsored(mut sponsored))) => {
                 self.add(sponsored.node, &std::mem::take(&mut sponsored.roots));
-                self.ask(sponsored.others.iter(), None, exchange);
+                self.list(sponsored.others.iter());
+                self.ask(None, exchange);
                 self.sponsored.insert(sponsors, sponsored);
             }
             (asked, request @ Request::Sponsored(Sponsors([_, second]), _), _)
@@ -148,6 +154,7 @@ impl RootSet {
             }
             _ => {}
         }
+        count
     }
 
     /// Which of a host's enrolments have ended or are silent. The collection tells the host this

@@ -46,6 +46,10 @@ pub use variable::{Items, Variable};
 
 use crate::rules::Rule;
 
+/// Nothing limits how many connections are enrolled at a host. So they are listed, asked about and
+/// answered for in pages of this many, with about one page in each turn of the event loop.
+pub const HOLDERS_AT_ONCE: usize = 4096;
+
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
@@ -184,6 +188,13 @@ impl State {
     /// See [`Mutation::Holder`].
     pub fn holders(&self) -> &OrdMap<SessionId, Holder> {
         &self.holders
+    }
+
+    /// The next [`HOLDERS_AT_ONCE`] holders from a session on, and the session that follows them.
+    pub fn holders_from(&self, first: SessionId) -> (Vec<&Holder>, Option<SessionId>) {
+        let mut rest = self.holders.range(first..);
+        let page = rest.by_ref().take(HOLDERS_AT_ONCE).map(|(_, holder)| holder).collect();
+        (page, rest.next().map(|(&session, _)| session))
     }
 
     /// See [`Mutation::Sponsored`].

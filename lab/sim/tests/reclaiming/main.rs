@@ -12,6 +12,7 @@ mod leaks;
 mod lists;
 mod silent_workers;
 mod sponsors;
+mod turns;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -163,13 +163,17 @@ impl Participant {
         }
     }
 
-    pub fn enrolled(&self, step: &Step) -> Enrolled {
-        let holders = step.state().holders().values();
-        Enrolled {
-            holders: holders.map(|it| (it.clone(), self.direct(it.session).horizon)).collect(),
-            sponsors: step.state().sponsors().iter().copied().collect(),
-            horizons: self.enrolments.silent.iter().map(|(&session, &at)| (session, at)).collect(),
+    /// A page of the enrolments, and where the next one starts. They may change between pages. But a
+    /// session that was enrolled before the first page is on one of them, unless it has ended.
+    pub fn enrolled(&self, first: SessionId, step: &Step) -> (Enrolled, Option<SessionId>) {
+        let (holders, next) = step.state().holders_from(first);
+        let holders = holders.into_iter().map(|it| (it.clone(), self.direct(it.session).horizon));
+        let mut page = Enrolled { holders: holders.collect(), ..Enrolled::default() };
+        if first == SessionId(0) {
+            page.sponsors.extend(step.state().sponsors());
+            page.horizons.extend(self.enrolments.silent.iter().map(|(&it, &at)| (it, at)));
         }
+        (page, next)
     }
 
     /// Acts on what the collection with this snapshot has learnt from gateways and sponsors. Returns

@@ -5,6 +5,7 @@ use tessel_wire::reclaim::{Examined, Questions};
 
 use super::Collection;
 use crate::reclaim::graph::Index;
+use crate::rules::Rule;
 
 /// Within this many references of a suspect, a variable's own references are followed only once
 /// every host has confirmed that the variable has no name. Otherwise a suspect that refers to a
@@ -97,8 +98,9 @@ impl Collection {
     ) {
         let peer = self.peers.entry(host).or_default();
         peer.snapshot = Some(reply.snapshot);
-        if let Some(enrolled) = reply.enrolled {
-            peer.enrolled = enrolled;
+        if let Some((page, next)) = reply.enrolled {
+            peer.enrolled.push(page);
+            peer.next_enrolled = next.filter(|_| Rule::EveryEnrolmentIsRead.kept());
         }
         for &(var, first) in asked.describe.iter().skip(reply.descriptions.len()) {
             peer.describe.push_front((self.graph.find_or_add(var), first));

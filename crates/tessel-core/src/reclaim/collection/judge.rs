@@ -1,8 +1,11 @@
 //! Finding the garbage in the subgraph that a collection has read.
 
-use tessel_wire::Timestamp;
-use tessel_wire::reclaim::{Party, Request, Residence};
+use std::collections::VecDeque;
 
+use tessel_wire::reclaim::{Missing, Party, Request, Residence};
+use tessel_wire::{HostId, Timestamp};
+
+use super::peer::Peer;
 use super::{Collection, Stage};
 use crate::reclaim::exchange::Exchange;
 use crate::reclaim::graph::{Index, Mark, Vertex};
@@ -44,38 +47,72 @@ impl Collection {
         self.next_pages.contains_key(&index) && !vertex.is_named && !vertex.is_skipped
     }
 
-    /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
-    pub(super) fn ask_gateways(&mut self, exchange: &mut Exchange) {
+    /// Whether any variable may be garbage, so that gateways have to be asked. If so, this starts the
+    /// set of roots.
+    pub(super) fn start_roots(&mut self) -> bool {
         let is_doubtful = |it: &Vertex| it.is_candidate() && it.mark < Mark::Stored;
-        if self.graph.vertices().any(is_doubtful) {
+        let is_needed = self.graph.vertices().any(is_doubtful);
+        if is_needed {
             let hosts = Vec::from_iter(self.peers.keys().copied());
             let turn = Turn { host: self.id.0, period: self.id.1 as u32 as usize };
             self.roots = RootSet::new(hosts, self.suspects.clone(), self.map.clone(), turn);
-            let enrolled = self.peers.values().map(|peer| &peer.enrolled);
-            let holders = enrolled.clone().flat_map(|it| &it.holders).map(|it| &it.0);
-            self.roots.ask(holders, None, exchange);
-            self.roots
-                .ask_sponsors(enrolled.flat_map(|it| &it.sponsors).copied().collect(), exchange);
         }
+        is_needed
+    }
+
+    /// Every page of every host's enrolments.
+    pub(super) fn all_pages(&self) -> VecDeque<(HostId, usize)> {
+        let pages = |(&host, peer): (_, &Peer)| (0..peer.enrolled.len()).map(move |it| (host, it));
+        self.peers.iter().flat_map(pages).collect()
+    }
+
+    /// Does this stage's work for one page of a host's enrolments. Returns how much that was.
+    pub(super) fn visit_page(
+        &mut self,
+        (host, number): (HostId, usize),
+        mut mark_for: impl FnMut(Absentee) -> Mark,
+    ) -> usize {
+        let peer = self.peers.get_mut(&host).expect("the page is a peer's");
+        let Some(page) = peer.enrolled.get(number) else { return 1 };
+        match self.stage {
+            Stage::List => self.roots.list(page.holders.iter().map(|it| &it.0)),
+            Stage::Tally => match (&mut peer.missing, self.roots.missing_from(page)) {
+                (Some(missing), Missing { ended, silent, .. }) => {
+                    missing.ended.extend(ended);
+                    missing.silent.extend(silent);
+                }
+                (None, first) => peer.missing = Some(first),
+            },
+            _ => {
+                for (absentee, horizon) in self.roots.absentees_among(page) {
+                    let known = peer.horizons.entry(mark_for(absentee)).or_default();
+                    *known = horizon.max(*known);
+                }
+            }
+        }
+        1 + page.holders.len()
+    }
+
+    /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
+    pub(super) fn ask_gateways(&mut self, exchange: &mut Exchange) {
+        self.roots.ask(None, exchange);
+        let pages = self.peers.values().flat_map(|peer| &peer.enrolled);
+        self.roots.ask_sponsors(pages.flat_map(|it| &it.sponsors).copied().collect(), exchange);
     }
 
     pub(super) fn ask_to_validate(&mut self, exchange: &mut Exchange) {
         for (&host, peer) in
-            self.peers.iter().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
+            self.peers.iter_mut().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
         {
-            let missing = self.roots.missing_from(&peer.enrolled);
+            let missing = peer.missing.take().unwrap_or_default();
             exchange.ask(Party::Host(host), Request::Validate(self.id, missing));
         }
     }
 
-    pub(super) fn set_horizons(&mut self, mut mark_for: impl FnMut(Absentee) -> Mark) {
+    pub(super) fn set_horizons_of_lost(&mut self, mut mark_for: impl FnMut(Absentee) -> Mark) {
         for (&host, peer) in &mut self.peers {
             if peer.is_lost && Rule::AbsentReferrerKeeps.kept() {
                 peer.horizons.insert(mark_for(Absentee::Host(host)), Timestamp(u64::MAX));
-            }
-            for (absentee, horizon) in self.roots.absentees_among(&peer.enrolled) {
-                let known = peer.horizons.entry(mark_for(absentee)).or_default();
-                *known = horizon.max(*known);
             }
         }
     }

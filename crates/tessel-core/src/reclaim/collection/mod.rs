@@ -36,8 +36,12 @@ enum Stage {
     Discount,
     MarkStored,
     MarkRoots,
+    /// `List`, `Tally` and `Horizons` are passes over the pages of the hosts' enrolments.
+    List,
     Roots,
+    Tally,
     Validate,
+    Horizons,
     Judge,
     Sweep,
     /// Clears the suspects that `Sweep` made needlessly. Deleting a variable makes suspects of all
@@ -83,6 +87,8 @@ pub struct Collection {
     next_pages: BTreeMap<Index, u64>,
     /// How far the pass of this stage has come.
     cursor: Index,
+    /// The pages that the pass of this stage has yet to visit, each as its host and its number.
+    pages: VecDeque<(HostId, usize)>,
     pub roots: RootSet,
     used: Union,
     clock: Timestamp,
@@ -126,6 +132,7 @@ impl Collection {
             depth: 0,
             next_pages,
             cursor: 0,
+            pages: VecDeque::new(),
             roots: RootSet::default(),
             used: Union::default(),
             clock: Timestamp::NEVER,
@@ -192,6 +199,9 @@ impl Collection {
             self.cursor += 1;
             return Some(self.visit(self.cursor - 1));
         }
+        if let Some(page) = self.pages.pop_front() {
+            return Some(self.visit_page(page, mark_for));
+        }
         if self.stage == Stage::Examine && self.explore() {
             return Some(PASS_SPEED);
         }
@@ -200,6 +210,9 @@ impl Collection {
             return None;
         }
         (self.stage, self.cursor) = (self.next_stage(exchange, mark_for), 0);
+        if matches!(self.stage, Stage::List | Stage::Tally | Stage::Horizons) {
+            self.pages = self.all_pages();
+        }
         Some(1)
     }
 
@@ -216,18 +229,24 @@ impl Collection {
             }
             Stage::Examine => Stage::Discount,
             Stage::Discount => Stage::MarkStored,
-            Stage::MarkStored => {
+            Stage::MarkStored => match self.start_roots() {
+                true => Stage::List,
+                false => Stage::Tally,
+            },
+            Stage::List => {
                 self.ask_gateways(exchange);
                 Stage::Roots
             }
-            Stage::Roots => {
+            Stage::Roots => Stage::Tally,
+            Stage::Tally => {
                 self.ask_to_validate(exchange);
                 Stage::Validate
             }
             Stage::Validate => {
-                self.set_horizons(mark_for);
-                Stage::MarkRoots
+                self.set_horizons_of_lost(mark_for);
+                Stage::Horizons
             }
+            Stage::Horizons => Stage::MarkRoots,
             Stage::MarkRoots => Stage::Judge,
             Stage::Judge => Stage::Sweep,
             Stage::Sweep if self.is_interrupted => Stage::Done,
@@ -244,8 +263,7 @@ impl Collection {
             reply,
         ) = response
         else {
-            self.roots.handle(response, exchange);
-            return MIN_SLICE / 2;
+            return (self.roots.handle(response, exchange) / PASS_SPEED).max(MIN_SLICE / 2);
         };
         let peer = self.peers.entry(host).or_default();
         let counting = peer.counting.take().unwrap_or_default();
@@ -254,7 +272,8 @@ impl Collection {
         };
         match (request, reply) {
             (Request::Examine(_, questions), Some(Reply::Examined(it))) if is_same(it.snapshot) => {
-                let size = it.descriptions.len() + it.counts.len() / PASS_SPEED;
+                let holders = it.enrolled.as_ref().map_or(0, |(page, _)| page.holders.len());
+                let size = it.descriptions.len() + (it.counts.len() + holders) / PASS_SPEED;
                 self.take_in(host, questions, counting, it);
                 return size;
             }
@@ -284,7 +303,7 @@ impl Collection {
             self.peers.iter_mut().filter(|(_, it)| it.counting.is_none() && !it.is_lost)
         {
             let request = match self.stage {
-                Stage::Examine if peer.describe.len() + peer.count.len() >= least => {
+                Stage::Examine if peer.unasked() >= least => {
                     peer.questions(&self.graph, size).map(|it| Request::Examine(self.id, it))
                 }
                 Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep),

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tessel_wire::reclaim::{Enrolled, Questions, Sweep};
-use tessel_wire::{RequestId, Timestamp, VarId};
+use tessel_wire::reclaim::{Enrolled, Missing, Questions, Sweep};
+use tessel_wire::{RequestId, SessionId, Timestamp, VarId};
 
 use super::{MAX_SLICE, MIN_SLICE};
 use crate::reclaim::graph::{Graph, Index, Mark};
@@ -27,7 +27,11 @@ pub struct Peer {
     small_rounds: u32,
     last_described: Option<VarId>,
     pub snapshot: Option<RequestId>,
-    pub enrolled: Enrolled,
+    /// The pages of the host's enrolments, and where the next one starts if more are to be read.
+    pub enrolled: Vec<Enrolled>,
+    pub next_enrolled: Option<SessionId>,
+    /// What the pages that have been tallied say to the host's validation.
+    pub missing: Option<Missing>,
     pub is_lost: bool,
     /// What must be kept for the sake of absentees. A variable that this host may refer to gets at
     /// least each mark here, if it was born no later than that mark's timestamp.
@@ -46,6 +50,11 @@ impl Peer {
         *self = Self { is_lost: true, snapshot: self.snapshot, ..Self::default() };
     }
 
+    /// How many things it is yet to be asked while the collection examines.
+    pub fn unasked(&self) -> usize {
+        self.describe.len() + self.count.len() + usize::from(self.next_enrolled.is_some())
+    }
+
     pub(super) fn questions(&mut self, graph: &Graph, size: usize) -> Option<Questions> {
         let wanted = std::iter::from_fn(|| self.describe.pop_front());
         let unknown =
@@ -53,12 +62,13 @@ impl Peer {
         let describe: Vec<_> =
             unknown.take(size).map(|(it, first)| (graph[it].var, first)).collect();
         let counting: Vec<_> = self.count.drain(..self.count.len().min(size * 2)).collect();
-        if describe.is_empty() && counting.is_empty() {
+        if describe.is_empty() && counting.is_empty() && self.next_enrolled.is_none() {
             return None;
         }
         let count = self.counting.insert(counting).iter().map(|&index| graph[index].var).collect();
         let prefetch = self.prefetch(&describe);
-        Some(Questions { is_first: self.snapshot.is_none(), describe, prefetch, count })
+        let enrolled_from = self.snapshot.map_or(Some(SessionId(0)), |_| self.next_enrolled);
+        Some(Questions { enrolled_from, describe, prefetch, count })
     }
 
     /// How many neighbours to ask for, in the direction that the questions have been moving.
