@@ -276,6 +276,8 @@ rules! {
     SilentKeepsHorizon,
     /// A collection reads every page of a host's enrolments.
     EveryEnrolmentIsRead,
+    /// A host takes a collection's snapshot only while its counts of references are exact.
+    SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
     /// A host that is absent keeps every variable that lists it.

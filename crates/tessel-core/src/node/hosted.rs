@@ -19,7 +19,7 @@ use crate::disk::{DiskEvent, DiskJob, Litter};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 use crate::state::Fetched;
-use crate::{Time, WallClock};
+use crate::{Time, WallClock, timing};
 
 pub struct HostedReplica {
     host: HostId,
@@ -33,6 +33,8 @@ pub struct HostedReplica {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink: Shrink,
+    /// The earliest time for the next slice of a recount.
+    recount_at: Time,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
     waiting_probes: BTreeMap<NodeId, ToHost>,
 }
@@ -49,6 +51,7 @@ impl HostedReplica {
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
+            recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
         }
     }
@@ -138,6 +141,14 @@ impl HostedReplica {
         }
     }
 
+    /// Counts one more slice of the references in large variables that have been deleted or moved.
+    pub fn recount(&mut self, now: Time) {
+        if now >= self.recount_at {
+            self.recount_at = now + timing::COLLECTOR_REST;
+            self.replica.speculative_mut().recount();
+        }
+    }
+
     pub fn poll_leader(
         &mut self,
         map: &ClusterMap,
@@ -187,7 +198,9 @@ impl HostedReplica {
     }
 
     pub fn next_timer(&self) -> Time {
-        let timer = self.replica.next_timer().min(self.shrink.due);
+        let is_recounting = self.replica.speculative().state().heap().is_recounting();
+        let recount_at = if is_recounting { self.recount_at } else { Time::NEVER };
+        let timer = self.replica.next_timer().min(self.shrink.due).min(recount_at);
         match (&self.leader, self.replica.lead()) {
             (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),

@@ -222,6 +222,7 @@ impl Node {
         self.poll_controller(now);
         self.ask_if_dropped(now);
         self.poll_retirement(now);
+        self.replicas.values_mut().for_each(|hosted| hosted.recount(now));
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // Let the gateway and the leaders here finish exchanging messages, so that all their

@@ -166,8 +166,14 @@ impl Collector {
         if let Stage::Collecting(collection) = &mut self.stage {
             collection.is_hurried |= is_due;
         }
-        if site.leader(self.host).is_none() {
+        let Some((_, step)) = site.leader(self.host) else {
             self.rests_until = now + pace.retry();
+            return None;
+        };
+        // Another replica may be further on with the recount. A collection that began now could
+        // clear a suspect there which it did not know to be a cycle suspect.
+        if matches!(self.stage, Stage::Resting) && step.speculative.state().heap().is_recounting() {
+            self.rests_until = now + timing::COLLECTOR_REST;
             return None;
         }
         (self.has_work, self.looked_at) = (false, 0);

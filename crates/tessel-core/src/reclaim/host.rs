@@ -5,6 +5,7 @@
 //!   *barrier*.
 //! - A validation is answered only once a mutation logged with it is durable. That proves that the
 //!   snapshot is committed, and that no other leader has accepted anything that the barrier missed.
+//! - No snapshot is taken during a recount, when the counts of references may be too low.
 //! - Each request is a bounded amount of work, since commits wait meanwhile.
 
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub struct Server {
     snapshots: BTreeMap<HostId, Snapshot>,
     /// The replies that wait for the log, in its order.
     replies: Vec<(Position, Caller, Reply)>,
+    /// The requests for a snapshot that wait for a recount to end.
+    postponed: Vec<(Caller, Request)>,
 }
 
 struct Snapshot {
@@ -71,6 +74,9 @@ impl Server {
         };
         let Some((leader, step)) = &mut site.leader(host) else { return out.reply(caller, None) };
         let reply = match request {
+            Request::Examine(collection, _) if self.must_postpone(collection, step) => {
+                return self.postponed.push((caller, request));
+            }
             Request::Examine(collection, questions) => {
                 let snapshot = self.snapshot(collection, caller.id, leader, step, out);
                 snapshot.expires = expires;
@@ -122,6 +128,9 @@ impl Server {
     }
 
     pub fn poll(&mut self, host: HostId, site: &mut Site, out: &mut Outbox) {
+        for (caller, request) in std::mem::take(&mut self.postponed) {
+            self.handle(host, caller, request, site, out);
+        }
         let now = site.now;
         if self.replies.is_empty() && now < self.next_timer() {
             return;
@@ -151,6 +160,13 @@ impl Server {
 
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         self.replies.drain(..).for_each(|(_, caller, _)| out.reply(caller, None));
+        self.postponed.drain(..).for_each(|(caller, _)| out.reply(caller, None));
+    }
+
+    fn must_postpone(&self, collection: CollectionId, step: &Step) -> bool {
+        step.speculative.state().heap().is_recounting()
+            && self.snapshots.get(&collection.0).is_none_or(|it| it.collection != collection)
+            && Rule::SnapshotsWaitForRecounts.kept()
     }
 
     /// The collection's snapshot, which is taken now and named `id` if there is none.

@@ -5,7 +5,7 @@
 //! that a collection never reads the disk.
 
 use std::fmt;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use tessel_wire::log::Mutation;
 use tessel_wire::{VarId, frame};
@@ -17,11 +17,17 @@ const NAMELESS: VarId = VarId::root(tessel_wire::HostId::DIRECTORY);
 
 /// Variables that went dormant together, in memory or on disk.
 pub struct Bundle {
-    /// Each variable's references, one after another, and where each one's end.
-    refs: Box<[VarId]>,
-    ends: Box<[usize]>,
+    /// A large variable takes long to scan, so this is usually left to the thread that spills it.
+    listed: OnceLock<Listed>,
+    len: usize,
     weight: usize,
     body: Mutex<Body>,
+}
+
+/// Each variable's references, one after another, and where each one's end.
+struct Listed {
+    refs: Box<[VarId]>,
+    ends: Box<[usize]>,
 }
 
 #[derive(Clone)]
@@ -38,14 +44,9 @@ pub trait Spilled: Send + Sync {
 
 impl Bundle {
     pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
-        let (mut refs, mut ends) = (Vec::new(), Vec::new());
-        for variable in &variables {
-            variable.scan_all(|found| refs.extend(found));
-            ends.push(refs.len());
-        }
-        let weight = variables.iter().map(Variable::weight).sum();
+        let (len, weight) = (variables.len(), variables.iter().map(Variable::weight).sum());
         let body = Mutex::new(Body::Memory(variables.into()));
-        Arc::new(Self { refs: refs.into(), ends: ends.into(), weight, body })
+        Arc::new(Self { listed: OnceLock::new(), len, weight, body })
     }
 
     /// Hands `write` a record for each variable, and from then on reads them from what it returns.
@@ -54,6 +55,7 @@ impl Bundle {
         write: impl FnOnce(&mut dyn Iterator<Item = Vec<u8>>) -> Result<Arc<dyn Spilled>, E>,
     ) -> Result<(), E> {
         let Body::Memory(variables) = self.body().clone() else { return Ok(()) };
+        self.listed();
         let spilled = write(&mut variables.iter().map(encode))?;
         *self.body() = Body::Disk(spilled);
         Ok(())
@@ -71,13 +73,33 @@ impl Bundle {
         }
     }
 
+    /// A variable, unless the bundle has been spilled.
+    pub(super) fn in_memory(&self, slot: usize) -> Option<Variable> {
+        let Body::Memory(variables) = &*self.body() else { return None };
+        Some(variables[slot].clone())
+    }
+
     pub(super) fn refs(&self, slot: usize) -> &[VarId] {
-        let start = slot.checked_sub(1).map_or(0, |before| self.ends[before]);
-        &self.refs[start..self.ends[slot]]
+        let Listed { refs, ends } = self.listed();
+        &refs[slot.checked_sub(1).map_or(0, |before| ends[before])..ends[slot]]
+    }
+
+    fn listed(&self) -> &Listed {
+        self.listed.get_or_init(|| {
+            let Body::Memory(variables) = self.body().clone() else {
+                unreachable!("a bundle lists its references before it is spilled")
+            };
+            let (mut refs, mut ends) = (Vec::new(), Vec::new());
+            for variable in variables.iter() {
+                variable.scan_all(|found| refs.extend(found));
+                ends.push(refs.len());
+            }
+            Listed { refs: refs.into(), ends: ends.into() }
+        })
     }
 
     pub(super) fn mean_weight(&self) -> usize {
-        self.weight / self.ends.len()
+        self.weight / self.len
     }
 
     fn body(&self) -> MutexGuard<'_, Body> {
@@ -87,7 +109,7 @@ impl Bundle {
 
 impl fmt::Debug for Bundle {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "a bundle of {}", self.ends.len())
+        write!(f, "a bundle of {}", self.len)
     }
 }
 

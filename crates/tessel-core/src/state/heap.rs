@@ -2,9 +2,10 @@
 //!
 //! - A variable is in one place or the other, never both.
 //! - Going dormant and waking do not change a variable's content, versions or time of creation.
-//! - Every change to the variables updates the counts of [`References`].
+//! - Every change to the variables updates the counts of [`References`], though for a large variable
+//!   that may take [several turns](super::recount).
 
-use std::iter::{from_fn, once};
+use std::iter::{from_fn, once, once_with};
 use std::sync::Arc;
 
 use tessel_wire::log::Mutation;
@@ -12,7 +13,8 @@ use tessel_wire::reclaim::Residence;
 use tessel_wire::{Cell, HostId, Key, Timestamp, Value, VarId};
 
 use super::living::{Live, Living};
-use super::references::{References, Source};
+use super::recount::{Recount, Recounts, SLICE_REFS};
+use super::references::References;
 use super::variable::SCAN_REFS;
 use super::{Bundle, Fetch, Fetched, Variable};
 
@@ -26,12 +28,13 @@ const BULKY_BYTES: usize = 32 << 10;
 pub(super) type Referrers = Vec<(VarId, HostId)>;
 
 /// A host's variables. It is cheap to clone: the clones share whatever neither has changed.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Heap {
     live: Living,
     /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
     pub(super) references: References,
+    recounts: Recounts,
     pub(super) chores: Chores,
 }
 
@@ -122,6 +125,17 @@ impl Heap {
         &self.references
     }
 
+    /// Whether the counts of references, and the suspects, lag behind the variables.
+    pub fn is_recounting(&self) -> bool {
+        !self.recounts.is_empty()
+    }
+
+    /// Brings about `allowance` more references up to date in the counts.
+    pub(super) fn recount(&mut self, allowance: usize) {
+        let done = self.recounts.resume(&mut self.references, allowance);
+        self.chores.bulky.extend(done.into_iter().filter(|it| it.weight() >= BULKY_BYTES));
+    }
+
     /// Where a variable is, and its [`Mutation::Birth`] or else [`Timestamp::NEVER`].
     pub fn birth(&self, var: VarId) -> (Residence, Timestamp) {
         let live = self.live.get(&var).map(|live| (Residence::Live, live.born));
@@ -130,13 +144,11 @@ impl Heap {
     }
 
     /// As [`Variable::scan`]. It never reads the disk.
-    pub fn scan(&self, var: VarId, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
-        if let Some(variable) = self.live(var) {
-            return variable.scan(first, found);
+    pub fn scan(&self, var: VarId, first: u64, found: impl FnMut(&[VarId])) -> Option<u64> {
+        match self.live(var) {
+            Some(variable) => variable.scan(first, found),
+            None => self.dormant.get(&var)?.scan(first, found),
         }
-        let rest = self.dormant.get(&var)?.refs().get(first as usize..)?;
-        found(&rest[..rest.len().min(SCAN_REFS)]);
-        (rest.len() > SCAN_REFS).then_some(first + SCAN_REFS as u64)
     }
 
     /// The small variables whose ids are higher than `var`, or else lower, with roughly the nearest
@@ -215,17 +227,19 @@ impl Heap {
         self.live.get_mut(&var).map(|live| std::mem::replace(&mut live.born, born))
     }
 
-    pub(super) fn take(&mut self, var: VarId) -> Option<Place> {
+    /// Removes a variable. This and [`Self::put`] count as many references as `allowance` covers.
+    pub(super) fn take(&mut self, var: VarId, allowance: &mut usize) -> Option<Place> {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
-        place.for_all_refs(var, |source, refs| self.references.remove(source, refs));
+        self.count(var, &place, false, allowance);
         Some(place)
     }
 
     /// Stores a variable, and returns what it replaces.
-    pub(super) fn put(&mut self, var: VarId, place: Place) -> Option<Place> {
-        let old = self.residence(var).ne(&Residence::Gone).then(|| self.take(var)).flatten();
-        place.for_all_refs(var, |source, refs| self.references.add_initial(var, source, refs));
+    pub(super) fn put(&mut self, var: VarId, place: Place, allowance: &mut usize) -> Option<Place> {
+        let old =
+            self.residence(var).ne(&Residence::Gone).then(|| self.take(var, allowance)).flatten();
+        self.count(var, &place, true, allowance);
         self.references.suspect(var);
         match place {
             Place::Live(live) => drop(self.live.insert(var, live)),
@@ -237,32 +251,42 @@ impl Heap {
         old
     }
 
+    fn count(&mut self, var: VarId, place: &Place, is_added: bool, allowance: &mut usize) {
+        if !matches!(place, Place::Live(live) if !live.variable.may_refer()) {
+            let recount = Recount::new(var, place, is_added);
+            self.recounts.start(recount, &mut self.references, allowance);
+        }
+    }
+
     /// Makes variables dormant. This and the next two functions return where the variables were,
     /// for an undo.
     pub(super) fn sleep(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
         let find = |var| Some((var, self.live.get(&var)?.clone()));
         let found: Vec<_> = vars.into_iter().filter_map(find).collect();
         let bundle = Bundle::new(found.iter().map(|(_, live)| live.variable.clone()).collect());
+        let mut allowance = SLICE_REFS;
         let spill = |(slot, (var, Live { born, .. }))| {
             let sleeper = Sleeper { bundle: bundle.clone(), slot, born };
-            Some((var, self.put(var, Place::Dormant(sleeper))?))
+            Some((var, self.put(var, Place::Dormant(sleeper), &mut allowance)?))
         };
         found.into_iter().enumerate().filter_map(spill).collect()
     }
 
     pub(super) fn wake(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
+        let mut allowance = SLICE_REFS;
         let wake = |var| {
             let sleeper = self.dormant.get(&var)?;
             let live = Live { variable: sleeper.read(), born: sleeper.born };
-            Some((var, self.put(var, Place::Live(live))?))
+            Some((var, self.put(var, Place::Live(live), &mut allowance)?))
         };
         vars.into_iter().filter_map(wake).collect()
     }
 
     /// Deletes variables. Also returns the referrers that they had.
     pub(super) fn free(&mut self, vars: Vec<VarId>) -> (Vec<(VarId, Place)>, Referrers) {
+        let mut allowance = SLICE_REFS;
         let free = |&var: &VarId| {
-            let place = self.take(var)?;
+            let place = self.take(var, &mut allowance)?;
             self.chores.freed_bytes += match &place {
                 Place::Live(live) => live.variable.weight(),
                 Place::Dormant(sleeper) => sleeper.bundle.mean_weight(),
@@ -298,22 +322,52 @@ impl Heap {
         });
         let live =
             self.live.into_entries().flat_map(move |(var, it)| build(var, it.variable, it.born));
-        live.chain(bundles.flatten()).chain(self.references.into_mutations())
+        let references = once_with(|| exact(self.references, self.recounts).into_mutations());
+        live.chain(bundles.flatten()).chain(references.flatten())
+    }
+}
+
+/// The references once every recount is complete.
+fn exact(mut references: References, mut recounts: Recounts) -> References {
+    recounts.resume(&mut references, usize::MAX);
+    references
+}
+
+/// Replicas may differ in how far their recounts have come.
+impl PartialEq for Heap {
+    fn eq(&self, other: &Self) -> bool {
+        let [ours, theirs] =
+            [self, other].map(|it| exact(it.references.clone(), it.recounts.clone()));
+        self.live == other.live && self.dormant == other.dormant && ours == theirs
     }
 }
 
 impl Place {
-    fn for_all_refs(&self, var: VarId, mut found: impl FnMut(Source, &[VarId])) {
+    /// A copy to scan. If a dormant variable is still in memory, its bundle may not have listed its
+    /// references yet, so the copy is the variable itself.
+    pub(super) fn contents(&self) -> Self {
         match self {
-            Self::Live(live) => live.variable.scan_all(|refs| found(Source::of(var), refs)),
-            Self::Dormant(sleeper) => found(Source::Disk, sleeper.refs()),
+            Self::Dormant(it) if let Some(variable) = it.bundle.in_memory(it.slot) => {
+                Self::Live(Live { variable, born: it.born })
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// As [`Heap::scan`].
+    pub(super) fn scan(&self, first: u64, found: impl FnMut(&[VarId])) -> Option<u64> {
+        match self {
+            Self::Live(live) => live.variable.scan(first, found),
+            Self::Dormant(sleeper) => sleeper.scan(first, found),
         }
     }
 }
 
 impl Sleeper {
-    fn refs(&self) -> &[VarId] {
-        self.bundle.refs(self.slot)
+    fn scan(&self, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
+        let rest = self.bundle.refs(self.slot).get(first as usize..)?;
+        found(&rest[..rest.len().min(SCAN_REFS)]);
+        (rest.len() > SCAN_REFS).then_some(first + SCAN_REFS as u64)
     }
 
     pub(super) fn read(&self) -> Variable {
@@ -325,11 +379,5 @@ impl Sleeper {
 impl PartialEq for Sleeper {
     fn eq(&self, other: &Self) -> bool {
         self.born == other.born && self.read() == other.read()
-    }
-}
-
-impl PartialEq for Chores {
-    fn eq(&self, _: &Self) -> bool {
-        true
     }
 }

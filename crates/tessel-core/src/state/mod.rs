@@ -11,6 +11,7 @@ mod heap;
 mod inspect;
 mod living;
 mod pages;
+mod recount;
 mod references;
 mod set;
 mod speculative;
@@ -243,6 +244,7 @@ impl State {
     /// Applies a mutation permanently. A mutation of a key that does not exist does nothing.
     pub fn apply(&mut self, mutation: Mutation) {
         self.exchange(mutation);
+        self.variables.recount(usize::MAX);
     }
 
     /// Applies several mutations. Outcomes affect no other mutation, so they are applied first,
@@ -304,7 +306,11 @@ impl State {
             Mutation::Create(var, shape, timestamp) => {
                 let live =
                     Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };
-                return Undo::Create(var, self.variables.put(var, Place::Live(live)));
+                // The size of a transaction bounds this work. If it were left for later, a stream
+                // of commits could keep collections waiting for ever.
+                let mut allowance = usize::MAX;
+                let old = self.variables.put(var, Place::Live(live), &mut allowance);
+                return Undo::Create(var, old);
             }
             Mutation::Cell(key, mut cell) => {
                 self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
@@ -424,16 +430,17 @@ impl State {
     }
 
     fn undo(&mut self, undo: Undo) {
+        let mut allowance = recount::SLICE_REFS;
         match undo {
-            Undo::Mutation(inverse) => self.apply(inverse),
-            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old)),
+            Undo::Mutation(inverse) => drop(self.exchange(inverse)),
+            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old, &mut allowance)),
             Undo::Create(var, None) => {
                 self.timers.update(var, &Value::default());
-                self.variables.take(var);
+                self.variables.take(var, &mut allowance);
             }
             Undo::Places(old, unlisted) => {
                 for (var, place) in old.into_iter().rev() {
-                    if self.variables.put(var, place).is_none() {
+                    if self.variables.put(var, place, &mut allowance).is_none() {
                         // Its deletion forgot whether the variable was suspected of being in a cycle.
                         self.variables.references.suspect_cycle(var);
                     }

@@ -1,7 +1,8 @@
 //! What a host knows of references, for [garbage collection](crate::reclaim).
 //!
 //! - The counts are exactly the references that the host's variables hold, to any host's variables.
-//!   They follow from the variables, so they are not logged.
+//!   They follow from the variables, so they are not logged. They lag during a
+//!   [recount](super::recount).
 //! - The list of a variable's referrers only grows, until the variable is deleted.
 //! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference
 //!   to it is removed, or is added in a way that could close a cycle. A reference that a new
@@ -22,7 +23,7 @@ use super::VarSet;
 const MUTATION_LEN: usize = 4096;
 
 /// Where a reference is stored.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Source {
     /// In one of the two variables that every host is created with. Both are roots.
     Name,
@@ -52,6 +53,8 @@ pub struct References {
 struct Multiset {
     members: VarSet,
     repeats: OrdMap<VarId, u64>,
+    /// The references that were removed before a recount had added them.
+    overdrawn: OrdMap<VarId, u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -97,6 +100,11 @@ impl References {
     /// Whether any variable has become a suspect since the last [`Suspicion::Examine`].
     pub fn has_fresh_suspects(&self) -> bool {
         self.suspects.fresh.len() > 0
+    }
+
+    /// Whether any reference has been removed that is yet to be added.
+    pub(super) fn is_overdrawn(&self) -> bool {
+        self.counts.iter().any(|counts| !counts.overdrawn.is_empty())
     }
 
     /// Counts a change to one value of `var`.
@@ -217,19 +225,28 @@ impl Multiset {
     }
 
     fn insert(&mut self, var: VarId) {
-        if !self.members.insert(var) {
+        if !decrement(&mut self.overdrawn, var) && !self.members.insert(var) {
             *self.repeats.entry(var).or_default() += 1;
         }
     }
 
     fn remove(&mut self, var: VarId) {
-        debug_assert!(self.members.contains(var), "a reference that is removed was counted");
-        match self.repeats.get(&var) {
-            None => self.members.remove(var),
-            Some(1) => drop(self.repeats.remove(&var)),
-            Some(&repeats) => drop(self.repeats.insert(var, repeats - 1)),
+        if !self.members.contains(var) {
+            *self.overdrawn.entry(var).or_default() += 1;
+        } else if !decrement(&mut self.repeats, var) {
+            self.members.remove(var);
         }
     }
+}
+
+/// Takes one from a variable's count. Returns whether it had any.
+fn decrement(counts: &mut OrdMap<VarId, u64>, var: VarId) -> bool {
+    match counts.get(&var) {
+        None => None,
+        Some(1) => counts.remove(&var),
+        Some(&count) => counts.insert(var, count - 1),
+    }
+    .is_some()
 }
 
 /// A suspect that is merely new is cleared by any reference to it, even one from its own cycle.

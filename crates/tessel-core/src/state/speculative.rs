@@ -149,6 +149,11 @@ impl SpeculativeState {
         self.state.apply_all(mutations);
     }
 
+    /// Does one slice of the work that [`Heap::is_recounting`](super::Heap::is_recounting) tells of.
+    pub fn recount(&mut self) {
+        self.state.variables.recount(super::recount::SLICE_REFS);
+    }
+
     /// What the mutations so far have left for the disk to do.
     pub fn chores(&mut self) -> &mut Chores {
         &mut self.state.variables.chores

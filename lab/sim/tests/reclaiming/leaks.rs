@@ -153,8 +153,7 @@ fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
 
 /// A turn's length grows with the references that it removes from the host's counts.
 #[test]
-#[should_panic(expected = "references in one turn")]
-fn known_issue_a_large_bag_is_deleted_in_slices() {
+fn a_large_bag_is_deleted_in_slices() {
     const ITEMS: u64 = 40_000;
     let world = &mut ready(1);
     let target = make(world, 0, 1).unwrap();

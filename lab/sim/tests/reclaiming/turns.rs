@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tessel_core::state::{HOLDERS_AT_ONCE, State};
-use tessel_wire::SessionId;
+use tessel_core::worker::Items;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Holder, Process, Sponsors};
+use tessel_wire::{SessionId, Shape};
 
 use crate::*;
 
@@ -84,4 +85,71 @@ fn every_enrolment_is_read() {
     };
     assert_eq!(story(), Residence::Dormant);
     assert_eq!(Rule::EveryEnrolmentIsRead.broken_in(story), Residence::Gone);
+}
+
+const ITEMS: u64 = 40_000;
+
+/// Leaves worker 0 paused, with the only handle on a large bag of host 1. All its items refer to one
+/// variable, but for the last, which refers to another on host 2. Returns the bag and those two.
+fn abandon_large_bag(world: &mut World) -> [VarId; 3] {
+    let [common, last] = [1, 2].map(|host| make(world, 0, host).unwrap());
+    let bag = world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+    for _ in 0..ITEMS / 1000 {
+        transact(world, 0, vec![Post(0, Items::Bag(bag)); 1000]).unwrap();
+    }
+    transact(world, 0, [Post(1, Items::Bag(bag)), Discard(0), Discard(1)]).unwrap();
+    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 2);
+    transact(world, 0, [Grab(name), Set(name)]).unwrap();
+    report_drops(world, 0);
+    world.inflict(Fault::PauseWorker(0));
+    [bag, common, last]
+}
+
+#[test]
+fn a_large_bag_goes_dormant_and_wakes_in_slices() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    let [_, common, _] = abandon_large_bag(world);
+    let counts = |world: &World| {
+        let counts = state(world).heap().references().counts(common);
+        [counts.in_memory, counts.spilled]
+    };
+    let watch_until = |world: &mut World, end: [u64; 2]| {
+        let limit = world.now() + PROMISED;
+        while counts(world) != end {
+            let before = counts(world);
+            assert!(world.step(limit), "the counts stayed at {before:?}");
+            let moved: u64 = counts(world).iter().zip(before).map(|(a, b)| a.abs_diff(b)).sum();
+            assert!(moved <= ITEMS / 2, "the leader counted {moved} references in one turn");
+        }
+    };
+    watch_until(world, [0, ITEMS]);
+    world.inflict(Fault::ResumeWorker(0));
+    watch_until(world, [ITEMS, 0]);
+}
+
+/// Host 2 asks for host 1's count of a variable that has left the dormant bag's references, and has
+/// yet to join the live bag's.
+#[test]
+fn snapshots_wait_for_recounts() {
+    let story = || {
+        let world = &mut World::ready(2, 2, 0).unwrap();
+        let [bag, _, last] = abandon_large_bag(world);
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(bag), Residence::Dormant);
+        hold_next(world, |packet| {
+            let is_examine = |it: &_| matches!(it, reclaim::Request::Examine(..));
+            is_request(packet, Party::Host(HostId(1)), is_examine)
+        });
+        world.inflict(Fault::ResumeWorker(0));
+        world.call(0, [Len(Items::Bag(bag))]);
+        let limit = world.now() + ms(1000);
+        while state(world).heap().references().counts(last) != Default::default() {
+            assert!(world.step(limit), "the count never lagged");
+        }
+        world.release();
+        world.run_for(MINUTE);
+        world.residence(last)
+    };
+    assert_eq!(story(), Residence::Live);
+    assert_eq!(Rule::SnapshotsWaitForRecounts.broken_in(story), Residence::Gone);
 }
