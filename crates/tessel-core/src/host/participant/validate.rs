@@ -143,11 +143,11 @@ impl Participant {
         if access.bounds == Bounds::ANY {
             return Ok(());
         }
-        match escrow::judge(access, preview.count(key)?, self.intents.on(key)) {
+        match escrow::judge(access, preview.count(key)?, self.intents.margins(key)) {
             Verdict::Fits => Ok(()),
             // By waiting in the queue, the part keeps out younger transactions that only rely on
             // the count.
-            Verdict::Unsure if self.intents.writers(key).next().is_none() => {
+            Verdict::Unsure if self.intents.oldest_writer(key).is_none() => {
                 Err(Obstacle::Wait(Wait::Queued(key, access.access)))
             }
             // The part waits outside the queue, where it cannot hold up the changes that could make

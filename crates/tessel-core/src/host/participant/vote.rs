@@ -12,7 +12,6 @@
 use tessel_wire::host::{Reply, Vote};
 use tessel_wire::{Timestamp, TxId};
 
-use super::clock::HostClock;
 use super::{Participant, Prepared};
 use crate::Time;
 use crate::host::Step;
@@ -42,29 +41,27 @@ impl Participant {
 
     /// Sends a yes if `may_vote` allows it. Otherwise the caller keeps the vote, to offer it again.
     pub fn vote(&mut self, vote: DurableVote, now: Time, may_vote: impl FnOnce(&Prepared) -> bool) {
-        let Some(prepared) = self.intents.get_mut(vote.id) else {
+        let Some(prepared) = self.intents.get(vote.id) else {
             // The transaction has been decided meanwhile. A gateway that does not know the outcome
             // will ask for it.
             return self.outbox.now(vote.asker, Reply::Dropped);
         };
         if may_vote(prepared) {
-            let timestamp = propose(prepared, &self.clock, now);
+            let timestamp = self.cast_vote(vote.id, now);
             self.outbox.now(vote.asker, Reply::Vote(Vote::Yes(timestamp)));
         }
     }
 
     /// Fixes the timestamp that an undecided transaction's yes proposes, without sending the yes.
+    /// From now on every reader waits for its intents.
     pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Timestamp {
-        let prepared = self.intents.get_mut(id).expect("only an undecided transaction votes");
-        propose(prepared, &self.clock, now)
+        self.intents.vote(id, || {
+            let timestamp = self.clock.next(id.born, now);
+            assert!(
+                timestamp > self.clock.last(),
+                "a vote is above every timestamp that was shown"
+            );
+            timestamp
+        })
     }
-}
-
-/// Returns the transaction's proposed timestamp. From now on every reader waits for its intents.
-fn propose(prepared: &mut Prepared, clock: &HostClock, now: Time) -> Timestamp {
-    *prepared.vote.get_or_insert_with(|| {
-        let timestamp = clock.next(prepared.proposal.id.born, now);
-        assert!(timestamp > clock.last(), "a vote is above every timestamp that was shown");
-        timestamp
-    })
 }

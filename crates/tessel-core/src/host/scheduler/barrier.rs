@@ -97,7 +97,7 @@ impl Barriers {
                 .is_some_and(|at| view.now - at < timing::STUCK_INTENT_TIMEOUT || at > arrived)
         };
         let is_holding = self.holds.get(&reader).is_some_and(|hold| view.now < hold.until);
-        if !is_holding && view.intents.writers(blocked).all(is_moving) {
+        if !is_holding && view.intents.oldest_writer(blocked).is_none_or(is_moving) {
             let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD);
             self.hold_votes(reader, counts, view.now + length);
         }
@@ -251,5 +251,5 @@ impl Barriers {
 
 /// Whether every intent that blocks a reader of `key` was prepared after the reader arrived.
 pub fn is_overtaken(key: Key, arrived: Time, view: View) -> bool {
-    view.intents.writers(key).all(|writer| writer.since.is_some_and(|at| at > arrived))
+    view.intents.oldest_writer(key).is_none_or(|writer| writer.since.is_some_and(|at| at > arrived))
 }

@@ -109,7 +109,7 @@ impl ReadPolicy for ReadAttempt<'_> {
         // An addition that could overflow, or break an intent's bound, must wait for the intents.
         let content = view.state.cell(key).map(|cell| &cell.content);
         let is_tight = matches!(content, Some(&Content::Count(count)) if count > FAR_FROM_OVERFLOW)
-            || view.intents.on(key).any(|intent| intent.bounds.max < FAR_FROM_OVERFLOW);
+            || view.intents.margins(key).is_some_and(|it| it.may_stop_below(FAR_FROM_OVERFLOW));
         let access = if is_tight { access | Access::WRITE } else { access };
         self.scheduler.acquire(self.priority, key, access, view)
     }
