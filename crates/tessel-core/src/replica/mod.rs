@@ -395,7 +395,8 @@ impl Replica {
         self.next_tick =
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
-        self.patience.tick();
+        let has_heard = self.raft.election_elapsed < election::ELECTION_TIMEOUT_TICKS;
+        self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
