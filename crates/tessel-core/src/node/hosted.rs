@@ -8,7 +8,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, VarId, Write};
+use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 
 use super::heat::Heat;
 use super::shrink::Shrink;
@@ -252,6 +252,27 @@ impl HostedReplica {
         let leader = Leader::new(self.host, term, self.round, &mut step);
         self.leader.insert(leader).set_wall_clock(self.wall_clock);
         true
+    }
+}
+
+/// How many keys a request names.
+pub fn key_count(request: &Request) -> usize {
+    match request {
+        Request::Query(_, query) => match &**query {
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                conditions.len()
+            }
+            other => other.asks().len(),
+        },
+        Request::Commit(proposal) => {
+            let part = &proposal.part;
+            part.conditions.len() + part.creates.len() + part.writes.len()
+        }
+        Request::Watch(keys) | Request::StandBy(keys) => keys.len(),
+        Request::Unwatch(watches) => watches.len(),
+        Request::Forget(ids) => ids.len(),
+        Request::Pin(pins) => pins.len(),
+        _ => 0,
     }
 }
 

@@ -198,7 +198,7 @@ impl Node {
         }
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
-        self.serve_requests(now);
+        self.serve_first(self.requests.len(), now);
         self.gateway.set_map(map.clone(), now);
         self.renew_assignments(now);
         if let Some(controller) = &mut self.controller {

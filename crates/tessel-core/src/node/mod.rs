@@ -17,7 +17,7 @@ mod outbox;
 mod retirement;
 mod shrink;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,10 @@ pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::SpeculativeState;
 use crate::{Time, WallClock};
+
+/// A turn takes no further request for its hosts once those that it has served have named this many
+/// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
+const KEYS_PER_TURN: usize = 1 << 14;
 
 /// See the [module](self).
 pub struct Node {
@@ -82,7 +86,9 @@ pub struct Node {
     directory_version: Timestamp,
     /// The requests for the hosts here. They are served together, once their cells have been
     /// prefetched.
-    requests: Vec<(NodeId, ToHost)>,
+    requests: VecDeque<(NodeId, ToHost)>,
+    /// How many more keys this turn may serve. See [`KEYS_PER_TURN`].
+    keys_left: usize,
     /// The messages from the leaders here, and from the gateway, that the node has not yet passed
     /// on.
     from_leaders: Vec<Output>,
@@ -131,7 +137,8 @@ impl Node {
             next_departure_check: now,
             outbox,
             directory_version,
-            requests: Vec::new(),
+            requests: VecDeque::new(),
+            keys_left: 0,
             from_leaders,
             from_gateway,
         };
@@ -218,6 +225,7 @@ impl Node {
         self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.answer_one_inquiry(now);
         self.seek_detours(now);
+        self.keys_left = KEYS_PER_TURN;
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
@@ -264,6 +272,7 @@ impl Node {
         let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
             self.reclaimer.next_timer(),
             self.inquiries.next_timer(),
+            if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
@@ -423,7 +432,7 @@ impl Node {
 
     fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
         match message {
-            PeerMessage::ToHost(message) => self.requests.push((from, message)),
+            PeerMessage::ToHost(message) => self.requests.push_back((from, message)),
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
             PeerMessage::Runs(runs) => self.learn_runs(&runs, now),
@@ -457,12 +466,22 @@ impl Node {
         }
     }
 
+    /// Serves the waiting requests in order, for as long as this turn has keys left.
     fn serve_requests(&mut self, now: Time) {
+        let mut count = 0;
+        while let Some((_, message)) = self.requests.get(count).filter(|_| self.keys_left > 0) {
+            self.keys_left = self.keys_left.saturating_sub(1 + hosted::key_count(&message.request));
+            count += 1;
+        }
+        self.serve_first(count, now);
+    }
+
+    fn serve_first(&mut self, count: usize, now: Time) {
         let mut requests = std::mem::take(&mut self.requests);
         for hosted in self.replicas.values().filter(|hosted| hosted.has_leader()) {
-            hosted.expect(requests.iter().map(|(_, message)| message));
+            hosted.expect(requests.range(..count).map(|(_, message)| message));
         }
-        requests.drain(..).for_each(|(from, message)| self.handle_request(from, message, now));
+        requests.drain(..count).for_each(|(from, message)| self.handle_request(from, message, now));
         self.requests = requests;
     }
 
