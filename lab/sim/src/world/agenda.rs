@@ -95,13 +95,15 @@ pub struct Schedule {
     pub paused: bool,
     /// How many times in a row it has asked to run again at once, with nothing new to work on.
     spins: u32,
+    /// Its progress when it last asked so.
+    progress: u64,
 }
 
 impl Schedule {
     const MOST_SPINS: u32 = 100;
 
     pub fn new() -> Self {
-        Self { next: Time::NEVER, paused: false, spins: 0 }
+        Self { next: Time::NEVER, paused: false, spins: 0, progress: 0 }
     }
 
     /// Whether a run at `time` needs an event: it does not if an earlier one is coming.
@@ -120,8 +122,26 @@ impl Schedule {
         booked && !self.paused
     }
 
-    pub fn watch_for_spin(&mut self, had_input: bool, timer: Time, now: Time) {
-        self.spins = if had_input || timer > now { 0 } else { self.spins + 1 };
+    /// `progress` counts the work that a process may rightly do in many turns, with no input.
+    pub fn watch_for_spin(
+        &mut self,
+        had_input: bool,
+        timer: Time,
+        now: Time,
+        progress: impl FnOnce() -> u64,
+    ) {
+        let mut has_advanced = |to| std::mem::replace(&mut self.progress, to) < to;
+        let is_spin = !had_input && timer <= now && !has_advanced(progress());
+        self.spins = if is_spin { self.spins + 1 } else { 0 };
         assert!(self.spins < Self::MOST_SPINS, "an idle process's timer does not move forward");
+    }
+}
+
+#[test]
+#[should_panic(expected = "does not move forward")]
+fn a_process_that_spins_once_its_work_is_done_is_noticed() {
+    let mut schedule = Schedule::new();
+    for turn in 1..=1000 + u64::from(Schedule::MOST_SPINS) {
+        schedule.watch_for_spin(false, Time(0), Time(1), || turn.min(1000));
     }
 }

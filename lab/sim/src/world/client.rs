@@ -236,7 +236,7 @@ impl World {
         client.context.ring_alarms();
         let next = client.work(local, &mut out);
         let timer = client.clock.reaches(next.timer.min(client.keeper));
-        client.schedule.watch_for_spin(had_input, timer, now);
+        client.schedule.watch_for_spin(had_input, timer, now, || 0);
         for message in out {
             let conn = self.clients[worker].conn.expect("a worker sends only when connected");
             self.history.borrow_mut().sent(worker, &message);

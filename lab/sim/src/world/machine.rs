@@ -177,7 +177,10 @@ impl World {
         process.node.poll(local, &mut effects);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());
-        process.schedule.watch_for_spin(had_input, timer, now);
+        // A replica applies only a few entries of its log in each turn.
+        let applied =
+            || process.node.status().copies.iter().map(|it| it.replica.applied_index).sum();
+        process.schedule.watch_for_spin(had_input, timer, now, applied);
         if process.node.is_superseded() {
             return self.stop_superseded(id);
         }

@@ -98,7 +98,7 @@ fn abandon_large_bag(world: &mut World) -> [VarId; 3] {
         transact(world, 0, vec![Post(0, Items::Bag(bag)); 1000]).unwrap();
     }
     transact(world, 0, [Post(1, Items::Bag(bag)), Discard(0), Discard(1)]).unwrap();
-    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 2);
+    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 3);
     transact(world, 0, [Grab(name), Set(name)]).unwrap();
     report_drops(world, 0);
     world.inflict(Fault::PauseWorker(0));

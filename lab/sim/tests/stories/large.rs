@@ -215,8 +215,7 @@ fn elections_wait_for_large_entries() {
 /// A leader stands still for 1.5 s over one commit's entry, as it may if the entry has many keys.
 /// Other entries are nearly as large, and cost it nothing.
 #[test]
-#[should_panic(expected = "the slow entry went on deposing leaders")]
-fn known_issue_a_slow_entry_commits_beside_quick_ones_of_its_size() {
+fn a_slow_entry_commits_beside_quick_ones_of_its_size() {
     let commits = |quick_bytes: usize, seed: u64| {
         let mut world = World::ready(3, 3, seed).unwrap();
         world.run_for(ms(500));
@@ -264,6 +263,48 @@ fn failovers_stay_quick_while_large_entries_get_through() {
         world.inflict(Fault::Resume(leader));
         world.run_for(ms(8000));
     }
+}
+
+/// The restarted node takes hundreds of turns over its log, with no input between them.
+#[test]
+fn replaying_many_large_entries_is_not_taken_for_a_spin() {
+    let hardware = Hardware { log_limit: 10_000, ..Hardware::plain(1, 1) };
+    let mut world = World::ready_on(hardware, 1).unwrap();
+    for size in 300_000..300_600 {
+        world.complete(0, [Fill(A, size)]).unwrap();
+    }
+    world.inflict(Fault::Kill(ONE));
+    world.inflict(Fault::Restart(ONE, Comeback::Intact));
+    let call = world.complete(0, [Set(A)]).unwrap();
+    assert_done(&world, call);
+}
+
+#[test]
+fn wide_requests_that_arrive_together_are_served_in_turns_of_their_own() {
+    const KEYS: u64 = 20_000;
+    let mut world = World::ready(5, 5, 1).unwrap();
+    let shape = Shape::Array { len: KEYS, fill: Content::Value(Default::default()) };
+    let array = world.create(0, [Create(A.host(), shape)]).unwrap()[0];
+    world.run_for(ms(500));
+    let read = || [ReadMany((0..KEYS).map(|index| array.at(index)).collect())];
+    world.hold(|it| matches!(it.request(), Some(Request::Query(_, it)) if it.asks().len() > 1));
+    let calls = Vec::from_iter((1..5).map(|worker| world.call(worker, read())));
+    world.run_for(ms(50));
+    assert_eq!(world.held().len(), calls.len());
+    world.inflict(Fault::Pause(ONE));
+    world.release();
+    world.run_for(ms(20));
+    let messages = |world: &World| {
+        let replicas = world.node(ONE).unwrap().status().copies;
+        replicas.into_iter().find(|it| it.host == A.host()).unwrap().leader.unwrap().messages
+    };
+    let (mut before, limit) = (messages(&world), world.now() + ms(1000));
+    world.inflict(Fault::Resume(ONE));
+    while world.step(limit) {
+        let handled = std::mem::replace(&mut before, messages(&world)).abs_diff(before);
+        assert!(handled < calls.len() as u64, "one turn took {handled} requests and replies");
+    }
+    calls.into_iter().for_each(|call| assert_done(&world, call));
 }
 
 #[test]
