@@ -1,16 +1,25 @@
-# Deleting a large collection deposes its leader
+# Deleting a large collection deposed its leader
 
 **How it showed.** A bag of 2.5 million handles became garbage. Deleting it outlasted an election, so the
-leader was deposed, took the deletion back, and later tried again. On a quiet machine that cost 1 to 5 leads.
-On a busy one the bag outlived its five minutes (P5).
+leader was deposed, took the deletion back, and later tried again. On a busy machine it lost its lead ten
+times, and the bag outlived its five minutes (P5).
 
-**The cause.** A deletion is one mutation. Applying it removes each of the variable's references from the
-host's counts, and taking it back adds them all again (`Heap::take` and `Heap::put`). Making a variable
-dormant goes through the same two functions.
+**The cause.** A deletion is one mutation, which removed each of the variable's references from the host's
+counts. Taking it back added them all again. Going dormant and waking did both, and so took twice as long.
 
-**Open.** No fix was tried. A leader could empty a garbage collection in slices, with ordinary mutations, and
-delete it last. A collection that is half emptied must then never be seen by a program that made up a handle
-from its id.
+**The fix.** The variable still moves at once, so no program can see half of it. But the mutation counts only
+8,192 references, and each replica counts the rest in slices (`state/recount.rs`). Counts were never logged, so
+replicas need not agree on the pace. Until it has finished, a leader starts no collection, and takes no snapshot
+for one (`SnapshotsWaitForRecounts`), because a count may be too low. The disk's thread now lists the references of
+a variable that goes dormant. The same bag is now deleted after 7 s, with no lead lost.
 
-**The test.** `known_issue_a_large_bag_is_deleted_in_slices` in `lab/sim/tests/reclaiming/leaks.rs` watches
-the host's count of references after each event.
+Emptying the bag with ordinary mutations was rejected. A handle made from its id could have seen it half empty,
+and that would not have helped a bag that goes dormant.
+
+**What it cost.** Collections that need the host wait for the recount. No format changed. A replica that takes in
+a snapshot with a large dormant variable still counts it in one turn, and so does a leader that finishes sending a
+snapshot taken during a recount.
+
+**The tests.** `a_large_bag_is_deleted_in_slices`, `a_large_bag_goes_dormant_and_wakes_in_slices` and
+`snapshots_wait_for_recounts` in `lab/sim/tests/reclaiming`, and
+`the_counts_end_up_exact_whatever_happens_during_a_recount`.

@@ -22,7 +22,7 @@ ran out of time either way.
 
 At first, terms that ended for other reasons counted too. Under a stream of large commits, pausing the leader every 9 s
 made failovers ever slower. So a term does not count if an entry of about that size has been applied since the last
-such term.
+such term, and [the host has been led steadily](bug-slow-entry-among-quick-ones.md).
 
 ## What it cost
 

@@ -146,7 +146,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Wakes are late while a node loses its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
-- [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**
+- [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
 - [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
@@ -156,7 +156,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A deletion that was taken back leaked its cycle](bug-deletion-taken-back.md).
 - [Collections walked the empty pages of sparse arrays](bug-sparse-arrays-in-collections.md).
 - [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
-- [Deleting a large collection deposes its leader](bug-large-deletion-in-one-turn.md). **Open.**
+- [Deleting a large collection deposed its leader](bug-large-deletion-in-one-turn.md).
 - [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md). **Open.**
 - [A goodbye is lost when its node restarts](bug-goodbye-lost-in-a-restart.md). **Open.**
 - [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md). **Open.**
@@ -169,7 +169,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 
 - [A commit's timestamp was later than the state that it had read](bug-timestamp-later-than-its-reads.md), which is harmless.
 - [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
-- [A slow large entry goes on deposing leaders while quick ones of its size get through](bug-slow-entry-among-quick-ones.md). **Open.**
+- [A slow large entry went on deposing leaders while quick ones of its size got through](bug-slow-entry-among-quick-ones.md).
+- [The simulator took the replay of a large log for a spin](bug-replay-taken-for-a-spin.md).
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.
 - [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).
