@@ -9,15 +9,17 @@ until it is proven gone. In each period the collector listed them all, asked abo
 answers, each in one turn of the event loop. The host then sent them all to each collection in one reply.
 
 **The fix.** Every one of those passes now takes a page of 4,096 sessions, and a turn takes about one
-page. A collection reads all of a host's pages before it asks any gateway (`EveryEnrolmentIsRead`). A
+page. A collection reads all of a host's pages before it asks any gateway (`EveryEnrolmentIsRead`).
+Sponsors answer in pages too, and count as absent unless they give the last. A
 limit on enrolments was rejected, since one worker could then keep all new workers out.
 
-**What is still open.** A sponsor still accounts for all the sessions that it sponsors in one reply, and
-the silent ones among them are handled in one turn. A validation also goes once through the host's
-enrolments, as does a new leader, though neither copies them.
+**What is still open.** A validation names all the silent and ended sessions in one message, and the host
+goes through its enrolments in that turn. A new leader also goes through them once. Neither copies a
+session's record, so they are much cheaper than the passes that were sliced, but nothing bounds them.
 
 **What it cost.** A collection takes one more round trip for each further page. The collectors' messages
 changed format.
 
-**The tests.** `a_collection_lists_only_so_many_workers_in_one_turn`, `every_enrolment_is_read` and
-`known_issue_a_sponsor_lists_only_so_many_workers_in_one_turn`, in `lab/sim/tests/reclaiming/turns.rs`.
+**The tests.** `a_collection_lists_only_so_many_workers_in_one_turn`, its like for a sponsor,
+`every_enrolment_is_read`, `every_page_of_a_sponsor_is_read` and
+`known_issue_a_validation_names_only_so_many_workers`, in `lab/sim/tests/reclaiming/turns.rs`.

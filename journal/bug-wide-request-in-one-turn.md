@@ -10,7 +10,8 @@ election. The gateway may also spend 690 ms of P4's second on purpose, which lea
 
 **What is fixed.** [One part was quadratic](bug-locks-given-back-one-by-one.md). And a turn now takes no further
 request for its hosts once it has served 16,384 keys, so wide requests that arrive together each get a turn of their
-own. That costs a pass of the event loop for each, and changed no format.
+own. That costs a pass of the event loop for each, and changed no format. At load 130 the nine programs
+still made about 1 wake in 100 late, with or without this.
 
 **What is still open.** One request is still one turn, as are the retries of those that waited for the same key. On
 starved cores that is enough to move a lead. A leader would have to validate in slices, holding intents on what it

@@ -111,8 +111,9 @@ pub enum Request {
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
     /// The host first moves its clock past the timestamp, by which their commits were born.
     Sessions(Vec<SessionId>, Timestamp),
-    /// Asks one of these sponsors what their sessions hold of these hosts' variables.
-    Sponsored(Sponsors, Vec<HostId>),
+    /// Asks one of these sponsors what their sessions hold of these hosts' variables. It answers
+    /// for one page of sessions, from this one on.
+    Sponsored(Sponsors, Vec<HostId>, SessionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,7 +165,8 @@ pub enum Reply {
     Sponsored(Sponsored),
 }
 
-/// A sponsor's account of its sessions. It answers for those that are connected to its leader's node.
+/// A sponsor's account of a page of its sessions. It answers for those that are connected to its
+/// leader's node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sponsored {
     /// How many sessions there are.
@@ -174,6 +176,8 @@ pub struct Sponsored {
     pub roots: Roots,
     /// The connections that this gateway does not account for.
     pub others: Vec<Holder>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<SessionId>,
 }
 
 /// The connections that may have obtained references at a host.

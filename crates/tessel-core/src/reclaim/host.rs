@@ -13,10 +13,12 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::{
-    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Residence,
-    Sponsored, Sponsors, Status, Sweep, Validated,
+    CollectionId, Counts, Description, Examined, Holder, Missing, Questions, Reply, Request,
+    Residence, Sponsored, Sponsors, Status, Sweep, Validated,
 };
-use tessel_wire::{ClusterMap, Content, HostId, NodeId, RequestId, Timestamp, VarId, frame};
+use tessel_wire::{
+    ClusterMap, Content, HostId, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
+};
 
 use super::{Outbox, Site, outcomes};
 use crate::Time;
@@ -67,8 +69,8 @@ impl Server {
     ) {
         let expires = site.now + site.pace().expiry();
         let sponsored = match &request {
-            Request::Sponsored(sponsors, hosts) => {
-                account_for(*sponsors, host, hosts, out.me, site)
+            Request::Sponsored(sponsors, hosts, first) => {
+                account_for((*sponsors, *first), host, hosts, out.me, site)
             }
             _ => None,
         };
@@ -263,9 +265,9 @@ impl Snapshot {
     }
 }
 
-/// What the sessions of `sponsors` hold of the variables of `hosts`, if `host` is led here.
+/// What a page of the sessions of `sponsors` hold of the variables of `hosts`, if `host` is led here.
 fn account_for(
-    sponsors: Sponsors,
+    (sponsors, first): (Sponsors, SessionId),
     host: HostId,
     hosts: &[HostId],
     node: NodeId,
@@ -273,8 +275,9 @@ fn account_for(
 ) -> Option<Sponsored> {
     let (_, step) = site.leader(host)?;
     let state = step.speculative.state();
-    let sessions = state.sponsored().iter().filter(|(_, by)| **by == sponsors);
-    let holders = sessions.filter_map(|(session, _)| state.holders().get(session).cloned());
+    let (holders, next) = state.holders_from(first);
+    let is_theirs = |holder: &&Holder| state.sponsored().get(&holder.session) == Some(&sponsors);
+    let holders = holders.into_iter().filter(is_theirs).cloned();
     let (local, mut others): (Vec<_>, Vec<_>) = holders.partition(|holder| holder.node == node);
     let sessions = (local.len() + others.len()) as u64;
     let mut roots = site.gateway.roots(&local, hosts, site.now);
@@ -282,7 +285,7 @@ fn account_for(
     others.extend(
         local.into_iter().zip(statuses).filter(|it| it.1 == Status::Unknown).map(|it| it.0),
     );
-    Some(Sponsored { sessions, node, roots, others })
+    Some(Sponsored { sessions, node, roots, others, next })
 }
 
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {

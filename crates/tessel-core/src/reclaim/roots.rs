@@ -22,6 +22,8 @@ use crate::state::{HOLDERS_AT_ONCE, VarSet};
 
 /// How many nodes are asked whether an unheard connection's process is gone.
 const INSPECTORS: usize = 3;
+/// The horizon of an absentee that may hold anything.
+const UNBOUNDED: Timestamp = Timestamp(u64::MAX);
 
 /// A set of variables, built up from the bitmaps that several nodes have sent.
 #[derive(Default)]
@@ -68,8 +70,8 @@ pub struct RootSet {
     pub holding_gateways: BTreeSet<NodeId>,
     /// How many gateways and sponsors were asked.
     pub parties: usize,
-    /// The answer of each pair of sponsors that has given one, without its roots.
-    sponsored: BTreeMap<Sponsors, Sponsored>,
+    /// The pages that each pair of sponsors has answered with, without their roots.
+    sponsored: BTreeMap<Sponsors, Vec<Sponsored>>,
     /// The hosts whose variables are being asked about.
     hosts: Vec<HostId>,
     /// The connections that are yet to be asked about, in a list for each request to their gateway.
@@ -127,27 +129,38 @@ impl RootSet {
         self.parties += all.len();
         for sponsors in all.split_off(&Sponsors([self.turn.host, HostId(0)])).into_iter().chain(all)
         {
-            exchange
-                .ask(Party::Host(sponsors.0[0]), Request::Sponsored(sponsors, self.hosts.clone()));
+            let request = Request::Sponsored(sponsors, self.hosts.clone(), SessionId(0));
+            exchange.ask(Party::Host(sponsors.0[0]), request);
         }
     }
 
-    /// Returns how many connections the response's request was about.
+    /// Returns how many connections the response was about.
     pub fn handle(&mut self, response: Response, exchange: &mut Exchange) -> usize {
-        let count = if let Request::Roots(holders, _) = &response.1 { holders.len() } else { 0 };
+        let count = match &response {
+            (_, Request::Roots(holders, _), _) => holders.len(),
+            (.., Some(Reply::Sponsored(page))) => page.others.len(),
+            _ => 0,
+        };
         match response {
             (Party::Gateway(node), Request::Roots(holders, _), reply) => {
                 let roots = if let Some(Reply::Roots(it)) = reply { it } else { Roots::default() };
                 self.add(node, &roots);
                 self.note_statuses(node, holders, roots.statuses, exchange);
             }
-            (_, Request::Sponsored(sponsors, _), Some(Reply::Sponsored(mut sponsored))) => {
+            (
+                party,
+                Request::Sponsored(sponsors, hosts, _),
+                Some(Reply::Sponsored(mut sponsored)),
+            ) => {
                 self.add(sponsored.node, &std::mem::take(&mut sponsored.roots));
                 self.list(sponsored.others.iter());
-                self.ask(None, exchange);
-                self.sponsored.insert(sponsors, sponsored);
+                match sponsored.next {
+                    Some(next) => exchange.ask(party, Request::Sponsored(sponsors, hosts, next)),
+                    None => self.ask(None, exchange),
+                }
+                self.sponsored.entry(sponsors).or_default().push(sponsored);
             }
-            (asked, request @ Request::Sponsored(Sponsors([_, second]), _), _)
+            (asked, request @ Request::Sponsored(Sponsors([_, second]), ..), _)
                 if asked != Party::Host(second) =>
             {
                 exchange.ask(Party::Host(second), request)
@@ -158,52 +171,66 @@ impl RootSet {
     }
 
     /// Which of a host's enrolments have ended or are silent. The collection tells the host this
-    /// when it asks it to validate.
+    /// when it asks it to validate, once it has added the [silent sponsored](Self::silent_on) sessions.
     pub fn missing_from(&self, enrolled: &Enrolled) -> Missing {
         let sessions = |status| {
             let holders = enrolled.holders.iter().map(|(holder, _)| holder);
             holders.filter(|it| self.status(it) == Some(status)).map(|it| it.session).collect()
         };
         let sponsors = enrolled.sponsors.iter().copied();
-        let silent = sponsors.clone().filter_map(|it| self.silent_of(it)).flatten();
-        let is_vacant = |it: &Sponsors| self.sponsored.get(it).is_some_and(|it| it.sessions == 0);
+        let is_vacant = |&it: &Sponsors| {
+            self.account(it).is_some_and(|it| it.iter().all(|it| it.sessions == 0))
+        };
         Missing {
             ended: sessions(Status::Ended),
             silent: sessions(Status::Unknown),
-            silent_sponsored: (self.parties > 0).then(|| silent.collect()),
+            silent_sponsored: (self.parties > 0).then(Vec::new),
             vacant: sponsors.filter(is_vacant).collect(),
         }
     }
 
-    /// Those of a host's enrolments whose holds are unknown, each with its horizon there.
+    /// Those of a host's enrolments whose holds are unknown, each with its horizon there. The
+    /// sessions of sponsors that have answered are left to [`Self::sponsored_absentees`].
     pub fn absentees_among(&self, enrolled: &Enrolled) -> Vec<(Absentee, Timestamp)> {
-        const UNBOUNDED: Timestamp = Timestamp(u64::MAX);
         let silent =
             enrolled.holders.iter().filter(|it| self.status(&it.0) == Some(Status::Unknown));
         let silent = silent.map(|(holder, horizon)| (Absentee::Session(holder.session), *horizon));
         let mut absentees = Vec::from_iter(silent.filter(|_| Rule::SilentKeepsHorizon.kept()));
-        let with_horizon = |session| {
-            let found = enrolled.horizons.binary_search_by_key(&session, |it| it.0);
-            (Absentee::Session(session), found.map_or(UNBOUNDED, |at| enrolled.horizons[at].1))
-        };
         for &sponsors in enrolled.sponsors.iter().filter(|_| self.parties > 0) {
-            match self.silent_of(sponsors) {
-                Some(silent) if Rule::SilentSponsoredKeep.kept() => {
-                    absentees.extend(silent.map(with_horizon))
-                }
-                None if Rule::AbsentSponsorsKeep.kept() => {
-                    absentees.push((Absentee::Host(sponsors.0[0]), UNBOUNDED))
-                }
-                _ => {}
+            if self.account(sponsors).is_none() && Rule::AbsentSponsorsKeep.kept() {
+                absentees.push((Absentee::Host(sponsors.0[0]), UNBOUNDED));
             }
         }
         absentees
     }
 
-    /// The silent sessions of these sponsors, or `None` if neither sponsor answered.
-    fn silent_of(&self, sponsors: Sponsors) -> Option<impl Iterator<Item = SessionId>> {
-        let others = self.sponsored.get(&sponsors)?.others.iter();
-        Some(others.filter(|it| self.status(it) == Some(Status::Unknown)).map(|it| it.session))
+    /// The silent sessions on a page of a sponsor's account, each with its horizon at a host.
+    pub fn sponsored_absentees(
+        &self,
+        page: &Sponsored,
+        enrolled: &Enrolled,
+    ) -> Vec<(Absentee, Timestamp)> {
+        let with_horizon = |session| {
+            let found = enrolled.horizons.binary_search_by_key(&session, |it| it.0);
+            (Absentee::Session(session), found.map_or(UNBOUNDED, |at| enrolled.horizons[at].1))
+        };
+        self.silent_on(page)
+            .filter(|_| Rule::SilentSponsoredKeep.kept())
+            .map(with_horizon)
+            .collect()
+    }
+
+    /// All the pages of these sponsors' account, or `None` if neither of them gave the last.
+    pub fn account(&self, sponsors: Sponsors) -> Option<&[Sponsored]> {
+        let pages = self.sponsored.get(&sponsors)?;
+        pages.last()?.next.is_none().then_some(pages)
+    }
+
+    pub fn silent_on(&self, page: &Sponsored) -> impl Iterator<Item = SessionId> {
+        page.others
+            .iter()
+            .filter(|it| self.status(it) == Some(Status::Unknown))
+            .map(|it| it.session)
     }
 
     fn add(&mut self, node: NodeId, roots: &Roots) {

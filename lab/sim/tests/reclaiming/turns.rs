@@ -63,11 +63,28 @@ fn a_collection_lists_only_so_many_workers_in_one_turn() {
 }
 
 #[test]
-#[should_panic(expected = "one turn copied")]
-fn known_issue_a_sponsor_lists_only_so_many_workers_in_one_turn() {
+fn a_sponsor_lists_only_so_many_workers_in_one_turn() {
     let world = &mut World::ready(2, 2, 0).unwrap();
     let process = enrol_unheard(world, CROWD, Some(Sponsors([HostId(1), HostId(2)])));
     collect_beside(world, &process);
+}
+
+/// Host 2's garbage is listed for host 1, which goes through the validation's lists in one turn.
+#[test]
+#[should_panic(expected = "one validation named")]
+fn known_issue_a_validation_names_only_so_many_workers() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    enrol_unheard(world, 3 * HOLDERS_AT_ONCE as u64, None);
+    make(world, 1, 2).unwrap();
+    transact(world, 1, [Pass(0, A)]).unwrap();
+    transact(world, 1, [Set(A), Discard(0)]).unwrap();
+    let named = |packet: &Packet| match packet.collecting() {
+        Some(reclaim::Request::Validate(_, missing)) if packet.to == ONE => missing.silent.len(),
+        _ => 0,
+    };
+    hold_next(world, move |packet| named(packet) > 0);
+    let named = named(&world.held()[0]);
+    assert!(named <= HOLDERS_AT_ONCE, "one validation named {named} workers");
 }
 
 /// A worker is paused while its node restarts. Its enrolment is not on the host's first page.
@@ -152,4 +169,34 @@ fn snapshots_wait_for_recounts() {
     };
     assert_eq!(story(), Residence::Live);
     assert_eq!(Rule::SnapshotsWaitForRecounts.broken_in(story), Residence::Gone);
+}
+
+/// Only its sponsors know the worker with the last handle, and it is not on their first page.
+#[test]
+fn every_page_of_a_sponsor_is_read() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let process = Arc::<Process>::default();
+    world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    for host in [3, 6].map(HostId) {
+        for node in world.map().hosts[&host].clone() {
+            for session in (1..=HOLDERS_AT_ONCE as u64).map(SessionId) {
+                let holder = Holder { session, connection: 1, node: ONE, process: process.clone() };
+                world.tamper(node, host, Mutation::Holder(session, Some(holder)));
+            }
+        }
+    }
+    (1..=6).for_each(|node| world.inflict(Fault::Restart(NodeId(node), Comeback::Intact)));
+    world.run_for(ms(5000));
+    let [maker, keeper] = [ONE, THREE].map(|node| world.start_worker(node));
+    let var = make(world, maker, 1).unwrap();
+    world.send_handles(maker, keeper);
+    world.run_for(ms(5000));
+    world.inflict(Fault::ExitWorker(maker));
+    world.run_for(MINUTE);
+    assert!(!state(world).sponsors().is_empty());
+    assert_eq!(world.residence(var), Residence::Live);
+    world.inflict(Fault::ExitWorker(keeper));
+    world.run_for(2 * MINUTE);
+    assert_eq!(world.residence(var), Residence::Gone);
 }

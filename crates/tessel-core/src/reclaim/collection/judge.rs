@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use tessel_wire::reclaim::{Missing, Party, Request, Residence};
 use tessel_wire::{HostId, Timestamp};
 
-use super::peer::Peer;
-use super::{Collection, Stage};
+use super::{Collection, Page, Stage};
 use crate::reclaim::exchange::Exchange;
 use crate::reclaim::graph::{Index, Mark, Vertex};
 use crate::reclaim::roots::{Absentee, RootSet, Turn};
@@ -60,37 +59,59 @@ impl Collection {
         is_needed
     }
 
-    /// Every page of every host's enrolments.
-    pub(super) fn all_pages(&self) -> VecDeque<(HostId, usize)> {
-        let pages = |(&host, peer): (_, &Peer)| (0..peer.enrolled.len()).map(move |it| (host, it));
-        self.peers.iter().flat_map(pages).collect()
+    /// Every page of every host's enrolments, and of its sponsors' accounts so far.
+    pub(super) fn all_pages(&self) -> VecDeque<(HostId, Page)> {
+        let mut pages = VecDeque::new();
+        for (&host, peer) in &self.peers {
+            pages.extend((0..peer.enrolled.len()).map(|number| (host, Page::Enrolled(number))));
+            for &sponsors in peer.enrolled.iter().flat_map(|it| &it.sponsors) {
+                let count = self.roots.account(sponsors).map_or(0, <[_]>::len);
+                pages.extend((0..count).map(|number| (host, Page::Sponsored(sponsors, number))));
+            }
+        }
+        pages
     }
 
-    /// Does this stage's work for one page of a host's enrolments. Returns how much that was.
+    /// Does this stage's work for one page. Returns how much that was. No response is outstanding
+    /// during such a stage, so no host is lost meanwhile.
     pub(super) fn visit_page(
         &mut self,
-        (host, number): (HostId, usize),
+        (host, page): (HostId, Page),
         mut mark_for: impl FnMut(Absentee) -> Mark,
     ) -> usize {
         let peer = self.peers.get_mut(&host).expect("the page is a peer's");
-        let Some(page) = peer.enrolled.get(number) else { return 1 };
-        match self.stage {
-            Stage::List => self.roots.list(page.holders.iter().map(|it| &it.0)),
-            Stage::Tally => match (&mut peer.missing, self.roots.missing_from(page)) {
-                (Some(missing), Missing { ended, silent, .. }) => {
-                    missing.ended.extend(ended);
-                    missing.silent.extend(silent);
+        let mut absentees = Vec::new();
+        let size = match page {
+            Page::Enrolled(number) => {
+                let page = &peer.enrolled[number];
+                match (self.stage, &mut peer.missing) {
+                    (Stage::List, _) => self.roots.list(page.holders.iter().map(|it| &it.0)),
+                    (Stage::Tally, None) => peer.missing = Some(self.roots.missing_from(page)),
+                    (Stage::Tally, Some(missing)) => {
+                        let Missing { ended, silent, .. } = self.roots.missing_from(page);
+                        missing.ended.extend(ended);
+                        missing.silent.extend(silent);
+                    }
+                    _ => absentees = self.roots.absentees_among(page),
                 }
-                (None, first) => peer.missing = Some(first),
-            },
-            _ => {
-                for (absentee, horizon) in self.roots.absentees_among(page) {
-                    let known = peer.horizons.entry(mark_for(absentee)).or_default();
-                    *known = horizon.max(*known);
-                }
+                page.holders.len()
             }
+            Page::Sponsored(sponsors, number) => {
+                let page = &self.roots.account(sponsors).expect("it has this page")[number];
+                if self.stage == Stage::Horizons {
+                    absentees = self.roots.sponsored_absentees(page, &peer.enrolled[0]);
+                } else if let Some(Missing { silent_sponsored: Some(all), .. }) = &mut peer.missing
+                {
+                    all.extend(self.roots.silent_on(page));
+                }
+                page.others.len()
+            }
+        };
+        for (absentee, horizon) in absentees {
+            let known = peer.horizons.entry(mark_for(absentee)).or_default();
+            *known = horizon.max(*known);
         }
-        1 + page.holders.len()
+        1 + size
     }
 
     /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.

@@ -12,7 +12,7 @@ mod peer;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_wire::reclaim::{CollectionId, Party, Reply, Request, Sweep};
+use tessel_wire::reclaim::{CollectionId, Party, Reply, Request, Sponsors, Sweep};
 use tessel_wire::{ClusterMap, HostId, Timestamp, VarId};
 
 use self::peer::{Peer, next_slice};
@@ -48,6 +48,14 @@ enum Stage {
     /// that it referred to, even of variables that the same sweep deleted.
     Forget,
     Done,
+}
+
+/// A numbered page of the connections that are enrolled at a host, or of those that one of its pairs
+/// of sponsors has named.
+#[derive(Clone, Copy)]
+enum Page {
+    Enrolled(usize),
+    Sponsored(Sponsors, usize),
 }
 
 /// The suspects that a collection starts from, each with whether it is a cycle suspect.
@@ -87,8 +95,8 @@ pub struct Collection {
     next_pages: BTreeMap<Index, u64>,
     /// How far the pass of this stage has come.
     cursor: Index,
-    /// The pages that the pass of this stage has yet to visit, each as its host and its number.
-    pages: VecDeque<(HostId, usize)>,
+    /// The pages that the pass of this stage has yet to visit.
+    pages: VecDeque<(HostId, Page)>,
     pub roots: RootSet,
     used: Union,
     clock: Timestamp,
