@@ -102,7 +102,7 @@ impl Incoming {
         }
         while let Some(chunk) = self.early.remove(&self.chunks) {
             let Ok(mutations) = frame::decode::<Vec<Mutation>>(&chunk.data) else { break };
-            mutations.into_iter().for_each(|mutation| self.state.apply(mutation));
+            mutations.into_iter().for_each(|it| self.state.apply_without_recount(it));
             self.chunks += 1;
             if chunk.last {
                 self.early.clear();

@@ -243,8 +243,13 @@ impl State {
 
     /// Applies a mutation permanently. A mutation of a key that does not exist does nothing.
     pub fn apply(&mut self, mutation: Mutation) {
-        self.exchange(mutation);
+        self.apply_without_recount(mutation);
         self.variables.recount(usize::MAX);
+    }
+
+    /// As [`Self::apply`], but it leaves any recount for later turns of the event loop.
+    pub(crate) fn apply_without_recount(&mut self, mutation: Mutation) {
+        self.exchange(mutation);
     }
 
     /// Applies several mutations. Outcomes affect no other mutation, so they are applied first,
@@ -432,7 +437,7 @@ impl State {
     fn undo(&mut self, undo: Undo) {
         let mut allowance = recount::SLICE_REFS;
         match undo {
-            Undo::Mutation(inverse) => drop(self.exchange(inverse)),
+            Undo::Mutation(inverse) => self.apply_without_recount(inverse),
             Undo::Create(var, Some(old)) => drop(self.variables.put(var, old, &mut allowance)),
             Undo::Create(var, None) => {
                 self.timers.update(var, &Value::default());

@@ -200,3 +200,24 @@ fn every_page_of_a_sponsor_is_read() {
     world.run_for(2 * MINUTE);
     assert_eq!(world.residence(var), Residence::Gone);
 }
+
+#[test]
+fn a_replica_that_is_sent_a_large_dormant_bag_counts_it_in_slices() {
+    let hardware = Hardware { log_limit: 20, ..Hardware::plain(3, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let [bag, common, _] = abandon_large_bag(world);
+    world.run_for(2 * MINUTE);
+    assert_eq!(world.residence(bag), Residence::Dormant);
+    world.inflict(Fault::Kill(THREE));
+    world.inflict(Fault::Restart(THREE, Comeback::Empty));
+    let spilled = |world: &World| {
+        let state = world.node(THREE).and_then(|node| node.state(HostId(1)));
+        state.map_or(0, |it| it.state().heap().references().counts(common).spilled)
+    };
+    let (mut counted, limit) = (0, world.now() + MINUTE);
+    while counted < ITEMS {
+        assert!(world.step(limit), "the replica was not rebuilt");
+        let added = std::mem::replace(&mut counted, spilled(world)).abs_diff(counted);
+        assert!(added <= ITEMS / 2, "the replica counted {added} references in one turn");
+    }
+}
