@@ -16,10 +16,14 @@ a variable that goes dormant. The same bag is now deleted after 7 s, with no lea
 Emptying the bag with ordinary mutations was rejected. A handle made from its id could have seen it half empty,
 and that would not have helped a bag that goes dormant.
 
-**What it cost.** Collections that need the host wait for the recount. No format changed. A leader that
-sends a replica a snapshot which it took during a recount still finishes that recount in one turn.
+At first, a snapshot or backup that was taken during a recount finished it in one turn. It now only lists what the
+recount has yet to reach, as suspects. And `tessel why` trusted the counts, so it missed referrers, or panicked in a
+debug build. During a recount it now searches without them.
+
+**What it cost.** Collections that need the host wait for the recount, and a snapshot that is taken meanwhile is
+larger. No format changed.
 
 **The tests.** `a_large_bag_is_deleted_in_slices`, `a_large_bag_goes_dormant_and_wakes_in_slices`,
 `a_replica_that_is_sent_a_large_dormant_bag_counts_it_in_slices` and
-`snapshots_wait_for_recounts` in `lab/sim/tests/reclaiming`, and
-`the_counts_end_up_exact_whatever_happens_during_a_recount`.
+`snapshots_wait_for_recounts` in `lab/sim/tests/reclaiming`, those in `state/recount.rs`, and
+`a_referrer_is_found_while_its_references_are_being_recounted`.

@@ -38,7 +38,9 @@ fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
 fn find_referrers(var: VarId, state: &State, why: &mut Why) -> Option<()> {
     let (heap, mut budget) = (state.heap(), SEARCH);
     let counts = heap.references().counts(var);
-    let mut unfound = counts.in_memory + counts.spilled;
+    // The counts may be too low during a recount, so they cannot tell when to stop.
+    let mut unfound =
+        if heap.is_recounting() { u64::MAX } else { counts.in_memory + counts.spilled };
     let mut others = heap.clone().into_vars().filter(|other| !other.is_inborn());
     while let Some(other) = others.next().filter(|_| unfound > 0) {
         let (mut next, before) = (Some(0), unfound);
@@ -52,4 +54,24 @@ fn find_referrers(var: VarId, state: &State, why: &mut Why) -> Option<()> {
             .extend((unfound < before).then(|| (other, state.exports().contains_key(&other))));
     }
     Some(())
+}
+
+#[test]
+fn a_referrer_is_found_while_its_references_are_being_recounted() {
+    use tessel_wire::log::Mutation;
+    use tessel_wire::{Shape, Timestamp, Value};
+
+    let [bag, target] = [1, 2].map(|serial| VarId { host: HostId(1), maker: 1, serial });
+    let mut state = crate::state::SpeculativeState::new(State::founding(HostId(1)));
+    state.mutation(Mutation::Create(bag, Shape::Bag, Timestamp(1)));
+    for index in 1..=40_000 {
+        state.mutation(Mutation::Item(bag.at(index), Some(Value::new(&[1], vec![target]))));
+    }
+    state.mutation(Mutation::Sleep(vec![bag]));
+    while state.state().heap().is_recounting() {
+        let mut why = Why::default();
+        assert_eq!(find_referrers(target, state.state(), &mut why), Some(()));
+        assert_eq!(why.referrers, [(bag, false)]);
+        state.recount();
+    }
 }

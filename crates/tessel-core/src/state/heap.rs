@@ -5,7 +5,7 @@
 //! - Every change to the variables updates the counts of [`References`], though for a large variable
 //!   that may take [several turns](super::recount).
 
-use std::iter::{from_fn, once, once_with};
+use std::iter::{from_fn, once};
 use std::sync::Arc;
 
 use tessel_wire::log::Mutation;
@@ -322,8 +322,8 @@ impl Heap {
         });
         let live =
             self.live.into_entries().flat_map(move |(var, it)| build(var, it.variable, it.born));
-        let references = once_with(|| exact(self.references, self.recounts).into_mutations());
-        live.chain(bundles.flatten()).chain(references.flatten())
+        let references = self.references.into_mutations().chain(self.recounts.into_suspects());
+        live.chain(bundles.flatten()).chain(references)
     }
 }
 

@@ -9,8 +9,10 @@
 //! - Once no recount is left, the counts are exact. A collection reads them only then.
 
 use std::collections::VecDeque;
+use std::iter::from_fn;
 
 use tessel_wire::VarId;
+use tessel_wire::log::{Mutation, Suspicion};
 
 use super::Variable;
 use super::heap::Place;
@@ -20,6 +22,12 @@ use super::references::{References, Source};
 pub(super) const SLICE_REFS: usize = 8192;
 /// Going on to another page of a variable costs as much as counting this many references.
 const PAGE_COST: usize = 16;
+
+#[cfg(test)]
+thread_local! {
+    /// How many references have been recounted.
+    static RECOUNTED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
 
 /// The references of one variable, which are to be added to the counts or removed from them.
 #[derive(Clone, Debug)]
@@ -42,6 +50,8 @@ impl Recount {
     fn advance(&mut self, references: &mut References, allowance: &mut usize) -> bool {
         while *allowance > 0 {
             let next = self.contents.scan(self.next, |refs| {
+                #[cfg(test)]
+                RECOUNTED.set(RECOUNTED.get() + refs.len());
                 *allowance = allowance.saturating_sub(refs.len());
                 match self.is_added {
                     true => references.add_initial(self.var, self.source, refs),
@@ -76,6 +86,19 @@ impl Recounts {
         }
     }
 
+    /// Mutations that make suspects of all that the recounts have yet to reach, a page at a time. A
+    /// snapshot needs nothing else of them, since whoever reads it counts for itself.
+    pub(super) fn into_suspects(self) -> impl Iterator<Item = Mutation> + Send {
+        self.0.into_iter().flat_map(|Recount { contents, next, .. }| {
+            let mut next = Some(next);
+            from_fn(move || {
+                let mut vars = Vec::new();
+                next = contents.scan(next?, |refs| vars.extend(refs));
+                Some(Mutation::Suspects(Suspicion::AddCyclic(vars)))
+            })
+        })
+    }
+
     /// Goes on for `allowance`. Returns the variables that it no longer needs, which may be large.
     pub(super) fn resume(
         &mut self,
@@ -99,7 +122,6 @@ impl Recounts {
 /// Recounts overlap with each other, with changes to their variable, and with a lost lead.
 #[test]
 fn the_counts_end_up_exact_whatever_happens_during_a_recount() {
-    use tessel_wire::log::Mutation;
     use tessel_wire::{HostId, Shape, Timestamp, Value};
 
     use super::{SpeculativeState, State};
@@ -135,5 +157,35 @@ fn the_counts_end_up_exact_whatever_happens_during_a_recount() {
             sliced.recount();
         }
         assert!(sliced.state().heap().references() == at_once.heap().references(), "seed {seed}");
+    }
+}
+
+/// A leader streams a snapshot, or a backup, from its event loop.
+#[test]
+fn a_snapshot_has_the_suspects_of_a_recount_without_finishing_it() {
+    use tessel_wire::{HostId, Shape, Timestamp, Value};
+
+    use super::State;
+
+    let var = |serial| VarId { host: HostId(1), maker: 1, serial };
+    let (bag, mut state) = (var(1), State::founding(HostId(1)));
+    let targets = Vec::from_iter((2..).take(4 * SLICE_REFS).map(var));
+    state.apply(Mutation::Create(bag, Shape::Bag, Timestamp(1)));
+    for (index, refs) in (1..).zip(targets.chunks(8)) {
+        state.apply(Mutation::Item(bag.at(index), Some(Value::new(&[1], refs.into()))));
+    }
+    for mutation in [Mutation::Free(vec![bag]), Mutation::Sleep(vec![bag])] {
+        let mut state = state.clone();
+        state.apply(Mutation::Suspects(Suspicion::Reset));
+        state.apply_without_recount(mutation);
+        assert!(state.heap().is_recounting());
+        RECOUNTED.set(0);
+        let snapshot = Vec::from_iter(state.clone().into_mutations());
+        assert_eq!(RECOUNTED.get(), 0, "the snapshot finished the recount");
+
+        let mut copy = State::default();
+        snapshot.into_iter().for_each(|it| copy.apply(it));
+        assert!(copy.heap() == state.heap());
+        assert!(targets.iter().all(|&it| copy.heap().references().is_cycle_suspect(it)));
     }
 }
