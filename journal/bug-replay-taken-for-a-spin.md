@@ -6,7 +6,7 @@ process's timer does not move forward", though the node was working as it should
 **The cause.** The check allowed 100 turns in a row that had no input and asked to run again at once. But a replica
 applies only 256 KiB of its log at a time, on purpose, and asks for the next turn at once.
 
-**The fix.** A turn in which a replica's applied index rose is not a spin. The limit is still 100, and a node that
+**The fix.** A turn in which a replica's applied index rose starts the count again, from one. The limit is still 100, and a node that
 has nothing left to apply is held to it as before. A node cannot use this to spin for ever, since each further entry
 takes an input from its disk or a peer.
 

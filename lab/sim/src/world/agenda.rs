@@ -130,9 +130,14 @@ impl Schedule {
         now: Time,
         progress: impl FnOnce() -> u64,
     ) {
-        let mut has_advanced = |to| std::mem::replace(&mut self.progress, to) < to;
-        let is_spin = !had_input && timer <= now && !has_advanced(progress());
-        self.spins = if is_spin { self.spins + 1 } else { 0 };
+        if had_input || timer > now {
+            self.spins = 0;
+            return;
+        }
+        // The progress may date from an earlier turn, so this turn counts either way.
+        let progress = progress();
+        let has_advanced = std::mem::replace(&mut self.progress, progress) < progress;
+        self.spins = if has_advanced { 1 } else { self.spins + 1 };
         assert!(self.spins < Self::MOST_SPINS, "an idle process's timer does not move forward");
     }
 }
@@ -141,7 +146,7 @@ impl Schedule {
 #[should_panic(expected = "does not move forward")]
 fn a_process_that_spins_once_its_work_is_done_is_noticed() {
     let mut schedule = Schedule::new();
-    for turn in 1..=1000 + u64::from(Schedule::MOST_SPINS) {
+    for turn in 1..1000 + u64::from(Schedule::MOST_SPINS) {
         schedule.watch_for_spin(false, Time(0), Time(1), || turn.min(1000));
     }
 }
