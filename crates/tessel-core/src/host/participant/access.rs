@@ -105,7 +105,8 @@ impl<'a> Preview<'a> {
         });
         for entry in accesses.iter_mut().filter(|entry| entry.delta != 0) {
             let max = self.capacity(entry.key).saturating_sub(entry.delta);
-            entry.bounds = entry.bounds.and(Bounds { min: entry.delta.saturating_neg(), max });
+            let min = entry.delta.checked_neg().ok_or(Refusal::Overflow(entry.key))?;
+            entry.bounds = entry.bounds.and(Bounds { min, max });
         }
         overflowed.map_or(Ok(accesses), Err)
     }
