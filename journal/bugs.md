@@ -147,6 +147,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
+- [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
@@ -171,6 +172,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
 - [A slow large entry went on deposing leaders while quick ones of its size got through](bug-slow-entry-among-quick-ones.md).
 - [The simulator took the replay of a large log for a spin](bug-replay-taken-for-a-spin.md).
+- [The least delta took the highest count below zero](bug-least-delta.md).
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.
 - [A test of oversize entries could forge a second entry at one index](bug-test-forged-an-entry.md).

@@ -270,8 +270,9 @@ pub const PING_TICKS: u32 = 5;
 pub const CANDIDATE_TICKS: usize = ELECTION_TICKS as usize / 2;
 /// A replica keeps a longer election timeout for this long after a term last wasted a large entry.
 pub const PATIENCE_TICKS: usize = 600;
-/// A host that has been led for this long between two such terms is not stuck on one entry.
-pub const UNSTUCK_TICKS: usize = 80;
+/// A host that has been led for this long between two such terms is not stuck on one entry. Leaders that
+/// are paused more often than this are taken for stuck, so it is kept short.
+pub const UNSTUCK_TICKS: usize = 40;
 /// A replica whose disk has finished nothing for this long answers no poll.
 pub const DISK_STALL_TICKS: usize = 2;
 /// A leader steps down if its disk finishes nothing for this long while its followers' disks work.

@@ -9,7 +9,7 @@
 //!
 //! Terms also end for other reasons, and those should not slow the next failover. So a term does not
 //! count if, since the last one, an entry of about that size has got through and the host has been led
-//! steadily for some seconds. Size alone proves little, since entries of one size can differ greatly
+//! steadily for two seconds. Size alone proves little, since entries of one size can differ greatly
 //! in cost. But a commit that is too slow is tried again at once, and so leaves no steady stretch.
 
 use tessel_wire::Term;

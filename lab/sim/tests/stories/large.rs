@@ -245,8 +245,8 @@ fn a_slow_entry_commits_beside_quick_ones_of_its_size() {
 }
 
 /// Each leader in turn is paused with a large entry on its way, which the next leader commits.
-#[test]
-fn failovers_stay_quick_while_large_entries_get_through() {
+/// The next pause comes `rest` after the last has ended.
+fn pause_each_leader(rest: Duration) {
     let mut world = World::ready(3, 3, 1).unwrap();
     world.run_for(ms(500));
     for failover in 1..=7 {
@@ -261,8 +261,20 @@ fn failovers_stay_quick_while_large_entries_get_through() {
         assert!(the_call(&world, call).end.is_some(), "failover {failover} took over a second");
         world.release();
         world.inflict(Fault::Resume(leader));
-        world.run_for(ms(8000));
+        world.run_for(rest);
     }
+}
+
+#[test]
+fn failovers_stay_quick_while_large_entries_get_through() {
+    [8000, 3000, 2000, 1500].map(ms).into_iter().for_each(pause_each_leader);
+}
+
+/// To the replicas, this looks just like one slow entry that deposes each leader.
+#[test]
+#[should_panic(expected = "took over a second")]
+fn known_issue_failovers_stay_quick_though_each_new_leader_is_paused_at_once() {
+    pause_each_leader(ms(300));
 }
 
 /// The restarted node takes hundreds of turns over its log, with no input between them.
