@@ -221,3 +221,51 @@ fn a_replica_that_is_sent_a_large_dormant_bag_counts_it_in_slices() {
         assert!(added <= ITEMS / 2, "the replica counted {added} references in one turn");
     }
 }
+
+/// The bag goes dormant, wakes and is deleted, and each time a replica fails in mid-recount.
+fn interrupt_recounts(interrupt: fn(&mut World, NodeId)) {
+    let hardware = Hardware { log_limit: 20, ..Hardware::plain(3, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let vars @ [bag, common, _] = abandon_large_bag(world);
+    let heap =
+        |world: &World, node| Some(world.node(node)?.state(HostId(1))?.state().heap().clone());
+    let expect = |world: &mut World, residence: Residence, counts: [u64; 2]| {
+        let is_recounting = |world: &World, node| heap(world, node).unwrap().is_recounting();
+        let limit = world.now() + PROMISED;
+        while !world.leader(HostId(1)).is_some_and(|node| is_recounting(world, node)) {
+            assert!(world.step(limit), "no recount began");
+        }
+        interrupt(world, world.leader(HostId(1)).unwrap());
+        world.run_for(2 * MINUTE);
+        assert_eq!(vars.map(|var| world.residence(var)), [residence; 3]);
+        for node in world.nodes() {
+            let found = heap(world, node).unwrap().references().counts(common);
+            assert_eq!([found.in_memory, found.spilled], counts, "at node {node}");
+        }
+    };
+    expect(world, Residence::Dormant, [0, ITEMS]);
+    world.inflict(Fault::ResumeWorker(0));
+    world.call(0, [Len(Items::Bag(bag))]);
+    expect(world, Residence::Live, [ITEMS, 0]);
+    world.inflict(Fault::ExitWorker(0));
+    expect(world, Residence::Gone, [0, 0]);
+    assert_eq!(world.diverged(), None);
+}
+
+#[test]
+fn a_recount_survives_a_lost_lead_and_a_restart() {
+    interrupt_recounts(|world, leader| {
+        world.inflict(Fault::Isolate(leader));
+        world.inflict_after(ms(2000), Fault::Heal);
+    });
+    interrupt_recounts(|world, leader| {
+        world.run_for(ms(1));
+        world.inflict(Fault::Kill(leader));
+        world.inflict(Fault::Restart(leader, Comeback::Intact));
+    });
+    interrupt_recounts(|world, leader| {
+        let other = NodeId(leader.0 % 3 + 1);
+        world.inflict(Fault::Kill(other));
+        world.inflict(Fault::Restart(other, Comeback::Empty));
+    });
+}
