@@ -11,6 +11,7 @@ mod heap;
 mod inspect;
 mod living;
 mod pages;
+mod recount;
 mod references;
 mod set;
 mod speculative;
@@ -45,6 +46,10 @@ pub use unborn::Unborn;
 pub use variable::{Items, Variable};
 
 use crate::rules::Rule;
+
+/// Nothing limits how many connections are enrolled at a host. So they are listed, asked about and
+/// answered for in pages of this many, with about one page in each turn of the event loop.
+pub const HOLDERS_AT_ONCE: usize = 4096;
 
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -186,6 +191,13 @@ impl State {
         &self.holders
     }
 
+    /// The next [`HOLDERS_AT_ONCE`] holders from a session on, and the session that follows them.
+    pub fn holders_from(&self, first: SessionId) -> (Vec<&Holder>, Option<SessionId>) {
+        let mut rest = self.holders.range(first..);
+        let page = rest.by_ref().take(HOLDERS_AT_ONCE).map(|(_, holder)| holder).collect();
+        (page, rest.next().map(|(&session, _)| session))
+    }
+
     /// See [`Mutation::Sponsored`].
     pub fn sponsored(&self) -> &OrdMap<SessionId, Sponsors> {
         &self.sponsored
@@ -231,6 +243,12 @@ impl State {
 
     /// Applies a mutation permanently. A mutation of a key that does not exist does nothing.
     pub fn apply(&mut self, mutation: Mutation) {
+        self.apply_without_recount(mutation);
+        self.variables.recount(usize::MAX);
+    }
+
+    /// As [`Self::apply`], but it leaves any recount for later turns of the event loop.
+    pub(crate) fn apply_without_recount(&mut self, mutation: Mutation) {
         self.exchange(mutation);
     }
 
@@ -293,7 +311,11 @@ impl State {
             Mutation::Create(var, shape, timestamp) => {
                 let live =
                     Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };
-                return Undo::Create(var, self.variables.put(var, Place::Live(live)));
+                // The size of a transaction bounds this work. If it were left for later, a stream
+                // of commits could keep collections waiting for ever.
+                let mut allowance = usize::MAX;
+                let old = self.variables.put(var, Place::Live(live), &mut allowance);
+                return Undo::Create(var, old);
             }
             Mutation::Cell(key, mut cell) => {
                 self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
@@ -413,16 +435,17 @@ impl State {
     }
 
     fn undo(&mut self, undo: Undo) {
+        let mut allowance = recount::SLICE_REFS;
         match undo {
-            Undo::Mutation(inverse) => self.apply(inverse),
-            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old)),
+            Undo::Mutation(inverse) => self.apply_without_recount(inverse),
+            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old, &mut allowance)),
             Undo::Create(var, None) => {
                 self.timers.update(var, &Value::default());
-                self.variables.take(var);
+                self.variables.take(var, &mut allowance);
             }
             Undo::Places(old, unlisted) => {
                 for (var, place) in old.into_iter().rev() {
-                    if self.variables.put(var, place).is_none() {
+                    if self.variables.put(var, place, &mut allowance).is_none() {
                         // Its deletion forgot whether the variable was suspected of being in a cycle.
                         self.variables.references.suspect_cycle(var);
                     }

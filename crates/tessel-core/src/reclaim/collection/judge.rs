@@ -1,9 +1,11 @@
 //! Finding the garbage in the subgraph that a collection has read.
 
-use tessel_wire::Timestamp;
-use tessel_wire::reclaim::{Party, Request, Residence};
+use std::collections::VecDeque;
 
-use super::{Collection, Stage};
+use tessel_wire::reclaim::{Missing, Party, Request, Residence};
+use tessel_wire::{HostId, Timestamp};
+
+use super::{Collection, Page, Stage};
 use crate::reclaim::exchange::Exchange;
 use crate::reclaim::graph::{Index, Mark, Vertex};
 use crate::reclaim::roots::{Absentee, RootSet, Turn};
@@ -44,38 +46,94 @@ impl Collection {
         self.next_pages.contains_key(&index) && !vertex.is_named && !vertex.is_skipped
     }
 
-    /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
-    pub(super) fn ask_gateways(&mut self, exchange: &mut Exchange) {
+    /// Whether any variable may be garbage, so that gateways have to be asked. If so, this starts the
+    /// set of roots.
+    pub(super) fn start_roots(&mut self) -> bool {
         let is_doubtful = |it: &Vertex| it.is_candidate() && it.mark < Mark::Stored;
-        if self.graph.vertices().any(is_doubtful) {
+        let is_needed = self.graph.vertices().any(is_doubtful);
+        if is_needed {
             let hosts = Vec::from_iter(self.peers.keys().copied());
             let turn = Turn { host: self.id.0, period: self.id.1 as u32 as usize };
             self.roots = RootSet::new(hosts, self.suspects.clone(), self.map.clone(), turn);
-            let enrolled = self.peers.values().map(|peer| &peer.enrolled);
-            let holders = enrolled.clone().flat_map(|it| &it.holders).map(|it| &it.0);
-            self.roots.ask(holders, None, exchange);
-            self.roots
-                .ask_sponsors(enrolled.flat_map(|it| &it.sponsors).copied().collect(), exchange);
         }
+        is_needed
+    }
+
+    /// Every page of every host's enrolments, and of its sponsors' accounts so far.
+    pub(super) fn all_pages(&self) -> VecDeque<(HostId, Page)> {
+        let mut pages = VecDeque::new();
+        for (&host, peer) in &self.peers {
+            pages.extend((0..peer.enrolled.len()).map(|number| (host, Page::Enrolled(number))));
+            for &sponsors in peer.enrolled.iter().flat_map(|it| &it.sponsors) {
+                let count = self.roots.account(sponsors).map_or(0, <[_]>::len);
+                pages.extend((0..count).map(|number| (host, Page::Sponsored(sponsors, number))));
+            }
+        }
+        pages
+    }
+
+    /// Does this stage's work for one page. Returns how much that was. No response is outstanding
+    /// during such a stage, so no host is lost meanwhile.
+    pub(super) fn visit_page(
+        &mut self,
+        (host, page): (HostId, Page),
+        mut mark_for: impl FnMut(Absentee) -> Mark,
+    ) -> usize {
+        let peer = self.peers.get_mut(&host).expect("the page is a peer's");
+        let mut absentees = Vec::new();
+        let size = match page {
+            Page::Enrolled(number) => {
+                let page = &peer.enrolled[number];
+                match (self.stage, &mut peer.missing) {
+                    (Stage::List, _) => self.roots.list(page.holders.iter().map(|it| &it.0)),
+                    (Stage::Tally, None) => peer.missing = Some(self.roots.missing_from(page)),
+                    (Stage::Tally, Some(missing)) => {
+                        let Missing { ended, silent, .. } = self.roots.missing_from(page);
+                        missing.ended.extend(ended);
+                        missing.silent.extend(silent);
+                    }
+                    _ => absentees = self.roots.absentees_among(page),
+                }
+                page.holders.len()
+            }
+            Page::Sponsored(sponsors, number) => {
+                let page = &self.roots.account(sponsors).expect("it has this page")[number];
+                if self.stage == Stage::Horizons {
+                    absentees = self.roots.sponsored_absentees(page, &peer.enrolled[0]);
+                } else if let Some(Missing { silent_sponsored: Some(all), .. }) = &mut peer.missing
+                {
+                    all.extend(self.roots.silent_on(page));
+                }
+                page.others.len()
+            }
+        };
+        for (absentee, horizon) in absentees {
+            let known = peer.horizons.entry(mark_for(absentee)).or_default();
+            *known = horizon.max(*known);
+        }
+        1 + size
+    }
+
+    /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
+    pub(super) fn ask_gateways(&mut self, exchange: &mut Exchange) {
+        self.roots.ask(None, exchange);
+        let pages = self.peers.values().flat_map(|peer| &peer.enrolled);
+        self.roots.ask_sponsors(pages.flat_map(|it| &it.sponsors).copied().collect(), exchange);
     }
 
     pub(super) fn ask_to_validate(&mut self, exchange: &mut Exchange) {
         for (&host, peer) in
-            self.peers.iter().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
+            self.peers.iter_mut().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
         {
-            let missing = self.roots.missing_from(&peer.enrolled);
+            let missing = peer.missing.take().unwrap_or_default();
             exchange.ask(Party::Host(host), Request::Validate(self.id, missing));
         }
     }
 
-    pub(super) fn set_horizons(&mut self, mut mark_for: impl FnMut(Absentee) -> Mark) {
+    pub(super) fn set_horizons_of_lost(&mut self, mut mark_for: impl FnMut(Absentee) -> Mark) {
         for (&host, peer) in &mut self.peers {
             if peer.is_lost && Rule::AbsentReferrerKeeps.kept() {
                 peer.horizons.insert(mark_for(Absentee::Host(host)), Timestamp(u64::MAX));
-            }
-            for (absentee, horizon) in self.roots.absentees_among(&peer.enrolled) {
-                let known = peer.horizons.entry(mark_for(absentee)).or_default();
-                *known = horizon.max(*known);
             }
         }
     }
