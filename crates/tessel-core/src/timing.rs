@@ -253,6 +253,9 @@ pub const CONNECT_LAST_CHANCE: Duration = part(LAST_CHANCE, 1, 2);
 pub const TIMER_SLACK: Duration = part(RELEASE_LINGER, 7, 10);
 /// A large read that is out for this long no longer holds up those that were deferred behind it.
 pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
+/// query sent again as often.
+pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 

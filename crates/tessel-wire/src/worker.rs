@@ -25,7 +25,7 @@ pub struct FromWorker {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Reads from one or more hosts, with at most one query for each. The response is `Answers`,
-    /// `Again`, `Later` or `Unreachable`. `attempt` counts the call's attempts, from 1.
+    /// `Again`, `Later`, `Stuck` or `Unreachable`. `attempt` counts the call's attempts, from 1.
     Query { priority: Priority, attempt: u32, queries: Vec<(HostId, Query)> },
     /// Commits a transaction. The response is `Committed` or `Refused`. It may be `Unreachable` or
     /// `Invalid` only if nothing was sent to any host. Success releases the call's locks, and a
@@ -184,6 +184,9 @@ pub enum Response {
     /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
     /// address.
     Fallbacks(Vec<String>),
+    /// The query waits for an outage to end, as many older requests of this connection do. Its call
+    /// has lost its locks. The worker should send it again after a pause.
+    Stuck,
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

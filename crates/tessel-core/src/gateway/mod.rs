@@ -732,6 +732,15 @@ impl Gateway {
         {
             self.start(caller, request, now);
         }
+        while let Some((caller, response)) =
+            self.scheduler.admission.next_to_hand_back(&self.transport, now)
+        {
+            let open = self.sessions.get(caller);
+            self.answer_early(caller, response, now);
+            if let Some(Open::Query { priority, .. }) = open {
+                self.revoke_locks(priority);
+            }
+        }
         for conn in self.scheduler.admission.take_short_sessions() {
             self.sessions.notify(conn, Response::Credits, &self.transport, now);
         }

@@ -130,8 +130,7 @@ fn calls_that_wait_for_an_undecided_commit_use_no_credits() {
 
 /// A connection's room in bytes runs out long before its number of requests does.
 #[test]
-#[should_panic(expected = "the blocked reads kept a wide call from ending")]
-fn known_issue_wide_reads_that_are_blocked_stop_no_other_wide_call() {
+fn wide_reads_that_are_blocked_stop_no_other_wide_call() {
     during_outage(&[Set(A)], |world, Outage { workers: [worker, _], .. }| {
         let keys = |first, count| Vec::from_iter((first..first + count).map(|at| A.var.at(at)));
         assert!(ends_within(world, ms(100), worker, &[ReadMany(keys(4050, 20))]));
@@ -145,7 +144,76 @@ fn known_issue_wide_reads_that_are_blocked_stop_no_other_wide_call() {
 }
 
 #[test]
-#[should_panic(expected = "the blocked calls kept another from starting")]
-fn known_issue_more_blocked_calls_than_a_connection_has_requests_stop_no_other() {
+fn more_blocked_calls_than_a_connection_has_requests_stop_no_other() {
     another_call_starts_beside_blocked_ones(limits::OPEN_REQUESTS + 1);
+}
+
+/// The calls that wait in their worker all end once the outage has, as the judge checks.
+#[test]
+fn more_blocked_reruns_than_a_connection_has_room_for_stop_no_other_rerun() {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, other], .. }| {
+        (0..5000).for_each(|_| _ = world.call(worker, [Set(A)]));
+        world.run_for(ms(8000));
+        let call = world.call(worker, [Read(BESIDE_A), Sleep(ms(50)), Append(BESIDE_A)]);
+        world.run_for(ms(20));
+        world.complete(other, [Set(BESIDE_A)])?;
+        world.run_for(ms(1000));
+        let call = the_call(world, call);
+        assert!(call.attempts.len() == 2 && call.end.is_some(), "the rerun waited: {call:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn more_calls_for_a_lost_host_than_a_connection_has_requests_stop_no_other() {
+    for step in [Read(LOST), Set(LOST)] {
+        during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+            let calls = Vec::from_iter((0..9000).map(|_| world.call(worker, [step.clone()])));
+            world.run_for(ms(2000));
+            assert!(ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]), "{step:?}");
+            world.run_for(ms(7000));
+            // The few commits that left before the gateway knew of the outage stay in doubt.
+            let open = calls.iter().filter(|&&call| the_call(world, call).end.is_none()).count();
+            assert!(open < 100, "{open} calls of {step:?} did not fail");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn probe() {
+    for steps in [
+        vec![Read(LOST)],
+        vec![Set(LOST)],
+        vec![Append(LOST)],
+        vec![Append(ELSEWHERE.var.at(5)), Append(LOST)],
+        vec![Set(ELSEWHERE.var.at(5)), Set(LOST)],
+        vec![Append(A), Set(LOST)],
+        vec![Set(A), Set(LOST)],
+        vec![Append(A)],
+        vec![Fill(LOST, 1000000)],
+    ] {
+        for pause in [0, 300, 6000] {
+            for w in [false, true] {
+                during_outage(&[Set(A)], |world, Outage { workers: [worker, _], writer }| {
+                    let worker = if w { writer } else { worker };
+                    world.run_for(ms(pause));
+                    (0..100).for_each(|_| _ = world.call(worker, steps.clone()));
+                    let mut worst = Duration::ZERO;
+                    for _ in 0..10 {
+                        let began = world.now();
+                        let call = world.call(worker, [Append(BESIDE_A)]);
+                        while the_call(world, call).end.is_none() && world.now() - began < ms(12000)
+                        {
+                            world.run_for(ms(50));
+                        }
+                        worst = worst.max(world.now() - began);
+                        world.run_for(ms(200));
+                    }
+                    eprintln!("{steps:?} {pause} {w}: {worst:?}");
+                    Ok(())
+                });
+            }
+        }
+    }
 }

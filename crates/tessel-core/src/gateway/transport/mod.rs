@@ -278,6 +278,11 @@ impl Transport {
         }
     }
 
+    /// Whether `host` has had no leader for longer than a failover takes.
+    pub fn is_lost(&self, host: HostId, now: Time) -> bool {
+        self.routes.get(&host).is_some_and(|route| route.is_lost(now))
+    }
+
     pub fn is_unreachable(&self, host: HostId, now: Time) -> bool {
         self.routes.get(&host).is_some_and(|route| route.is_unreachable(now))
     }

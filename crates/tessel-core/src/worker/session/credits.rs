@@ -10,11 +10,13 @@
 //! - Calls are grouped by the code of their body (their [`Kind`]). The kinds are served
 //!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
 //!   hold up the others.
+//! - A query that the gateway has handed back as stuck is **set aside**, and uses no credit. After a
+//!   pause it takes turns with the new calls. Its call holds no locks meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
-use tessel_wire::limits;
+use tessel_wire::{RequestId, limits};
 
 use crate::{Time, timing};
 
@@ -32,6 +34,13 @@ impl Kind {
 /// A waiting call's kind, and its number in the order of arrival.
 pub type Place = (Kind, u64);
 
+/// What a credit has been given to.
+pub enum Start {
+    Call(Waker),
+    /// A query that was set aside.
+    Query(RequestId),
+}
+
 pub struct Credits {
     granted: usize,
     waiting: BTreeMap<Place, Waker>,
@@ -41,12 +50,17 @@ pub struct Credits {
     /// When each reservation ends, soonest first. A reservation keeps a credit for a call that has
     /// been woken, and has yet to run and make its next request.
     reservations: VecDeque<Time>,
+    /// The queries that are set aside, each with the end of its pause, soonest first.
+    set_aside: VecDeque<(Time, RequestId)>,
+    /// Whether the last credit went to one of those.
+    was_query_last: bool,
 }
 
 impl Credits {
     pub fn new() -> Self {
         let (waiting, arrivals, served, reservations) = Default::default();
-        Self { granted: limits::MIN_CREDITS, waiting, arrivals, served, reservations }
+        let (granted, set_aside, was_query_last) = (limits::MIN_CREDITS, VecDeque::new(), false);
+        Self { granted, waiting, arrivals, served, reservations, set_aside, was_query_last }
     }
 
     pub fn grant(&mut self, credits: usize) {
@@ -87,22 +101,35 @@ impl Credits {
         self.reservations.pop_back();
     }
 
-    /// Whether [`Self::start_next`] would start a call.
-    pub fn can_start(&self, outstanding: usize) -> bool {
-        !self.waiting.is_empty() && self.has_spare(outstanding)
+    pub fn set_aside(&mut self, id: RequestId, now: Time) {
+        self.set_aside.push_back((now + timing::SET_ASIDE_PAUSE, id));
     }
 
-    /// Lets one more call start, if there is a credit for it. Returns its waker.
-    pub fn start_next(&mut self, outstanding: usize, now: Time) -> Option<Waker> {
+    pub fn forget_set_aside(&mut self) {
+        self.set_aside.clear();
+    }
+
+    /// Whether [`Self::start_next`] would start anything.
+    pub fn can_start(&self, outstanding: usize, now: Time) -> bool {
+        (!self.waiting.is_empty() || self.query_due() <= now) && self.has_spare(outstanding)
+    }
+
+    /// Lets one more call or query start, if there is a credit for it.
+    pub fn start_next(&mut self, outstanding: usize, now: Time) -> Option<Start> {
         while self.reservations.pop_front_if(|end| *end <= now).is_some() {}
-        if !self.can_start(outstanding) {
+        if !self.can_start(outstanding, now) {
             return None;
+        }
+        self.was_query_last =
+            self.waiting.is_empty() || (self.query_due() <= now && !self.was_query_last);
+        if self.was_query_last {
+            return self.set_aside.pop_front().map(|(_, id)| Start::Query(id));
         }
         let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
         let (&place, _) = places.next()?;
         self.reserve(now);
         self.served = place.0;
-        self.waiting.remove(&place)
+        self.waiting.remove(&place).map(Start::Call)
     }
 
     /// Lets every call start, so that each can find out that it must fail.
@@ -110,9 +137,15 @@ impl Credits {
         std::mem::take(&mut self.waiting).into_values()
     }
 
-    pub fn next_timer(&self) -> Time {
-        let first = self.reservations.front().filter(|_| !self.waiting.is_empty());
-        first.copied().unwrap_or(Time::NEVER)
+    pub fn next_timer(&self, now: Time) -> Time {
+        let is_due = self.query_due() <= now;
+        let first = self.reservations.front().filter(|_| is_due || !self.waiting.is_empty());
+        let pause_ends = if is_due { Time::NEVER } else { self.query_due() };
+        first.map_or(pause_ends, |&first| first.min(pause_ends))
+    }
+
+    fn query_due(&self) -> Time {
+        self.set_aside.front().map_or(Time::NEVER, |&(due, _)| due)
     }
 
     fn has_spare(&self, outstanding: usize) -> bool {

@@ -216,6 +216,7 @@ impl Session {
         self.closed = true;
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
+        self.credits.forget_set_aside();
         self.end_calls();
     }
 
@@ -292,6 +293,7 @@ impl Session {
         self.notices.clear();
         self.unsent.clear();
         (self.deferred, self.room) = Default::default();
+        self.credits.forget_set_aside();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
@@ -359,6 +361,11 @@ impl Session {
             Response::Later => {
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
                 self.deferred.put(id);
+                return Ok(());
+            }
+            Response::Stuck => {
+                self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
+                self.credits.set_aside(id, now);
                 return Ok(());
             }
             Response::Again => Stage::Unsent,

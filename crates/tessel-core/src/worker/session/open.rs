@@ -121,7 +121,7 @@ impl Open {
                 Request::Query { .. } | Request::Park(_) | Request::Resolve { .. },
                 Response::Again,
             )
-            | (Request::Query { .. }, Response::Later)
+            | (Request::Query { .. }, Response::Later | Response::Stuck)
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Why(_), Response::Why(_))

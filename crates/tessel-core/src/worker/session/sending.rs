@@ -8,6 +8,7 @@ use std::mem;
 use tessel_wire::RequestId;
 use tessel_wire::worker::{FromWorker, Request};
 
+use super::credits::Start;
 use super::health::{Expecting, Verdict};
 use super::open::Stage;
 use super::{Link, NO_ID, Session};
@@ -24,11 +25,9 @@ impl Session {
             self.timer = Time::NEVER;
             hang_up = self.run_timers(now);
         }
+        self.use_credits(now);
         if self.has_output(now) {
             self.transmit(out, now);
-        }
-        while let Some(call) = self.credits.start_next(self.outstanding(), now) {
-            self.woken.push(call);
         }
         // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
         // would wake a sleeping process for nothing, so it is moved once it draws near.
@@ -41,7 +40,7 @@ impl Session {
 
     /// Whether the driver needs to poll, and has not yet been asked to.
     pub fn ask_for_poll(&mut self, now: Time) -> bool {
-        let has_work = || self.has_output(now) || self.credits.can_start(self.outstanding());
+        let has_work = || self.has_output(now) || self.credits.can_start(self.outstanding(), now);
         let ask = !self.poll_asked && (has_work() || self.next_timer(now) < self.timer);
         self.poll_asked |= ask;
         ask
@@ -53,6 +52,16 @@ impl Session {
             self.notify(Request::Alive);
         }
         again
+    }
+
+    fn use_credits(&mut self, now: Time) {
+        while let Some(start) = self.credits.start_next(self.outstanding(), now) {
+            match start {
+                Start::Call(call) => self.woken.push(call),
+                // It may have been cancelled meanwhile.
+                Start::Query(id) => self.unsent.extend(self.open.contains_key(&id).then_some(id)),
+            }
+        }
     }
 
     fn has_output(&self, now: Time) -> bool {
@@ -125,7 +134,7 @@ impl Session {
             true => Time::NEVER,
             false => (self.lost + timing::CONNECT_TIMEOUT).max(now + timing::CONNECT_LAST_CHANCE),
         };
-        self.credits.next_timer().min(match self.link {
+        self.credits.next_timer(now).min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
             Link::Up => check.min(self.releases.due()).min(self.holds_due()),

@@ -21,8 +21,10 @@
 //!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent
 //!   there.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
+//! - Only so many of a connection's requests stay [stuck] here during an outage.
 
 mod credits;
+mod stuck;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -33,10 +35,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_wire::worker::Request;
+use tessel_wire::worker::{Request, Response};
 use tessel_wire::*;
 
 use self::credits::{Accounts, Use};
+use self::stuck::StuckRequests;
 use self::window::{Policy, Window};
 use super::wants_lock;
 use crate::gateway::ids::Caller;
@@ -84,6 +87,7 @@ type Place = (u64, u64);
 struct Waiting {
     caller: Caller,
     request: Request,
+    bytes: usize,
     large: Option<Large>,
 }
 
@@ -112,6 +116,7 @@ enum State {
 struct Started {
     at: Time,
     is_query: bool,
+    bytes: usize,
     /// How much of the budget it uses.
     cost: usize,
     /// Its hosts, each with the node whose window it is counted in.
@@ -158,6 +163,7 @@ pub struct Admission {
     arrivals: u64,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
+    stuck: StuckRequests,
     /// The keys for which a request for locks has recently ended, and when. Their wait queues are
     /// moving.
     moved_at: FxHashMap<Key, Time>,
@@ -167,7 +173,7 @@ pub struct Admission {
 impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
-        let (arrivals, entries, accounts, moved_at, swept_at) = Default::default();
+        let (arrivals, entries, accounts, stuck, moved_at, swept_at) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -178,6 +184,7 @@ impl Default for Admission {
             arrivals,
             entries,
             accounts,
+            stuck,
             moved_at,
             swept_at,
         }
@@ -202,7 +209,7 @@ impl Admission {
             }
             _ => !has_locks && is_new(&request),
         };
-        let new = Waiting { caller, request, large };
+        let new = Waiting { caller, request, bytes, large };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
@@ -242,23 +249,61 @@ impl Admission {
     }
 
     /// Notes that a request is waiting for a transaction that has long been undecided. If its queue
-    /// has not moved either, a host is taken to be down, though this gateway may know of none.
+    /// has not moved either, a host is taken to be down, though this gateway may know of none. Once
+    /// one of a session's requests has stalled like that, the later ones need not wait to stall too.
     pub fn on_stuck(&mut self, caller: Caller) {
-        if let Some(Entry { state, usage: Use::Stalled }) = self.entries.get(&caller) {
-            self.record(caller, state.clone(), Use::Stuck);
+        let Some(Entry { state: State::Started(started), usage }) = self.entries.get(&caller)
+        else {
+            return;
+        };
+        if matches!(usage, Use::Stalled | Use::Stuck)
+            || self.stuck.has_any(caller.conn) && !self.is_moving(started)
+        {
+            self.stuck.add(caller, started.bytes);
+            self.record(caller, State::Started(started.clone()), Use::Stuck);
         }
+    }
+
+    /// Whether some key that a request asks to lock has a wait queue that is moving.
+    fn is_moving(&self, started: &Started) -> bool {
+        started.locks.iter().any(|key| self.moved_at.contains_key(key))
+    }
+
+    /// The next [stuck] request that must be answered now, and the response. The calls for a host
+    /// that is unreachable fail, since a call that waited in its worker would never find that out.
+    pub fn next_to_hand_back(
+        &self,
+        transport: &Transport,
+        now: Time,
+    ) -> Option<(Caller, Response)> {
+        let caller = self.stuck.excess()?;
+        let response = match &self.entries[&caller].state {
+            State::Started(Started { hosts, .. }) => {
+                let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
+                lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
+            }
+            State::Waiting(gate, place) => match self.queues[gate][place].request {
+                // A commit is never sent twice. Its rerun will wait, when it asks for its locks.
+                Request::Commit { .. } => Response::Refused(Refusal::Conflict),
+                _ => Response::Stuck,
+            },
+        };
+        Some((caller, response))
     }
 
     /// Notes that a request has been answered or cancelled.
     pub fn on_closed(&mut self, caller: Caller, now: Time) {
         let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
         self.accounts.remove(caller.conn, usage);
+        self.stuck.remove(caller);
         match state {
             State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
             State::Started(mut started) => {
                 self.uncount(&mut started, |_| false, now);
                 started.queued_at.iter().for_each(|&node| self.node(node).reruns -= 1);
-                self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
+                if usage != Use::Stuck {
+                    self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
+                }
                 started
                     .large
                     .inspect(|it| *self.large_bytes.entry(it.host).or_default() -= it.bytes);
@@ -324,14 +369,17 @@ impl Admission {
         let is_outage = transport.is_searching();
         let mut waiting = Vec::new();
         for (&caller, Entry { state, usage }) in &self.entries {
-            let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
+            let State::Started(started @ Started { at, is_query, hosts, .. }) = state else {
                 continue;
             };
             // A request in a wait queue that is moving is never stalled, however long the queue is.
             // It stays blocked, and so can hold back its session's new calls.
-            let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
-            let is_stalled = *is_query && now - *at > timing::STUCK_AFTER && !is_moving();
+            let is_stalled =
+                *is_query && now - *at > timing::STUCK_AFTER && !self.is_moving(started);
             let is_stuck = is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now));
+            if is_stuck && *is_query && hosts.iter().any(|it| transport.is_lost(it.0, now)) {
+                self.stuck.add(caller, started.bytes);
+            }
             match usage {
                 Use::Active | Use::Blocked | Use::Stalled if is_stuck => {
                     waiting.push((caller, Use::Stuck))
@@ -339,6 +387,11 @@ impl Admission {
                 Use::Active | Use::Blocked if is_stalled => waiting.push((caller, Use::Stalled)),
                 Use::Active if now - *at > 2 * timeout => waiting.push((caller, Use::Blocked)),
                 _ => {}
+            }
+        }
+        for (gate, queue) in &self.queues {
+            if matches!(*gate, Gate::Leader(host) if transport.is_lost(host, now)) {
+                queue.values().for_each(|it| self.stuck.add(it.caller, it.bytes));
             }
         }
         let oldest_votes =
@@ -380,6 +433,7 @@ impl Admission {
         let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
+            self.stuck.remove(waiting.caller);
             let tag = self.accounts.next_tag(waiting.caller.conn);
             self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
@@ -473,7 +527,7 @@ impl Admission {
     }
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
-        let Waiting { caller, request, large } = waiting;
+        let Waiting { caller, request, bytes, large } = waiting;
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             true => Use::Stuck,
@@ -493,7 +547,7 @@ impl Admission {
         let queued_at = hosts.iter().filter(|_| is_rerun).filter_map(|it| transport.leader(it.0));
         let queued_at: SmallVec<_> = queued_at.collect();
         queued_at.iter().for_each(|&node| self.node(node).reruns += 1);
-        let started = Started { at: now, is_query, cost, hosts, large, locks, queued_at };
+        let started = Started { at: now, is_query, bytes, cost, hosts, large, locks, queued_at };
         self.record(caller, State::Started(started), usage);
         request
     }
