@@ -18,7 +18,9 @@ use prefetch_index::prefetch_index;
 
 use crate::memory::Shared;
 
-pub const RING_BYTES: usize = 32 << 10;
+/// A little more than a Unix socket's buffer. On a starved machine, each side may wait for a core every
+/// time that a ring fills. Only the pages that have been written take up memory.
+pub const RING_BYTES: usize = 256 << 10;
 const WORD: usize = size_of::<u64>();
 /// The two rings are interleaved in memory, in stripes of this many bytes.
 const STRIPE: usize = 1 << 10;
@@ -215,5 +217,5 @@ fn the_layout_is_that_of_release_0_2() {
         [offset_of!(Counts, written), offset_of!(Counts, read), offset_of!(Counts, origin)];
     let flags = [offset_of!(Counts, alerted), offset_of!(Counts, wants_room)];
     assert_eq!((counts, flags, size_of::<Counts>()), ([0, 8, 16], [24, 28], 64));
-    assert_eq!((offset_of!(Rings, stripes), STRIPE, size_of::<Rings>()), (128, 1024, 65_664));
+    assert_eq!((offset_of!(Rings, stripes), STRIPE, size_of::<Rings>()), (128, 1024, 524_416));
 }

@@ -199,8 +199,7 @@ fn no_worker_can_make_a_bell_block() {
 /// On a starved machine each side may wait a long time for a core, at every one of its turns. A Unix
 /// socket's buffer carries this much in about 40 turns.
 #[test]
-#[should_panic(expected = "the transaction crawled")]
-fn known_issue_the_largest_transaction_crosses_in_as_few_turns_as_on_a_socket() {
+fn the_largest_transaction_crosses_in_as_few_turns_as_on_a_socket() {
     let (_hub, mut node, mut worker) = channel();
     let (transaction, mut buffer) = (vec![0; 8 << 20], vec![0; 8 << 20]);
     let (mut sent, mut turns) = (0, 0);
