@@ -12,6 +12,9 @@
 //!   other calls go first meanwhile. The same happens to a call that waits several times that long for
 //!   keys that other calls of its connection are working with, or each of a worker's queued calls would
 //!   get the limit in turn. The two times are not added up, so a wait leaves a body its full limit.
+//! - Many connections could still each get the limit in turn. So once a call has waited behind several
+//!   that overran, it too is taken to be one of a crowd, and has only a fraction of its limit. That costs
+//!   a body at most two more overruns.
 //!
 //! A call that is stuck behind an undecided transaction yields its locks at other hosts. That
 //! transaction may only be slow, so each time the call waits twice as long before it yields again.
@@ -30,6 +33,9 @@ use crate::{Time, timing};
 /// For how many hold limits a call may wait behind its own connection's calls. So a queue of a few
 /// seconds keeps its order.
 const OWN_WAIT_LIMITS: u32 = 8;
+/// A call that has waited behind this many overruns has its hold limit divided by `CROWD_DIVISOR`.
+const CROWD_OVERRUNS: usize = 8;
+const CROWD_DIVISOR: u32 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -45,6 +51,8 @@ pub struct Call {
     held: Duration,
     /// How long it has waited behind its own connection's calls, with this hold limit.
     queued: Duration,
+    /// How many calls have overrun their hold limits on keys that it was waiting for.
+    pub overruns_ahead: usize,
     /// How long it may be stuck before it yields its locks.
     patience: Duration,
     /// Whether a batch has had to commit without it.
@@ -89,6 +97,7 @@ impl Call {
             hold_limit: timing::INITIAL_HOLD_LIMIT,
             held: Duration::ZERO,
             queued: Duration::ZERO,
+            overruns_ahead: 0,
             patience: Duration::ZERO,
             is_too_slow_to_batch: false,
             locks: Locks::new(now),
@@ -143,7 +152,8 @@ impl Call {
     /// limit.
     pub fn charge(&mut self, worked: Duration) -> bool {
         self.held += worked;
-        self.held > self.hold_limit
+        let divisor = if self.overruns_ahead < CROWD_OVERRUNS { 1 } else { CROWD_DIVISOR };
+        self.held > self.hold_limit / divisor
     }
 
     /// Counts time in which the call has waited behind its own connection's calls. Returns whether

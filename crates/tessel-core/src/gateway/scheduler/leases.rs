@@ -63,11 +63,8 @@ impl Scheduler {
 
     /// The calls that are past their hold limit or idle timeout.
     pub fn expired(&mut self, last_heard: impl Fn(ConnId) -> Time, now: Time) -> Vec<Eviction> {
-        let mut keys_in_use = BTreeMap::<ConnId, u128>::new();
-        for call in self.calls.values().filter(|call| call.locks.open_requests == 0) {
-            *keys_in_use.entry(call.conn).or_default() |= call.locks.keys;
-        }
-        let mut silent = BTreeSet::new();
+        let keys_in_use = self.keys_in_use();
+        let (mut silent, mut overrun_keys) = (BTreeSet::new(), 0);
         let mut overrun = BTreeMap::<ConnId, BTreeSet<Priority>>::new();
         for (&claimed, call) in &mut self.calls {
             let (is_in_body, answered) = (call.locks.open_requests == 0, call.locks.last_answered);
@@ -76,7 +73,9 @@ impl Scheduler {
             }
             // Time in which other connections keep the call waiting does not count.
             let is_over = if is_in_body || now - answered < timing::KEEPALIVE {
-                call.charge(timing::KEEPALIVE)
+                let is_over = call.charge(timing::KEEPALIVE);
+                overrun_keys |= if is_over { call.locks.keys } else { 0 };
+                is_over
             } else {
                 keys_in_use.get(&call.conn).is_some_and(|keys| keys & call.locks.keys != 0)
                     && call.charge_wait(timing::KEEPALIVE)
@@ -84,6 +83,11 @@ impl Scheduler {
             if is_over {
                 overrun.entry(call.conn).or_default().insert(claimed);
             }
+        }
+        if overrun_keys != 0 {
+            let waiting = self.calls.values_mut().filter(|call| call.locks.open_requests > 0);
+            let behind = waiting.filter(|call| call.locks.keys & overrun_keys != 0);
+            behind.for_each(|call| call.overruns_ahead += 1);
         }
         // A silent worker's queued calls are evicted too. Otherwise each would hold up its wait
         // queue when it was granted its lock. On a starved machine most workers are silent at once,
@@ -100,6 +104,27 @@ impl Scheduler {
         let overrun = overrun.into_iter().map(|(conn, calls)| (conn, calls, Cause::HoldLimit));
         let idle = idle.into_iter().map(|(conn, calls)| (conn, calls, Cause::IdleTimeout));
         overrun.chain(idle).map(|(conn, calls, cause)| Eviction { conn, calls, cause }).collect()
+    }
+
+    /// The keys that each connection's running bodies keep others from. Those are their own keys, and
+    /// the keys of the connection's calls that wait for any of these.
+    fn keys_in_use(&self) -> BTreeMap<ConnId, u128> {
+        let mut conns = BTreeMap::<ConnId, (u128, Vec<u128>)>::new();
+        for call in self.calls.values() {
+            let (in_use, waiting) = conns.entry(call.conn).or_default();
+            match call.locks.open_requests {
+                0 => *in_use |= call.locks.keys,
+                _ => waiting.push(call.locks.keys),
+            }
+        }
+        let follow = |(conn, (mut in_use, waiting)): (_, (u128, Vec<u128>))| loop {
+            let add = |in_use, &keys| if in_use & keys == 0 { in_use } else { in_use | keys };
+            match waiting.iter().fold(in_use, add) {
+                more if more != in_use => in_use = more,
+                _ => break (conn, in_use),
+            }
+        };
+        conns.into_iter().map(follow).collect()
     }
 
     /// All the calls of each connection that has asked for more locks than it may.
@@ -177,4 +202,30 @@ impl Scheduler {
     pub(super) fn next_sweep(&self) -> Time {
         if self.calls.is_empty() { Time::NEVER } else { self.swept_at + timing::KEEPALIVE }
     }
+}
+
+/// One call holds the first key, and waits for the second behind a call that waits for the third. A
+/// queue of the same connection's calls each keep that one for just under their limit.
+#[test]
+fn a_wait_for_a_connections_own_bodies_is_followed_from_key_to_key() {
+    use std::time::Duration;
+
+    use tessel_wire::{Timestamp, VarId};
+
+    let (mut scheduler, conn, host) = (Scheduler::default(), ConnId(1), HostId(1));
+    let priority = |drawn| Priority { drawn: Timestamp(drawn), ..Priority::default() };
+    let call = |drawn, keys: &[u64], open_requests| {
+        let mut call = Call::new(conn, priority(drawn), 2, Time(0));
+        keys.iter().for_each(|&at| call.ask_for_lock(host, VarId::root(host).at(at)));
+        call.locks.open_requests = open_requests;
+        (priority(drawn), call)
+    };
+    let (queued, elsewhere) = (call(4, &[1], 1), call(5, &[4], 1));
+    scheduler.calls.extend([call(2, &[2, 3], 1), call(3, &[1, 2], 1), queued, elsewhere]);
+    let mut evicted = BTreeSet::new();
+    for now in (1..450).map(|tick| Time(0) + Duration::from_millis(20) * tick) {
+        scheduler.calls.extend([call(1, &[3], 0)]);
+        evicted.extend(scheduler.expired(|_| now, now).into_iter().flat_map(|it| it.calls));
+    }
+    assert_eq!(evicted, [2, 3, 4].map(priority).into());
 }

@@ -94,8 +94,7 @@ fn one_connections_many_calls_keep_no_one_from_a_variable() {
 }
 
 #[test]
-#[should_panic(expected = "many connections kept another from a variable")]
-fn known_issue_many_connections_keep_no_one_from_a_variable() {
+fn many_connections_keep_no_one_from_a_variable() {
     let gets_it = gets_the_lock_behind(100, 1, Duration::from_secs(60));
     assert!(gets_it, "many connections kept another from a variable");
 }
