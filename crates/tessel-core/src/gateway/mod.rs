@@ -437,7 +437,7 @@ impl Gateway {
         let Self { sessions, transport, coordinator, scheduler, combiner, parking, .. } = self;
         let Commit { caller, id, call: priority, ref parts } = commit;
         sessions.open(caller, Open::Commit { priority, id, since: now });
-        scheduler.on_commit(priority, parts, transport);
+        scheduler.on_commit(priority, parts, transport, now);
         parking.on_commit(priority, parts);
         if coordinator.has_round(id) {
             // The commit was delayed, and its worker has already resolved it on another connection.
@@ -570,7 +570,7 @@ impl Gateway {
                 transport::Event::Stuck(id, host) => {
                     for (caller, priority) in self.reads.waiting_for(id) {
                         self.scheduler.on_stuck(priority, host, &mut self.transport, now);
-                        self.scheduler.admission.on_stuck(caller);
+                        self.scheduler.admission.on_stuck(caller, now);
                     }
                 }
             }
@@ -581,9 +581,14 @@ impl Gateway {
     }
 
     fn on_reply(&mut self, purpose: Purpose, host: HostId, term: Term, reply: Reply, now: Time) {
-        let Self { transport, coordinator, reads, combiner, parking, .. } = self;
+        let Self { transport, coordinator, reads, scheduler, combiner, parking, .. } = self;
         match (purpose, reply) {
-            (Purpose::Query(id), Reply::Answer(it)) => reads.on_answer(id, Ok(it), transport),
+            (Purpose::Query(id), Reply::Answer(it)) => {
+                for (_, priority) in reads.waiting_for(id) {
+                    scheduler.on_granted(priority, host, transport, now);
+                }
+                reads.on_answer(id, Ok(it), transport)
+            }
             (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
             (Purpose::Vote(id), Reply::Vote(vote)) => coordinator.on_vote(id, vote, transport, now),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),

@@ -180,40 +180,30 @@ fn more_calls_for_a_lost_host_than_a_connection_has_requests_stop_no_other() {
     }
 }
 
-#[test]
-fn probe() {
-    for steps in [
-        vec![Read(LOST)],
-        vec![Set(LOST)],
-        vec![Append(LOST)],
-        vec![Append(ELSEWHERE.var.at(5)), Append(LOST)],
-        vec![Set(ELSEWHERE.var.at(5)), Set(LOST)],
-        vec![Append(A), Set(LOST)],
-        vec![Set(A), Set(LOST)],
-        vec![Append(A)],
-        vec![Fill(LOST, 1000000)],
-    ] {
-        for pause in [0, 300, 6000] {
-            for w in [false, true] {
-                during_outage(&[Set(A)], |world, Outage { workers: [worker, _], writer }| {
-                    let worker = if w { writer } else { worker };
-                    world.run_for(ms(pause));
-                    (0..100).for_each(|_| _ = world.call(worker, steps.clone()));
-                    let mut worst = Duration::ZERO;
-                    for _ in 0..10 {
-                        let began = world.now();
-                        let call = world.call(worker, [Append(BESIDE_A)]);
-                        while the_call(world, call).end.is_none() && world.now() - began < ms(12000)
-                        {
-                            world.run_for(ms(50));
-                        }
-                        worst = worst.max(world.now() - began);
-                        world.run_for(ms(200));
-                    }
-                    eprintln!("{steps:?} {pause} {w}: {worst:?}");
-                    Ok(())
-                });
-            }
+/// A hundred reruns queue for one key. Each takes the steps of `rest` once it has the lock.
+fn another_call_gets_the_key_of_a_queue_that_goes_on_to(rest: &[Step]) {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, other], .. }| {
+        world.run_for(ms(1500));
+        let steps = [&[Append(BESIDE_A), Sleep(ms(10)), Read(B)], rest].concat();
+        (0..100).for_each(|_| _ = world.call(worker, steps.clone()));
+        world.run_for(ms(5));
+        world.complete(other, [Set(BESIDE_A), Set(B)])?;
+        for _ in 0..3 {
+            let has_ended = ends_within(world, ms(2500), other, &[Append(BESIDE_A)]);
+            assert!(has_ended, "it waited behind calls that go on to {rest:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn reruns_that_turn_to_a_lost_host_do_not_each_hold_up_a_queue() {
+    for rest in [Append(LOST), Set(LOST), ReadMany(vec![BESIDE_A.var.at(101), LOST])] {
+        another_call_gets_the_key_of_a_queue_that_goes_on_to(&[rest]);
     }
+}
+
+#[test]
+fn reruns_that_leave_a_batch_for_an_undecided_key_do_not_each_hold_up_a_queue() {
+    another_call_gets_the_key_of_a_queue_that_goes_on_to(&[Append(A)]);
 }

@@ -73,6 +73,8 @@ pub struct Locks {
     /// The hosts that it has sent any request to.
     pub contacted: Vec<HostId>,
     pub open_requests: u32,
+    /// A host that its last request needs, and that was lost already when the request was sent.
+    pub lost_host: Option<HostId>,
     pub last_answered: Time,
     /// Whether it was given a younger priority than it claims, and has had no answer since.
     pub is_age_capped: bool,

@@ -8,6 +8,9 @@
 //! that lock in two cases: its call is gone, so an earlier release must have been lost, or its call
 //! is waiting for a host that is down. A host also says when a query is stuck behind an undecided
 //! transaction, and the gateway then releases the call's locks at other hosts.
+//!
+//! A call that turns to a host which is known to be lost gives up its locks without being asked.
+//! Otherwise each such call in a wait queue would keep the lock until its host asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -199,8 +202,38 @@ impl Scheduler {
         }
     }
 
+    /// Releases the locks that `host` has just granted, if the same request waits for a lost host.
+    pub fn on_granted(
+        &self,
+        claimed: Priority,
+        host: HostId,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        if let Some(call) = self.calls.get(&claimed)
+            && call.locks.lost_host.is_some_and(|lost| transport.is_lost(lost, now))
+        {
+            transport.tell(host, Request::Leave(call.priority));
+        }
+    }
+
     pub(super) fn next_sweep(&self) -> Time {
         if self.calls.is_empty() { Time::NEVER } else { self.swept_at + timing::KEEPALIVE }
+    }
+}
+
+/// Releases a call's locks, if one of the `hosts` that it is about to send a request to is lost.
+pub(super) fn yield_if_lost(
+    call: &mut Call,
+    mut hosts: impl Iterator<Item = HostId>,
+    transport: &mut Transport,
+    now: Time,
+) {
+    call.locks.lost_host = hosts.find(|&host| transport.is_lost(host, now));
+    if let Some(lost) = call.locks.lost_host {
+        for &host in call.locks.hosts.iter().filter(|&&host| host != lost) {
+            transport.tell(host, Request::Leave(call.priority));
+        }
     }
 }
 

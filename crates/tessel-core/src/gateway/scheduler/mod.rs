@@ -123,7 +123,9 @@ impl Scheduler {
         let Some(call) = self.calls.get_mut(&claimed) else { return };
         call.conn = conn;
         call.begin_attempt(attempt, now);
-        call.send(queries.iter().map(|&(host, _)| host));
+        let hosts = queries.iter().map(|&(host, _)| host);
+        call.send(hosts.clone());
+        leases::yield_if_lost(call, hosts, transport, now);
     }
 
     /// Like [`Self::on_query`], for the reads that are prefetched for a call that has been woken.
@@ -152,6 +154,7 @@ impl Scheduler {
         claimed: Priority,
         parts: &[(HostId, Part)],
         transport: &mut Transport,
+        now: Time,
     ) {
         let Some(call) = self.calls.get_mut(&claimed) else { return };
         let hosts = parts.iter().map(|&(host, _)| host);
@@ -160,7 +163,8 @@ impl Scheduler {
         {
             transport.tell(unused, host::Request::Leave(call.priority));
         }
-        call.send(hosts);
+        call.send(hosts.clone());
+        leases::yield_if_lost(call, hosts, transport, now);
     }
 
     /// Records that a query or a commit, which started at `since`, was answered or cancelled.

@@ -60,6 +60,11 @@ impl Leases {
         self.leases.get(&priority).into_iter().flat_map(|lease| &lease.locks).map(|&(key, _)| key)
     }
 
+    /// The queries of `priority` that have been put in wait queues.
+    pub fn queued(&self, priority: Priority) -> Vec<Asker> {
+        self.leases.get(&priority).map(|lease| lease.queued.clone()).unwrap_or_default()
+    }
+
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {
         let lease = self.leases.entry(priority).or_default();
         (lease.since, lease.reminded_at) = (now, None);

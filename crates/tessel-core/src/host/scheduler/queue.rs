@@ -80,11 +80,14 @@ impl Waiters {
             return Vec::new();
         }
         self.swept_at = now;
-        let as_query = |(&asker, &Waiter { ref work, wait, arrived, .. })| match *work {
-            Work::Query(priority, _) => Some(WaitingQuery { asker, priority, wait, arrived }),
-            _ => None,
-        };
-        self.by_asker.iter().filter_map(as_query).collect()
+        self.by_asker.keys().filter_map(|&asker| self.query(asker)).collect()
+    }
+
+    /// The request of `asker`, if it is a query that is waiting.
+    pub(super) fn query(&self, asker: Asker) -> Option<WaitingQuery> {
+        let &Waiter { ref work, wait, arrived, .. } = self.by_asker.get(&asker)?;
+        let Work::Query(priority, _) = *work else { return None };
+        Some(WaitingQuery { asker, priority, wait, arrived })
     }
 }
 

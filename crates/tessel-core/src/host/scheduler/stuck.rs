@@ -34,6 +34,15 @@ impl Scheduler {
         }
         let WaitingQuery { asker, priority, wait, .. } = query;
         self.messages.push((asker, Reply::Stuck));
+        // Another query of the call would take a lock back when its turn came. A call that a batch has
+        // answered has such a query in the wait queue, though its gateway no longer wants the answer.
+        for other in self.leases.queued(priority) {
+            if other != asker
+                && self.waiters.query(other).is_some_and(|it| !self.is_stuck(it, view))
+            {
+                self.cancel(other);
+            }
+        }
         // Each attempt takes the locks again, so each must give them up. But two stuck queries could
         // keep waking each other within one turn, so only the first wakes anyone at once.
         let is_first = self.leases.try_yield(priority, view.now);
