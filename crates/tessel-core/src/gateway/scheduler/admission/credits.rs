@@ -51,7 +51,7 @@ pub struct Accounts {
     stalled: usize,
     /// The sessions that have gained a waiting request while they had no credit to spare.
     maybe_short: Vec<ConnId>,
-    /// The latest start tag of any request that has been admitted.
+    /// How far the fair queue has got: the latest tag or turn of any request that has been admitted.
     virtual_time: u64,
 }
 
@@ -65,6 +65,8 @@ struct Account {
     granted: usize,
     /// The start tag of its last request in the fair queue.
     tag: u64,
+    /// Counts its requests as they are admitted, as `tag` counts them as they arrive.
+    turn: u64,
 }
 
 impl Account {
@@ -120,9 +122,20 @@ impl Accounts {
         account.tag
     }
 
-    /// Notes that a request with this start tag has been admitted.
-    pub fn on_admitted(&mut self, tag: u64) {
-        self.virtual_time = self.virtual_time.max(tag);
+    /// The tag that a session's next request would have, if none of its others were waiting. The
+    /// session with the earliest turn has lately been served least.
+    pub fn next_turn(&self, conn: ConnId) -> u64 {
+        let last = self.accounts.get(&conn).map_or(0, |account| account.turn);
+        self.virtual_time.saturating_sub(SAVED_TURNS).max(last + 1)
+    }
+
+    /// Notes that a session's request has been admitted, with its start tag if it still has one.
+    /// Virtual time moves on either way, or a light session would stop saving turns while a backlog
+    /// was being served.
+    pub fn on_admitted(&mut self, conn: ConnId, tag: Option<u64>) {
+        let turn = self.next_turn(conn);
+        self.accounts.entry(conn).or_default().turn = turn;
+        self.virtual_time = self.virtual_time.max(turn).max(tag.unwrap_or(0));
     }
 
     pub fn grant(&mut self, conn: ConnId, budget: usize) -> u32 {

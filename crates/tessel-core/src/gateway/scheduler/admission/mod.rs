@@ -11,7 +11,7 @@
 //!   exception is a large commit, which may wait even in a rerun, unless it stores references.
 //! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
 //!   only itself. Requests wait in a separate queue for each thing that they lack (a [`Gate`]), and
-//!   every such queue is fair.
+//!   every such queue is fair. So is the choice between the queues.
 //! - A request that is only waiting, for a lock or for a slow or dead host, causes no load and uses
 //!   none of the budget. So a dead host or a hot key does not hold up the calls that do not need
 //!   it.
@@ -79,7 +79,8 @@ enum Gate {
     Leader(HostId),
 }
 
-/// A request's start tag in the fair queue, and its number in the order of arrival.
+/// A request's start tag in its gate's queue, and its number in the order of arrival. The tags of
+/// two gates cannot be compared.
 type Place = (u64, u64);
 
 /// A request that has not started.
@@ -161,6 +162,9 @@ pub struct Admission {
     /// For each queue at a node or for large commits, the last tag that each session has had there.
     gate_tags: BTreeMap<Gate, FxHashMap<ConnId, u64>>,
     arrivals: u64,
+    /// How many requests have been admitted from a queue, and which of them each gate last let through.
+    admissions: u64,
+    served: BTreeMap<Gate, u64>,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
     stuck: StuckRequests,
@@ -174,6 +178,7 @@ impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
         let (arrivals, entries, accounts, stuck, moved_at, swept_at) = Default::default();
+        let (admissions, served) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -182,6 +187,8 @@ impl Default for Admission {
             queues,
             gate_tags,
             arrivals,
+            admissions,
+            served,
             entries,
             accounts,
             stuck,
@@ -235,7 +242,10 @@ impl Admission {
             match self.obstacle(&waiting, transport, now) {
                 Some(other) => self.enqueue(other, place, waiting),
                 None => {
-                    self.accounts.on_admitted(place.0);
+                    let tag = (gate == Gate::Budget).then_some(place.0);
+                    self.accounts.on_admitted(waiting.caller.conn, tag);
+                    self.admissions += 1;
+                    self.served.insert(gate, self.admissions);
                     return Some((waiting.caller, self.start(waiting, transport, now)));
                 }
             }
@@ -251,7 +261,7 @@ impl Admission {
     /// Notes that a request is waiting for a transaction that has long been undecided. If its queue
     /// has not moved either, a host is taken to be down, though this gateway may know of none. Once
     /// one of a session's requests has stalled like that, the later ones need not wait to stall too.
-    pub fn on_stuck(&mut self, caller: Caller) {
+    pub fn on_stuck(&mut self, caller: Caller, now: Time) {
         let Some(Entry { state: State::Started(started), usage }) = self.entries.get(&caller)
         else {
             return;
@@ -259,8 +269,10 @@ impl Admission {
         if matches!(usage, Use::Stalled | Use::Stuck)
             || self.stuck.has_any(caller.conn) && !self.is_moving(started)
         {
+            let mut started = started.clone();
+            self.uncount(&mut started, |_| false, now);
             self.stuck.add(caller, started.bytes);
-            self.record(caller, State::Started(started.clone()), Use::Stuck);
+            self.record(caller, State::Started(started), Use::Stuck);
         }
     }
 
@@ -458,10 +470,11 @@ impl Admission {
         large.map(|large| Gate::Large(large.host)).or(full.map(Gate::Node))
     }
 
-    /// The gate with room whose first request has the earliest place.
+    /// The gate with room whose first request is from the session that has lately been served least.
+    /// The gates of one session take turns, since others may be waiting behind it at any of them.
     fn next_open_gate(&mut self) -> Option<(Gate, Place)> {
         let has_budget = self.budget.has_room(self.background);
-        let mut next: Option<(Gate, Place)> = None;
+        let mut next: Option<(_, Gate, Place)> = None;
         for (&gate, queue) in &self.queues {
             let is_open = match gate {
                 Gate::Budget => true,
@@ -475,15 +488,19 @@ impl Admission {
                 Gate::Large(host) => self.has_room_for_large(host),
                 Gate::Leader(_) => false,
             };
-            let place = *queue.keys().next().expect("no queue is empty");
-            if is_open && next.is_none_or(|(_, earliest)| place < earliest) {
-                next = Some((gate, place));
+            if !is_open {
+                continue;
+            }
+            let (&place, first) = queue.first_key_value().expect("no queue is empty");
+            let rank = (self.accounts.next_turn(first.caller.conn), self.served.get(&gate));
+            if next.is_none_or(|(best, ..)| rank < best) {
+                next = Some((rank, gate, place));
             }
         }
         if next.is_some() && !has_budget {
             self.budget.note_full();
         }
-        next.filter(|_| has_budget)
+        next.filter(|_| has_budget).map(|(_, gate, place)| (gate, place))
     }
 
     fn has_room_for_large(&self, host: HostId) -> bool {
@@ -504,16 +521,16 @@ impl Admission {
         self.queues.entry(gate).or_default().insert(place, waiting);
     }
 
-    /// Chooses a request's place in the queue of a slow gate. The tags in that queue may be far
-    /// behind the virtual time, so with its usual tag the request would wait behind everything that
-    /// any session has queued there. Instead, each session's requests are numbered from the front
+    /// Chooses a request's place in the queue of a slow gate. That queue does not keep up with the
+    /// virtual time, so a tag from anywhere else would put the request behind everything there, or a
+    /// flood's whole backlog ahead of it. Instead, each session's requests are numbered from the front
     /// of that queue, so the sessions take turns.
-    fn place_at(&mut self, gate: Gate, conn: ConnId, (tag, arrival): Place) -> Place {
+    fn place_at(&mut self, gate: Gate, conn: ConnId, (_, arrival): Place) -> Place {
         let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
-        let front = front.map_or(tag, |&(front, _)| front);
+        let front = front.map_or(0, |&(front, _)| front);
         let last = self.gate_tags.entry(gate).or_default().entry(conn).or_default();
         *last = front.max(*last + 1);
-        (tag.min(*last), arrival)
+        (*last, arrival)
     }
 
     fn dequeue(&mut self, gate: Gate, place: Place) -> Waiting {

@@ -243,8 +243,7 @@ fn a_light_session_goes_ahead_of_a_flood_at_a_node_that_has_fallen_behind() {
 
 /// Eight hosts catch up after a stall. The light session needs only another host.
 #[test]
-#[should_panic(expected = "the light session waited behind the flood")]
-fn known_issue_a_light_session_does_not_wait_for_the_backlogs_of_other_nodes() {
+fn a_light_session_does_not_wait_for_the_backlogs_of_other_nodes() {
     let (mut rig, mut sent) = (Rig::new(), Vec::new());
     (0..4000).for_each(|nth| _ = rig.commit(FLOOD, &[HostId(3 + nth % 8)]));
     for _ in 0..60 {
