@@ -1,16 +1,26 @@
-# After an outage, a light worker waits behind a flood
+# After an outage, a light worker waited behind a flood
 
-**How it shows.** Flooding clients overload five nodes, and two nodes pause for 3 s. Once they are back, a program that
-makes ten calls a second waits 3 to 12 s for one, though every host is served. `tessel torture --overload --seconds 120`
-failed so in five runs of six on 4 cores, with seeds 1 and 2 among them.
+**How it showed.** Flooding clients overloaded five nodes, and two nodes paused for 3 s. Once they were back, a program
+that made ten calls a second waited 3 to 12 s for one, though every host was served. `tessel torture --overload
+--seconds 120` failed so in five runs of six on 4 cores, with seeds 1 and 2 among them.
 
-**The cause.** Admission has a queue for the budget and one for each node, and serves the request with the earliest tag
-in any of them (`next_open_gate`, in `gateway/scheduler/admission/mod.rs`). The floods' requests that piled up at slow
-nodes keep old tags, while the light session's tags have moved on. So the whole backlog goes first, for as long as it
-can fill the budget. The light session also has few credits meanwhile (`admission/credits.rs`).
+**The causes.** Admission has a queue for the budget and one for each node, and served the request with the earliest tag
+in any of them. The floods' requests that piled up at slow nodes kept old tags, while the light session's tags had moved
+on. So the whole backlog went first. Virtual time stood still meanwhile, so the light session also lost its saved turns,
+and the credits that go with them. And a flood's request that moved from one node's queue to another's took its old tag
+along, and so went ahead of everything there.
 
-**What was tried.** Serving the queues in rotation removed most of the long waits. But one round in twenty then took
-21 s, and seed 1 failed torture's check of the rate, so there is a second cause. That change was not kept.
+**The fix.** Tags are no longer compared between queues (`gateway/scheduler/admission/`). The next request comes from the
+queue whose first session has lately been served least, and equal queues take turns. Every admission advances virtual
+time. A node's queue serves its sessions strictly in rotation.
 
-**The test.** `known_issue_a_light_session_does_not_wait_for_the_backlogs_of_other_nodes`, in
-`gateway/scheduler/admission/tests.rs`, is expected to fail.
+Merely serving the queues in rotation had been tried before. One round in twenty then took 21 s.
+
+**The cost.** A flood's own backlog no longer drains oldest first.
+
+**What has not been shown.** The torture runs were repeated only on cores that were shared with compilers, at a load of
+over 100, where the cluster made under 1,100 commits a second. Seeds 1 and 2 passed once. Seed 3 failed then, and all
+three failed at a higher load, with standstills of 2 to 4 s. They need repeating on 4 quiet cores.
+
+**The test.** `a_light_session_does_not_wait_for_the_backlogs_of_other_nodes`, in
+`gateway/scheduler/admission/tests.rs`.

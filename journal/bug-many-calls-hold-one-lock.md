@@ -17,14 +17,22 @@ At first the wait was taken out of the limit itself. A call then reached the fro
 left for its body, and 30 honest tasks with bodies of 0.2 s made half as many commits as before. So
 the two times are counted apart.
 
-**What is still open.** Connections are not added up, because a gateway cannot tell which belong to
-one worker. So 8,000 connections with one call each do the same harm. Nor is a wait followed from
-key to key, so a call may keep one lock while it waits for its own worker at another.
+A wait is followed from key to key, so the calls behind one that waits for its own worker elsewhere are charged too.
+
+**Many connections.** A gateway cannot tell which connections belong to one worker, so 100 with one call each still
+had a second each. A call that has waited behind eight overruns now has a sixteenth of its limit, which is about 70 ms.
+
+**What is still open.** The wait still grows with the number of connections, and those that let go just within their
+limit never overrun. Until it has had the lock, a hostile connection's call looks just like an honest worker's. So
+whatever the order, some honest call waits for half of them on average, and each must be given time for a body. Only
+knowing who owns a connection would end that, and a process can fork, while an address is shared by honest workers.
 
 **What it cost.** An honest worker whose calls queue behind each other for over 8 s sees its
-oldest calls overtaken, and each may lose an attempt after 8 s, 40 s and so on. Keys are
-compared by a hash of seven bits, so a call is sometimes charged for another key.
+oldest calls overtaken, and each may lose an attempt after 8 s, 40 s and so on. In a queue where eight bodies have
+overrun, each other slow body may lose two more attempts. Keys are compared by a hash of seven bits, so a call is
+sometimes charged for another key.
 
-**The tests.** `one_connections_many_calls_keep_no_one_from_a_variable`,
-`a_long_queue_of_one_workers_calls_commits_as_fast_as_a_short_one` and
-`known_issue_many_connections_keep_no_one_from_a_variable`.
+**The tests.** `one_connections_many_calls_keep_no_one_from_a_variable`, `many_connections_keep_no_one_from_a_variable`,
+`a_wait_for_a_connections_own_bodies_is_followed_from_key_to_key` and
+`a_long_queue_of_one_workers_calls_commits_as_fast_as_a_short_one` pass.
+`known_issue_many_connections_that_let_go_in_time_keep_no_one_from_a_variable` is expected to fail.

@@ -98,7 +98,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
-- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection; for many, it is **Open.**
+- [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection, and shortened for many, for which it is **Open.**
 - [The demo's test failed on a busy machine](bug-demo-test-and-backlog.md)
 - [A test expected that a commit is never refused](bug-raw-commit-refused-in-a-test.md)
 - [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
@@ -124,9 +124,10 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Large reads broke a link between nodes, again and again](bug-large-reads-break-a-link.md).
 - [An undecided large commit held up every large commit to a healthy host](bug-undecided-large-commit.md).
 - [A rerun that waited behind an undecided commit kept its other locks](bug-stuck-rerun-keeps-its-locks.md).
-- [Thousands of calls that wait for an undecided commit keep their connection from starting any other](bug-blocked-calls-stop-their-process.md). **Open.**
-- [After an outage, a light worker waits for seconds behind a flood](bug-light-worker-behind-a-flood.md). **Open.**
-- [On starved cores, large commits crawl through shared memory](bug-large-commits-on-starved-cores.md). **Open.**
+- [Thousands of calls that wait for an undecided commit kept their connection from starting any other](bug-blocked-calls-stop-their-process.md).
+- [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
+- [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
+- [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).

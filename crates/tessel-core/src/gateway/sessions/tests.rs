@@ -98,3 +98,10 @@ fn many_connections_keep_no_one_from_a_variable() {
     let gets_it = gets_the_lock_behind(100, 1, Duration::from_secs(60));
     assert!(gets_it, "many connections kept another from a variable");
 }
+
+#[test]
+#[should_panic(expected = "many connections kept another from a variable")]
+fn known_issue_many_connections_that_let_go_in_time_keep_no_one_from_a_variable() {
+    let gets_it = gets_the_lock_behind(100, 1, Duration::from_millis(900));
+    assert!(gets_it, "many connections kept another from a variable");
+}

@@ -109,6 +109,11 @@ impl Accounts {
         self.active
     }
 
+    /// Whether a session has nearly as many requests open as it may have.
+    pub fn is_nearly_full(&self, conn: ConnId) -> bool {
+        self.accounts.get(&conn).is_some_and(|it| it.outstanding() > limits::OPEN_REQUESTS / 8 * 7)
+    }
+
     /// Forgets a session whose requests have all been closed.
     pub fn close(&mut self, conn: ConnId) {
         self.accounts.remove(&conn);

@@ -403,7 +403,17 @@ impl Admission {
         }
         for (gate, queue) in &self.queues {
             if matches!(*gate, Gate::Leader(host) if transport.is_lost(host, now)) {
-                queue.values().for_each(|it| self.stuck.add(it.caller, it.bytes));
+                // To hand back a commit costs its call an attempt. So small ones stay for as long as
+                // their connection has room to spare.
+                let may_go_back = |it: &&Waiting| {
+                    matches!(it.request, Request::Query { .. })
+                        || it.large.is_some()
+                        || self.accounts.is_nearly_full(it.caller.conn)
+                };
+                queue
+                    .values()
+                    .filter(may_go_back)
+                    .for_each(|it| self.stuck.add(it.caller, it.bytes));
             }
         }
         let oldest_votes =
