@@ -18,9 +18,10 @@ Merely serving the queues in rotation had been tried before. One round in twenty
 
 **The cost.** A flood's own backlog no longer drains oldest first.
 
-**What has not been shown.** The torture runs were repeated only on cores that were shared with compilers, at a load of
-over 100, where the cluster made under 1,100 commits a second. Seeds 1 and 2 passed once. Seed 3 failed then, and all
-three failed at a higher load, with standstills of 2 to 4 s. They need repeating on 4 quiet cores.
+**What has not been shown.** It was rerun only on cores that were shared with compilers, at a load of over 100. There the
+light program's longest wait was 0.4 to 1.5 s in seven rounds, and 2.4 s in the eighth. Of nine torture runs with seeds 1
+to 3, two passed. The others had standstills of 2.4 to 3.9 s, and two also lost over half their rate as the machine's load
+rose to 190. One standstill followed a pause of two nodes. Those runs need repeating on 4 quiet cores.
 
 **The test.** `a_light_session_does_not_wait_for_the_backlogs_of_other_nodes`, in
 `gateway/scheduler/admission/tests.rs`.
