@@ -63,7 +63,8 @@ fn one_that_floods_keeps_no_other_waiting() {
     let (mut rig, mut rogue, mut bystander) = two_workers();
     let flood = framed(&ping(0)).repeat(1 << 16);
     let mut rest = &flood[..];
-    while !rest.is_empty() {
+    // A full ring takes the node several turns to read.
+    while !rest.is_empty() || rig.network.workers.readers() > 0 {
         rest = &rest[rogue.send(rest)..];
         bystander.expect_service(&mut rig);
     }
