@@ -25,8 +25,11 @@ impl Session {
             self.timer = Time::NEVER;
             hang_up = self.run_timers(now);
         }
-        self.use_credits(now);
         if self.has_output(now) {
+            self.transmit(out, now);
+        }
+        // This comes after sending, because a park gives its credit back as it leaves.
+        while self.use_credits(now) && self.has_output(now) {
             self.transmit(out, now);
         }
         // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
@@ -54,7 +57,9 @@ impl Session {
         again
     }
 
-    fn use_credits(&mut self, now: Time) {
+    /// Starts all that there are credits for. Returns whether that has left more to send.
+    fn use_credits(&mut self, now: Time) -> bool {
+        let unsent = self.unsent.len();
         while let Some(start) = self.credits.start_next(self.outstanding(), now) {
             match start {
                 Start::Call(call) => self.woken.push(call),
@@ -62,6 +67,7 @@ impl Session {
                 Start::Query(id) => self.unsent.extend(self.open.contains_key(&id).then_some(id)),
             }
         }
+        self.unsent.len() > unsent
     }
 
     fn has_output(&self, now: Time) -> bool {

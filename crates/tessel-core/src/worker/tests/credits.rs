@@ -117,3 +117,21 @@ fn waiting_calls_fail_with_the_rest_when_there_is_no_node() {
         calls.tasks.iter().flatten().all(|it| it.output.as_ref().unwrap().result == unreachable)
     );
 }
+
+/// Nothing answers a park, so no later poll would hand out its credit.
+#[test]
+fn a_call_that_parks_passes_its_credit_on_at_once() {
+    let mut calls = Calls::new();
+    let worker = calls.script.worker.clone();
+    let body = async move |tx: &Tx| {
+        tx.read(X).await?;
+        Err(tx.retry())
+    };
+    calls.start(async move { worker.atomically(body, pending()).await });
+    calls.set::<0>(Y);
+    calls.script.request();
+    calls.script.respond(Response::Answers(vec![text("", 5, 9)]));
+    calls.settle();
+    assert!(matches!(calls.script.request(), Request::Park(_)));
+    assert_eq!(calls.commit_next(), Y);
+}
