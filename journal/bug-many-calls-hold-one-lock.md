@@ -21,6 +21,9 @@ A wait is followed from key to key, so the calls behind one that waits for its o
 
 **Many connections.** A gateway cannot tell which connections belong to one worker, so 100 with one call each still
 had a second each. A call that has waited behind eight overruns now has a sixteenth of its limit, which is about 70 ms.
+At first, overruns of that sixteenth counted too, and a call stayed in the crowd for good. Thirty honest workers with
+bodies of 1.5 s then made 65 commits in four minutes, where they had made 91. Now only overruns of a full limit count,
+and a call's own overrun clears its count. They make 121.
 
 **What is still open.** The wait still grows with the number of connections, and those that let go just within their
 limit never overrun. Until it has had the lock, a hostile connection's call looks just like an honest worker's. So
@@ -29,10 +32,10 @@ knowing who owns a connection would end that, and a process can fork, while an a
 
 **What it cost.** An honest worker whose calls queue behind each other for over 8 s sees its
 oldest calls overtaken, and each may lose an attempt after 8 s, 40 s and so on. In a queue where eight bodies have
-overrun, each other slow body may lose two more attempts. Keys are compared by a hash of seven bits, so a call is
+overrun, each other body of over 70 ms may lose an attempt or two more. Keys are compared by a hash of seven bits, so a call is
 sometimes charged for another key.
 
 **The tests.** `one_connections_many_calls_keep_no_one_from_a_variable`, `many_connections_keep_no_one_from_a_variable`,
-`a_wait_for_a_connections_own_bodies_is_followed_from_key_to_key` and
+`a_wait_for_a_connections_own_bodies_is_followed_from_key_to_key`, `a_crowd_of_slow_bodies_keeps_committing` and
 `a_long_queue_of_one_workers_calls_commits_as_fast_as_a_short_one` pass.
 `known_issue_many_connections_that_let_go_in_time_keep_no_one_from_a_variable` is expected to fail.

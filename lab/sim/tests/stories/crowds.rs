@@ -50,3 +50,18 @@ fn a_long_queue_of_one_workers_calls_commits_as_fast_as_a_short_one() {
         assert!(long * 10 > short * 9, "{tasks} tasks made {long} commits, and ten made {short}");
     }
 }
+
+/// Each body takes longer than a first hold limit, so the queue is full of calls that overrun.
+#[test]
+fn a_crowd_of_slow_bodies_keeps_committing() {
+    let mut world = World::ready(3, 0, 0).unwrap();
+    for _ in 0..30 {
+        let worker = world.start_worker(NodeId(2));
+        world.repeat(worker, [Read(A), Sleep(ms(1500)), Set(A)], ms(240_000));
+    }
+    world.run_for(ms(240_000));
+    let calls = Vec::from_iter(0..world.history().calls.len());
+    // If each call wasted one whole limit, there would be 96.
+    let commits = count_done(&world, &calls);
+    assert!(commits > 90, "only {commits} commits");
+}

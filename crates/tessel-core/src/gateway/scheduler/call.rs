@@ -13,8 +13,9 @@
 //!   keys that other calls of its connection are working with, or each of a worker's queued calls would
 //!   get the limit in turn. The two times are not added up, so a wait leaves a body its full limit.
 //! - Many connections could still each get the limit in turn. So once a call has waited behind several
-//!   that overran, it too is taken to be one of a crowd, and has only a fraction of its limit. That costs
-//!   a body at most two more overruns.
+//!   that overran their full limits, it too is taken to be one of a crowd, and has only a fraction of its
+//!   limit until its next overrun. Overruns of that fraction do not count against others, or a crowd of
+//!   honest bodies would keep itself going.
 //!
 //! A call that is stuck behind an undecided transaction yields its locks at other hosts. That
 //! transaction may only be slow, so each time the call waits twice as long before it yields again.
@@ -51,7 +52,8 @@ pub struct Call {
     held: Duration,
     /// How long it has waited behind its own connection's calls, with this hold limit.
     queued: Duration,
-    /// How many calls have overrun their hold limits on keys that it was waiting for.
+    /// How many calls have overrun their full hold limits on keys that it was waiting for, since its
+    /// own last overrun.
     pub overruns_ahead: usize,
     /// How long it may be stuck before it yields its locks.
     patience: Duration,
@@ -158,6 +160,11 @@ impl Call {
         self.held > self.hold_limit / divisor
     }
 
+    /// Whether it is over its limit even if it is not one of a crowd.
+    pub fn has_used_full_limit(&self) -> bool {
+        self.held > self.hold_limit
+    }
+
     /// Counts time in which the call has waited behind its own connection's calls. Returns whether
     /// that has gone on for too long.
     pub fn charge_wait(&mut self, waited: Duration) -> bool {
@@ -168,7 +175,7 @@ impl Call {
     /// Gives a call that has overrun its hold limit a new `priority`, and a longer limit.
     pub fn demote(&mut self, priority: Priority) {
         (self.priority, self.hold_limit) = (priority, self.hold_limit * 4);
-        (self.held, self.queued) = (Duration::ZERO, Duration::ZERO);
+        (self.held, self.queued, self.overruns_ahead) = (Duration::ZERO, Duration::ZERO, 0);
     }
 
     pub fn summary(&self, claimed: Priority) -> CallSummary<'_> {

@@ -77,7 +77,7 @@ impl Scheduler {
             // Time in which other connections keep the call waiting does not count.
             let is_over = if is_in_body || now - answered < timing::KEEPALIVE {
                 let is_over = call.charge(timing::KEEPALIVE);
-                overrun_keys |= if is_over { call.locks.keys } else { 0 };
+                overrun_keys |= if call.has_used_full_limit() { call.locks.keys } else { 0 };
                 is_over
             } else {
                 keys_in_use.get(&call.conn).is_some_and(|keys| keys & call.locks.keys != 0)
