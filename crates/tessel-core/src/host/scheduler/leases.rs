@@ -60,9 +60,11 @@ impl Leases {
         self.leases.get(&priority).into_iter().flat_map(|lease| &lease.locks).map(|&(key, _)| key)
     }
 
-    /// The queries of `priority` that have been put in wait queues.
-    pub fn queued(&self, priority: Priority) -> Vec<Asker> {
-        self.leases.get(&priority).map(|lease| lease.queued.clone()).unwrap_or_default()
+    /// The last few queries of `priority` that have been put in wait queues. Only a hostile worker's
+    /// call has more, and it can have thousands.
+    pub fn last_queued(&self, priority: Priority) -> Vec<Asker> {
+        let queued = self.leases.get(&priority).into_iter().flat_map(|lease| &lease.queued);
+        queued.rev().take(8).copied().collect()
     }
 
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {

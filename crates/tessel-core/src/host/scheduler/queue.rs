@@ -85,6 +85,8 @@ impl Waiters {
 
     /// The request of `asker`, if it is a query that is waiting.
     pub(super) fn query(&self, asker: Asker) -> Option<WaitingQuery> {
+        #[cfg(test)]
+        crate::host::tests::QUERIES_EXAMINED.with(|count| count.set(count.get() + 1));
         let &Waiter { ref work, wait, arrived, .. } = self.by_asker.get(&asker)?;
         let Work::Query(priority, _) = *work else { return None };
         Some(WaitingQuery { asker, priority, wait, arrived })

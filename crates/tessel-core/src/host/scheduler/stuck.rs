@@ -36,7 +36,7 @@ impl Scheduler {
         self.messages.push((asker, Reply::Stuck));
         // Another query of the call would take a lock back when its turn came. A call that a batch has
         // answered has such a query in the wait queue, though its gateway no longer wants the answer.
-        for other in self.leases.queued(priority) {
+        for other in self.leases.last_queued(priority) {
             if other != asker
                 && self.waiters.query(other).is_some_and(|it| !self.is_stuck(it, view))
             {
