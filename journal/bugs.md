@@ -124,7 +124,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Large reads broke a link between nodes, again and again](bug-large-reads-break-a-link.md).
 - [An undecided large commit held up every large commit to a healthy host](bug-undecided-large-commit.md).
 - [A rerun that waited behind an undecided commit kept its other locks](bug-stuck-rerun-keeps-its-locks.md).
-- [Thousands of calls that wait for an undecided commit kept their connection from starting any other](bug-blocked-calls-stop-their-process.md).
+- [Thousands of calls that wait for an undecided commit kept their connection from starting any other](bug-blocked-calls-stop-their-process.md). Fixed for queries and blind commits; for other commits it is **Open.**
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).

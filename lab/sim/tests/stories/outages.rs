@@ -207,3 +207,17 @@ fn reruns_that_turn_to_a_lost_host_do_not_each_hold_up_a_queue() {
 fn reruns_that_leave_a_batch_for_an_undecided_key_do_not_each_hold_up_a_queue() {
     another_call_gets_the_key_of_a_queue_that_goes_on_to(&[Append(A)]);
 }
+
+/// These commits rely on reads, so they are admitted at once, and then wait to be sent.
+#[test]
+#[should_panic(expected = "the unsent commits kept another call from starting")]
+fn known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
+    during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+        assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
+        (0..9000).for_each(|_| _ = world.call(worker, [Read(A), Set(LOST)]));
+        world.run_for(ms(2500));
+        let has_ended = ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]);
+        assert!(has_ended, "the unsent commits kept another call from starting");
+        Ok(())
+    });
+}
