@@ -128,6 +128,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
+- [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).

@@ -234,3 +234,23 @@ fn a_light_worker_is_served_and_woken_promptly_beside_a_flood() -> Verdict {
     }
     Ok(())
 }
+
+/// Every node has a core for about a second at a time, and then waits as long for it. Two seconds is
+/// the longest standstill that `tessel torture` allows.
+#[test]
+#[should_panic(expected = "the light worker stood still")]
+fn known_issue_a_light_worker_is_served_promptly_beside_a_flood_on_starved_cores() {
+    let mut warehouse = Warehouse::new(SLOW_CORES).unwrap();
+    let rate = 4 * warehouse.capacity();
+    warehouse.offer(rate, 2);
+    for node in warehouse.world.nodes() {
+        warehouse.world.inflict(Fault::HalveCpu(node, ms(800 + 15 * u64::from(node.0))));
+    }
+    let mut calls = Vec::new();
+    for host in (1..=NODES as u32).map(HostId) {
+        calls.push(warehouse.world.call(WORKERS, [Append(VarId::root(host).at(0))]));
+        warehouse.offer_for(rate, ms(500));
+    }
+    let slow = calls.into_iter().filter(|&call| warehouse.took(call) > 2 * SECOND).count();
+    assert!(slow == 0, "the light worker stood still in {slow} calls");
+}
