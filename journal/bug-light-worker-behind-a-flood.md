@@ -21,7 +21,8 @@ Merely serving the queues in rotation had been tried before. One round in twenty
 **What has not been shown.** It was rerun only on cores that were shared with compilers, at a load of over 100. There the
 light program's longest wait was 0.4 to 1.5 s in seven rounds, and 2.4 s in the eighth. Of nine torture runs with seeds 1
 to 3, two passed. The others had standstills of 2.4 to 3.9 s, and two also lost over half their rate as the machine's load
-rose to 190. One standstill followed a pause of two nodes. Those runs need repeating on 4 quiet cores.
+rose to 190. One standstill followed a pause of two nodes. Later, at a load of about 60 on 26 cores, seeds 1 and 2
+both passed with `--seconds 60`. Those runs need repeating on 4 quiet cores.
 
 **The test.** `a_light_session_does_not_wait_for_the_backlogs_of_other_nodes`, in
 `gateway/scheduler/admission/tests.rs`.
