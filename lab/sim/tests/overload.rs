@@ -307,3 +307,23 @@ fn known_issue_a_wakeup_is_in_time_though_its_node_stalls_while_it_is_put_off() 
     let slowest = slowest_wake_beside(SECOND, 150..600);
     assert!(slowest <= SECOND, "a wakeup took {slowest:?}");
 }
+
+/// Every node has a core for about a second at a time, and then waits as long for it. Two seconds is
+/// the longest standstill that `tessel torture` allows.
+#[test]
+#[should_panic(expected = "the light worker stood still")]
+fn known_issue_a_light_worker_is_served_promptly_beside_a_flood_on_starved_cores() {
+    let mut warehouse = Warehouse::new(SLOW_CORES).unwrap();
+    let rate = 4 * warehouse.capacity();
+    warehouse.offer(rate, 2);
+    for node in warehouse.world.nodes() {
+        warehouse.world.inflict(Fault::HalveCpu(node, ms(800 + 15 * u64::from(node.0))));
+    }
+    let mut calls = Vec::new();
+    for host in (1..=NODES as u32).map(HostId) {
+        calls.push(warehouse.world.call(WORKERS, [Append(VarId::root(host).at(0))]));
+        warehouse.offer_for(rate, ms(500));
+    }
+    let slow = calls.into_iter().filter(|&call| warehouse.took(call) > 2 * SECOND).count();
+    assert!(slow == 0, "the light worker stood still in {slow} calls");
+}

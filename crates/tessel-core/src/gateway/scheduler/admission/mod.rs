@@ -11,7 +11,7 @@
 //!   exception is a large commit, which may wait even in a rerun, unless it stores references.
 //! - The sessions are served fairly, by start-time fair queueing, so a session that floods delays
 //!   only itself. Requests wait in a separate queue for each thing that they lack (a [`Gate`]), and
-//!   every such queue is fair.
+//!   every such queue is fair. So is the choice between the queues.
 //! - A request that is only waiting, for a lock or for a slow or dead host, causes no load and uses
 //!   none of the budget. So a dead host or a hot key does not hold up the calls that do not need
 //!   it.
@@ -21,8 +21,10 @@
 //!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent
 //!   there.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
+//! - Only so many of a connection's requests stay [stuck] here during an outage.
 
 mod credits;
+mod stuck;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -33,10 +35,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_wire::worker::Request;
+use tessel_wire::worker::{Request, Response};
 use tessel_wire::*;
 
 use self::credits::{Accounts, Use};
+use self::stuck::StuckRequests;
 use self::window::{Policy, Window};
 use super::wants_lock;
 use crate::gateway::ids::Caller;
@@ -76,7 +79,8 @@ enum Gate {
     Leader(HostId),
 }
 
-/// A request's start tag in the fair queue, and its number in the order of arrival.
+/// A request's start tag in its gate's queue, and its number in the order of arrival. The tags of
+/// two gates cannot be compared.
 type Place = (u64, u64);
 
 /// A request that has not started.
@@ -84,6 +88,7 @@ type Place = (u64, u64);
 struct Waiting {
     caller: Caller,
     request: Request,
+    bytes: usize,
     large: Option<Large>,
 }
 
@@ -112,6 +117,7 @@ enum State {
 struct Started {
     at: Time,
     is_query: bool,
+    bytes: usize,
     /// How much of the budget it uses.
     cost: usize,
     /// Its hosts, each with the node whose window it is counted in.
@@ -156,8 +162,12 @@ pub struct Admission {
     /// For each queue at a node or for large commits, the last tag that each session has had there.
     gate_tags: BTreeMap<Gate, FxHashMap<ConnId, u64>>,
     arrivals: u64,
+    /// How many requests have been admitted from a queue, and which of them each gate last let through.
+    admissions: u64,
+    served: BTreeMap<Gate, u64>,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
+    stuck: StuckRequests,
     /// The keys for which a request for locks has recently ended, and when. Their wait queues are
     /// moving.
     moved_at: FxHashMap<Key, Time>,
@@ -167,7 +177,8 @@ pub struct Admission {
 impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
-        let (arrivals, entries, accounts, moved_at, swept_at) = Default::default();
+        let (arrivals, entries, accounts, stuck, moved_at, swept_at) = Default::default();
+        let (admissions, served) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -176,8 +187,11 @@ impl Default for Admission {
             queues,
             gate_tags,
             arrivals,
+            admissions,
+            served,
             entries,
             accounts,
+            stuck,
             moved_at,
             swept_at,
         }
@@ -202,7 +216,7 @@ impl Admission {
             }
             _ => !has_locks && is_new(&request),
         };
-        let new = Waiting { caller, request, large };
+        let new = Waiting { caller, request, bytes, large };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
@@ -228,7 +242,10 @@ impl Admission {
             match self.obstacle(&waiting, transport, now) {
                 Some(other) => self.enqueue(other, place, waiting),
                 None => {
-                    self.accounts.on_admitted(place.0);
+                    let tag = (gate == Gate::Budget).then_some(place.0);
+                    self.accounts.on_admitted(waiting.caller.conn, tag);
+                    self.admissions += 1;
+                    self.served.insert(gate, self.admissions);
                     return Some((waiting.caller, self.start(waiting, transport, now)));
                 }
             }
@@ -242,23 +259,63 @@ impl Admission {
     }
 
     /// Notes that a request is waiting for a transaction that has long been undecided. If its queue
-    /// has not moved either, a host is taken to be down, though this gateway may know of none.
-    pub fn on_stuck(&mut self, caller: Caller) {
-        if let Some(Entry { state, usage: Use::Stalled }) = self.entries.get(&caller) {
-            self.record(caller, state.clone(), Use::Stuck);
+    /// has not moved either, a host is taken to be down, though this gateway may know of none. Once
+    /// one of a session's requests has stalled like that, the later ones need not wait to stall too.
+    pub fn on_stuck(&mut self, caller: Caller, now: Time) {
+        let Some(Entry { state: State::Started(started), usage }) = self.entries.get(&caller)
+        else {
+            return;
+        };
+        if matches!(usage, Use::Stalled | Use::Stuck)
+            || self.stuck.has_any(caller.conn) && !self.is_moving(started)
+        {
+            let mut started = started.clone();
+            self.uncount(&mut started, |_| false, now);
+            self.stuck.add(caller, started.bytes);
+            self.record(caller, State::Started(started), Use::Stuck);
         }
+    }
+
+    /// Whether some key that a request asks to lock has a wait queue that is moving.
+    fn is_moving(&self, started: &Started) -> bool {
+        started.locks.iter().any(|key| self.moved_at.contains_key(key))
+    }
+
+    /// The next [stuck] request that must be answered now, and the response. The calls for a host
+    /// that is unreachable fail, since a call that waited in its worker would never find that out.
+    pub fn next_to_hand_back(
+        &self,
+        transport: &Transport,
+        now: Time,
+    ) -> Option<(Caller, Response)> {
+        let caller = self.stuck.excess()?;
+        let response = match &self.entries[&caller].state {
+            State::Started(Started { hosts, .. }) => {
+                let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
+                lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
+            }
+            State::Waiting(gate, place) => match self.queues[gate][place].request {
+                // A commit is never sent twice. Its rerun will wait, when it asks for its locks.
+                Request::Commit { .. } => Response::Refused(Refusal::Conflict),
+                _ => Response::Stuck,
+            },
+        };
+        Some((caller, response))
     }
 
     /// Notes that a request has been answered or cancelled.
     pub fn on_closed(&mut self, caller: Caller, now: Time) {
         let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
         self.accounts.remove(caller.conn, usage);
+        self.stuck.remove(caller);
         match state {
             State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
             State::Started(mut started) => {
                 self.uncount(&mut started, |_| false, now);
                 started.queued_at.iter().for_each(|&node| self.node(node).reruns -= 1);
-                self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
+                if usage != Use::Stuck {
+                    self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
+                }
                 started
                     .large
                     .inspect(|it| *self.large_bytes.entry(it.host).or_default() -= it.bytes);
@@ -324,14 +381,17 @@ impl Admission {
         let is_outage = transport.is_searching();
         let mut waiting = Vec::new();
         for (&caller, Entry { state, usage }) in &self.entries {
-            let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
+            let State::Started(started @ Started { at, is_query, hosts, .. }) = state else {
                 continue;
             };
             // A request in a wait queue that is moving is never stalled, however long the queue is.
             // It stays blocked, and so can hold back its session's new calls.
-            let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
-            let is_stalled = *is_query && now - *at > timing::STUCK_AFTER && !is_moving();
+            let is_stalled =
+                *is_query && now - *at > timing::STUCK_AFTER && !self.is_moving(started);
             let is_stuck = is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now));
+            if is_stuck && *is_query && hosts.iter().any(|it| transport.is_lost(it.0, now)) {
+                self.stuck.add(caller, started.bytes);
+            }
             match usage {
                 Use::Active | Use::Blocked | Use::Stalled if is_stuck => {
                     waiting.push((caller, Use::Stuck))
@@ -339,6 +399,21 @@ impl Admission {
                 Use::Active | Use::Blocked if is_stalled => waiting.push((caller, Use::Stalled)),
                 Use::Active if now - *at > 2 * timeout => waiting.push((caller, Use::Blocked)),
                 _ => {}
+            }
+        }
+        for (gate, queue) in &self.queues {
+            if matches!(*gate, Gate::Leader(host) if transport.is_lost(host, now)) {
+                // To hand back a commit costs its call an attempt. So small ones stay for as long as
+                // their connection has room to spare.
+                let may_go_back = |it: &&Waiting| {
+                    matches!(it.request, Request::Query { .. })
+                        || it.large.is_some()
+                        || self.accounts.is_nearly_full(it.caller.conn)
+                };
+                queue
+                    .values()
+                    .filter(may_go_back)
+                    .for_each(|it| self.stuck.add(it.caller, it.bytes));
             }
         }
         let oldest_votes =
@@ -380,6 +455,7 @@ impl Admission {
         let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
+            self.stuck.remove(waiting.caller);
             let tag = self.accounts.next_tag(waiting.caller.conn);
             self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
@@ -404,10 +480,11 @@ impl Admission {
         large.map(|large| Gate::Large(large.host)).or(full.map(Gate::Node))
     }
 
-    /// The gate with room whose first request has the earliest place.
+    /// The gate with room whose first request is from the session that has lately been served least.
+    /// The gates of one session take turns, since others may be waiting behind it at any of them.
     fn next_open_gate(&mut self) -> Option<(Gate, Place)> {
         let has_budget = self.budget.has_room(self.background);
-        let mut next: Option<(Gate, Place)> = None;
+        let mut next: Option<(_, Gate, Place)> = None;
         for (&gate, queue) in &self.queues {
             let is_open = match gate {
                 Gate::Budget => true,
@@ -421,15 +498,19 @@ impl Admission {
                 Gate::Large(host) => self.has_room_for_large(host),
                 Gate::Leader(_) => false,
             };
-            let place = *queue.keys().next().expect("no queue is empty");
-            if is_open && next.is_none_or(|(_, earliest)| place < earliest) {
-                next = Some((gate, place));
+            if !is_open {
+                continue;
+            }
+            let (&place, first) = queue.first_key_value().expect("no queue is empty");
+            let rank = (self.accounts.next_turn(first.caller.conn), self.served.get(&gate));
+            if next.is_none_or(|(best, ..)| rank < best) {
+                next = Some((rank, gate, place));
             }
         }
         if next.is_some() && !has_budget {
             self.budget.note_full();
         }
-        next.filter(|_| has_budget)
+        next.filter(|_| has_budget).map(|(_, gate, place)| (gate, place))
     }
 
     fn has_room_for_large(&self, host: HostId) -> bool {
@@ -450,16 +531,16 @@ impl Admission {
         self.queues.entry(gate).or_default().insert(place, waiting);
     }
 
-    /// Chooses a request's place in the queue of a slow gate. The tags in that queue may be far
-    /// behind the virtual time, so with its usual tag the request would wait behind everything that
-    /// any session has queued there. Instead, each session's requests are numbered from the front
+    /// Chooses a request's place in the queue of a slow gate. That queue does not keep up with the
+    /// virtual time, so a tag from anywhere else would put the request behind everything there, or a
+    /// flood's whole backlog ahead of it. Instead, each session's requests are numbered from the front
     /// of that queue, so the sessions take turns.
-    fn place_at(&mut self, gate: Gate, conn: ConnId, (tag, arrival): Place) -> Place {
+    fn place_at(&mut self, gate: Gate, conn: ConnId, (_, arrival): Place) -> Place {
         let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
-        let front = front.map_or(tag, |&(front, _)| front);
+        let front = front.map_or(0, |&(front, _)| front);
         let last = self.gate_tags.entry(gate).or_default().entry(conn).or_default();
         *last = front.max(*last + 1);
-        (tag.min(*last), arrival)
+        (*last, arrival)
     }
 
     fn dequeue(&mut self, gate: Gate, place: Place) -> Waiting {
@@ -473,7 +554,7 @@ impl Admission {
     }
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
-        let Waiting { caller, request, large } = waiting;
+        let Waiting { caller, request, bytes, large } = waiting;
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             true => Use::Stuck,
@@ -493,7 +574,7 @@ impl Admission {
         let queued_at = hosts.iter().filter(|_| is_rerun).filter_map(|it| transport.leader(it.0));
         let queued_at: SmallVec<_> = queued_at.collect();
         queued_at.iter().for_each(|&node| self.node(node).reruns += 1);
-        let started = Started { at: now, is_query, cost, hosts, large, locks, queued_at };
+        let started = Started { at: now, is_query, bytes, cost, hosts, large, locks, queued_at };
         self.record(caller, State::Started(started), usage);
         request
     }
