@@ -51,6 +51,10 @@ rules! {
     DurableVersionsGoAhead,
     /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
     DecisionsGoAhead,
+    /// A gateway probes the hosts that its workers are parked on.
+    ParkedHostsAreProbed,
+    /// A gateway tells its workers when a host that they may need is out of its reach.
+    CutOffWorkersAreTold,
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
     /// The election timeout doubles while elections keep throwing large entries away.

@@ -97,8 +97,23 @@ pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
 pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
 /// How long a node stays a subscriber with nothing watched.
 pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
-/// How often a node that may be cut off probes the hosts that its workers are parked on.
-pub const CUT_OFF_CHECK_INTERVAL: Duration = times(LOST_AFTER, 2);
+/// How often a gateway probes the hosts that its workers are parked on.
+pub const PARKED_HOST_CHECK_INTERVAL: Duration = LOST_AFTER;
+/// How often it does so while its node may be cut off.
+pub const CUT_OFF_CHECK_INTERVAL: Duration = times(HEARTBEAT, ELECTION_TICKS);
+
+// Moving a worker away from a node that cannot reach a host.
+
+/// A host that has had no leader for this long is out of reach, even if its replicas answer.
+pub const OUT_OF_REACH_AFTER: Duration = part(UNREACHABLE_AFTER, 1, 2);
+/// For how long a worker that is told of such a host looks for a node that reaches it.
+pub const MOVE_SEARCH_TIMEOUT: Duration = times(WAKE_DEADLINE, 2);
+/// Once it has found one, how long it gives its own node to reach the host too.
+pub const MOVE_GRACE: Duration = times(MIN_TIMEOUT, 2);
+/// The shortest pause before a gateway tells its workers of such a host again.
+pub const MIN_MOVE_HINT_PAUSE: Duration = WAKE_DEADLINE;
+/// The pause is this long for each worker that it has told.
+pub const MOVE_HINT_PAUSE_EACH: Duration = SWEEP_INTERVAL;
 
 // Locks and priorities.
 
@@ -299,7 +314,10 @@ const _: () = {
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);
     assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));
-    assert!(fits(&[election], CUT_OFF_CHECK_INTERVAL));
+    // A wakeup is in time though the worker's node is cut off, and takes three timeouts to be sure.
+    assert!(fits(&[election, times(MIN_TIMEOUT, 3), MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
+    // A worker has moved before its call fails.
+    assert!(fits(&[OUT_OF_REACH_AFTER, MOVE_SEARCH_TIMEOUT, MOVE_GRACE], UNREACHABLE_AFTER));
     // A wakeup is in time though the commit's gateway dies, or the worker's own.
     assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
     assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));

@@ -158,9 +158,8 @@ pub enum Response {
     Again,
     Committed(Timestamp),
     Refused(Refusal),
-    /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
-    /// requests are open. It is also sent unprompted, with no id, to a worker that is parked on the
-    /// host.
+    /// The gateway cannot reach this host. This is also sent unprompted, with no id, to a worker that is
+    /// parked on the host or has other requests open, so that it looks for a better node.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
     /// slow.

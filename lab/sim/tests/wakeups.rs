@@ -3,6 +3,9 @@
 //! Worker `i` starts on node `i + 1`, and hosts are led by their homes. Host 2 has its
 //! replicas on nodes 2, 3 and 4.
 
+use std::panic::{UnwindSafe, catch_unwind};
+
+use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Packet, Weather, World, ms};
@@ -39,6 +42,14 @@ fn has_rerun(world: &World, call: usize) -> bool {
 fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<tessel_sim::Step>>) {
     let call = world.complete(worker, steps).unwrap();
     assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+}
+
+/// Checks that `story` fails with this `complaint` once the rule is off.
+fn assert_needed(rule: Rule, complaint: &str, story: impl FnOnce() + UnwindSafe) {
+    let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
+    let said = panic.downcast_ref::<String>().map(String::as_str);
+    let said = said.or(panic.downcast_ref::<&str>().copied());
+    assert!(said.is_some_and(|it| it.contains(complaint)), "{said:?}");
 }
 
 fn break_link(world: &mut World, nodes: [NodeId; 2]) {
@@ -247,13 +258,81 @@ fn calls_and_wakes_behind_a_broken_link_outlast_brief_faults_on_every_path() {
 
 /// No relay can help, but the worker reaches every node, and host 2 has all its replicas.
 #[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
+fn a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
     let world = &mut ready(5);
     let call = park(world, 4);
     (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
     world.run_for(ms(1000));
     assert_woken_by_a_commit(world, call);
+}
+
+#[test]
+fn cut_off_workers_are_told() {
+    let story = a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers;
+    assert_needed(Rule::CutOffWorkersAreTold, "was not woken", story);
+}
+
+/// Runs `story` with the last node's worker, and each cut between that node and all its peers: one way,
+/// the other way, and both.
+fn on_each_cut_off_node(story: impl Fn(&mut World, usize, &[Fault])) {
+    for (nodes, seed) in [3, 5, 9].into_iter().flat_map(|nodes| (0..4).map(move |it| (nodes, it))) {
+        let (last, peers) =
+            (vec![NodeId(nodes as u32)], Vec::from_iter((1..nodes as u32).map(NodeId)));
+        let cuts = [Fault::Cut(last.clone(), peers.clone()), Fault::Cut(peers, last)];
+        for cuts in [&cuts[..1], &cuts[1..], &cuts] {
+            story(&mut World::ready(nodes, nodes, seed).unwrap(), nodes - 1, cuts);
+        }
+    }
+}
+
+#[test]
+fn a_parked_call_wakes_however_soon_the_commit_follows_the_cut() {
+    for wait in [0, 250, 8000] {
+        on_each_cut_off_node(|world, worker, cuts| {
+            let call = park(world, worker);
+            cuts.iter().for_each(|cut| world.inflict(cut.clone()));
+            world.run_for(ms(wait));
+            assert_woken_by_a_commit(world, call);
+        });
+    }
+}
+
+#[test]
+fn a_call_through_a_node_that_is_cut_off_is_only_slower() {
+    for wait in [0, 8000] {
+        on_each_cut_off_node(|world, worker, cuts| {
+            cuts.iter().for_each(|cut| world.inflict(cut.clone()));
+            world.run_for(ms(wait));
+            let began = world.now();
+            commit(world, worker, [Append(A), Append(B)]);
+            assert!(world.now() - began < ms(1000));
+        });
+    }
+}
+
+/// Nodes 4 and 5 still hear each other, and node 4 has one of the host's replicas.
+#[test]
+fn a_parked_call_wakes_on_the_smaller_side_of_a_split() {
+    let world = &mut ready(5);
+    let call = park(world, 4);
+    for peer in (1..=3).map(NodeId) {
+        [FOUR, FIVE].into_iter().for_each(|node| break_link(world, [node, peer]));
+    }
+    assert_woken_by_a_commit(world, call);
+}
+
+#[test]
+fn no_worker_moves_for_a_failover_or_for_a_host_that_is_down() {
+    for lost in [&[TWO][..], &[TWO, THREE], &[TWO, THREE, FOUR]] {
+        let world = &mut ready(8);
+        let call = park(world, 6);
+        lost.iter().for_each(|&node| world.inflict(Fault::Pause(node)));
+        world.run_for(ms(4000));
+        lost.iter().for_each(|&node| world.inflict(Fault::Resume(node)));
+        world.run_for(ms(1000));
+        assert_woken_by_a_commit(world, call);
+        assert!(!world.was_disconnected(6), "the worker moved while {lost:?} were paused");
+    }
 }
 
 /// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
@@ -351,13 +430,18 @@ fn so_does_one_that_was_parked_through_a_relay() {
 
 /// The old leader's machine says nothing as it goes, and the gateway has nothing to send it.
 #[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_after_a_power_cut_and_an_override() {
+fn a_parked_call_wakes_after_a_power_cut_and_an_override() {
     let world = &mut ready(8);
     let call = park_across_override(world, Fault::PowerOff);
     commit(world, 7, [Set(B)]);
     world.run_for(ms(1000));
     assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+#[test]
+fn parked_hosts_are_probed() {
+    let story = a_parked_call_wakes_after_a_power_cut_and_an_override;
+    assert_needed(Rule::ParkedHostsAreProbed, "was not woken", story);
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.

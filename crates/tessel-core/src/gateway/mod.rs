@@ -138,7 +138,7 @@ impl Gateway {
             Request::Release(Receipt { id, hosts, timestamp, .. }) => {
                 self.release(id, hosts, timestamp, now)
             }
-            Request::Ping => self.answer_ping(caller, now),
+            Request::Ping => self.respond(conn, caller.id, Response::Pong, now),
             Request::Map => self.respond(conn, caller.id, Response::Map(self.map().clone()), now),
             Request::Holds { taken, dropped } => {
                 sessions.change_holds(conn, taken, dropped, transport)
@@ -467,14 +467,6 @@ impl Gateway {
         self.drain_parking(now);
     }
 
-    /// Answers a worker's ping, and names any host that is unreachable from here. A commit that has
-    /// been sent cannot fail, so without this hint its worker would never move to a better node.
-    fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
-        let is_kept_waiting = id == RequestId::default() && self.sessions.is_waiting(conn);
-        let lost = is_kept_waiting.then(|| self.transport.any_unreachable(now)).flatten();
-        self.respond(conn, id, lost.map_or(Response::Pong, Response::Unreachable), now);
-    }
-
     /// Sends a request's response, unless the request has been answered or cancelled already.
     fn answer(&mut self, caller: Caller, response: Response, now: Time) {
         if self.close(caller, now).is_some() {
@@ -738,10 +730,11 @@ impl Gateway {
     }
 
     fn poll_cut_off(&mut self, now: Time) {
-        let parks = self.parking.summaries();
-        let parked = parks.flat_map(|park| park.keys.map(move |key| (key.host(), park.conn)));
-        for (conn, host) in self.cut_off.poll(parked, &mut self.transport, now) {
-            self.sessions.notify(conn, Response::Unreachable(host), &self.transport, now);
+        let Self { cut_off, parking, sessions, transport, .. } = self;
+        cut_off.probe(parking.hosts(), transport, now);
+        let parked_at = |host| parking.parked_at(host);
+        for (host, conn) in cut_off.hints(parked_at, sessions.waiting(), transport, now) {
+            sessions.notify(conn, Response::Unreachable(host), transport, now);
         }
     }
 }

@@ -1,43 +1,66 @@
 //! Moves a worker away from a node that answers but cannot reach a host.
 //!
-//! Most often the host is down, and moving would only disturb the worker's other calls. So the
-//! worker stays until the host has answered a probe through some other node, on a connection made
-//! just for that.
+//! The host may be down, and moving would then only disturb the worker's other calls. So the worker
+//! stays until the host has answered a probe through some other node, and then fails to answer one
+//! through its own. Each probe has a connection made just for that.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tessel_core::timing;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{HostId, Priority, Query, RequestId, Timestamp, frame};
-use tokio::time::{sleep, timeout};
+use tokio::select;
+use tokio::time::timeout;
 
-use super::dial::{Dialled, jittered};
+use super::dial::{Dialled, HEAD_START};
 use super::socket::Connection;
 use super::{Link, Routes};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause after a search that finds nothing. It doubles each time, since every worker may be
-/// searching.
-const MIN_BACKOFF: Duration = Duration::from_secs(2);
-const MAX_BACKOFF: Duration = Duration::from_secs(60);
+/// How many hosts are looked for at a time. The node names the others again later.
+pub(super) const MAX_SEARCHES: usize = 4;
 
 /// Waits until the node at `current` says that it cannot reach a host, and another node can.
 pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) -> (Dialled, HostId) {
-    let mut backoff = MIN_BACKOFF;
+    let mut hints = link.unreachable.subscribe();
+    let (mut sought, mut searches) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
-        let mut reports = link.unreachable.subscribe();
-        reports.changed().await.expect("the link keeps the sender");
-        let host = *reports.borrow();
-        let others = routes.all(None, &link.fallbacks()).into_iter().filter(|it| it != current);
-        for address in others {
-            // Boxed, so that a task that never needs to search stays small.
-            if let Ok(connection) = Box::pin(dial_reaching(&address, host)).await {
-                return ((connection, Some(address)), host);
+        select! {
+            hint = hints.recv() => {
+                if let Ok(host) = hint && sought.len() < MAX_SEARCHES && sought.insert(host) {
+                    let others = routes.all(None, &link.fallbacks());
+                    searches.push(async move { (search(current, others, host).await, host) });
+                }
+            }
+            Some((found, host)) = searches.next() => match found {
+                Some(dialled) => return (dialled, host),
+                None => _ = sought.remove(&host),
+            },
+        }
+    }
+}
+
+/// Connects to one of the `others`, if it reaches `host` and the node at `current` does not.
+async fn search(current: &str, others: Vec<String>, host: HostId) -> Option<Dialled> {
+    let mut untried = others.into_iter().filter(|it| it != current);
+    let first_to_reach = async move {
+        let mut dials = FuturesUnordered::new();
+        loop {
+            dials.extend(untried.next().map(|address| async move {
+                dial_reaching(&address, host).await.map(|connection| (connection, Some(address)))
+            }));
+            if let Ok(ended) = timeout(HEAD_START, dials.next()).await
+                && let Ok(dialled) = ended?
+            {
+                return Some(dialled);
             }
         }
-        sleep(jittered(backoff)).await;
-        backoff = MAX_BACKOFF.min(2 * backoff);
-    }
+    };
+    let dialled = timeout(timing::MOVE_SEARCH_TIMEOUT, first_to_reach).await.ok()??;
+    let stay = async { confirm_nothing(Connection::to(current).await?, host).await };
+    (!matches!(timeout(timing::MOVE_GRACE, stay).await, Ok(Ok(())))).then_some(dialled)
 }
 
 /// Connects to the node at `address`, if `host` answers through it.
@@ -46,7 +69,7 @@ pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Con
         confirm_nothing(Connection::to(address).await?, host).await?;
         Connection::to(address).await
     };
-    timeout(PROBE_TIMEOUT, dial).await?
+    timeout(timing::MOVE_SEARCH_TIMEOUT, dial).await?
 }
 
 /// Has `host` confirm an empty transaction. Only a leader that a majority follows can do that.

@@ -41,7 +41,7 @@ use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
 use tessel_wire::{HostId, Secret, frame};
 use tokio::runtime::Runtime;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, broadcast};
 use tokio::task::AbortHandle;
 
 /// A buffer that one large message has stretched beyond this is freed once it is empty.
@@ -63,8 +63,8 @@ pub(crate) struct Link {
     has_work: Notify,
     /// Notified when the socket did not accept all there was to send.
     is_backed_up: Notify,
-    /// The host that a node last said it could not reach.
-    unreachable: watch::Sender<HostId>,
+    /// The hosts that the node says it cannot reach.
+    unreachable: broadcast::Sender<HostId>,
     /// Whether the keeper has been asked to run the timers.
     keeper_runs_timers: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
@@ -101,7 +101,7 @@ impl Link {
             outbox: Mutex::default(),
             has_work: Notify::new(),
             is_backed_up: Notify::new(),
-            unreachable: watch::Sender::default(),
+            unreachable: broadcast::Sender::new(detour::MAX_SEARCHES),
             keeper_runs_timers: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
             task: Mutex::default(),

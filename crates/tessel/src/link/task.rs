@@ -12,6 +12,7 @@ use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use socket2::Socket;
 use tessel_core::Time;
+use tessel_wire::RequestId;
 use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;
 use tokio::task::JoinHandle;
@@ -191,8 +192,10 @@ async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallibl
             while let Some(message) = connection.take::<ToWorker>()? {
                 #[cfg(next_format)]
                 let message = unpack(message).map_err(io::Error::other)?;
-                if let Response::Unreachable(host) = message.response {
-                    link.unreachable.send_replace(host);
+                if let Response::Unreachable(host) = message.response
+                    && message.id == RequestId::default()
+                {
+                    _ = link.unreachable.send(host);
                 }
                 link.worker.handle(message).map_err(io::Error::other)?;
             }

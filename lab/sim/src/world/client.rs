@@ -13,10 +13,11 @@ use tessel_core::Time;
 use tessel_core::node::ConnId;
 use tessel_core::worker::{Driver, Hold, Next, Worker};
 use tessel_wire::reclaim::Process;
-use tessel_wire::worker::{FromWorker, ToWorker};
-use tessel_wire::{NodeId, VarId};
+use tessel_wire::worker::{FromWorker, Response, ToWorker};
+use tessel_wire::{NodeId, RequestId, VarId};
 
 use super::agenda::{LocalClock, Schedule};
+use super::search::Search;
 use super::{Event, World};
 use crate::dice::{ms, us};
 use crate::work::Context;
@@ -46,6 +47,7 @@ pub struct Client {
     pub liveness: Weak<()>,
     /// The locks of its ancestors, which it holds until it has enrolled.
     inherited: std::rc::Weak<Vec<Arc<()>>>,
+    pub searches: Vec<Search>,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
     /// While the worker has no connection: when it next dials, and which node, if that is fixed.
@@ -127,6 +129,7 @@ impl World {
             liveness: Arc::downgrade(&share),
             share: Some(share),
             inherited: Default::default(),
+            searches: Vec::new(),
             hooks,
             inbox: Vec::new(),
             redial: (now, Some(node)),
@@ -181,6 +184,7 @@ impl World {
     /// Ends a worker's process. If it `closes` its session first, its node receives its last
     /// messages.
     pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
+        self.end_searches(worker, Time::NEVER);
         let (now, client) = (self.now(), &mut self.clients[worker]);
         let was_alive = client.tasks.take().is_some();
         client.share = None;
@@ -212,6 +216,8 @@ impl World {
             self.clients[worker].inbox.push(arrival);
             let soon = self.now() + us(self.dice.within(1..=40));
             self.run_worker_at(worker, soon);
+        } else {
+            self.hear_probe(worker, conn, arrival);
         }
     }
 
@@ -230,6 +236,11 @@ impl World {
         client.hooks.now.store(local.0, Relaxed);
         self.history.borrow_mut().now = now;
         self.read_inbox(worker);
+        if let Some(better) = self.end_searches(worker, now) {
+            self.probes.hit("worker left a node that is cut off");
+            self.direct(worker, better);
+            self.hang_up(worker);
+        }
         self.redial(worker);
 
         let (client, mut out) = (&mut self.clients[worker], Vec::new());
@@ -250,6 +261,7 @@ impl World {
         let client = &self.clients[worker];
         let redial = if client.conn.is_none() { client.redial.0 } else { Time::NEVER };
         let wakes = timer.min(redial).min(client.context.next_alarm());
+        let wakes = client.searches.iter().map(|search| search.ends).fold(wakes, Time::min);
         self.run_worker_at(worker, wakes.max(now + us(1)));
     }
 
@@ -265,6 +277,11 @@ impl World {
                 Arrival::Closed => return self.hang_up(worker),
             };
             self.history.borrow_mut().got(worker, &message);
+            if let Response::Unreachable(host) = message.response
+                && message.id == RequestId::default()
+            {
+                self.start_search(worker, host);
+            }
             let session = &self.clients[worker].context.worker;
             session.handle(message).expect("a node sends nothing that its worker rejects");
             if !std::mem::replace(&mut self.clients[worker].welcomed, true) {
@@ -279,6 +296,7 @@ impl World {
     }
 
     fn hang_up(&mut self, worker: usize) {
+        self.end_searches(worker, Time::NEVER);
         let redial = self.now() + self.dice.span(us(100), ms(20));
         let client = &mut self.clients[worker];
         let Some(conn) = client.conn.take() else { return };

@@ -26,6 +26,8 @@ pub struct Connection {
     pub reset: bool,
     /// Its worker is told when it goes quiet, as on a node's own machine.
     pub watched: bool,
+    /// It only serves its worker's [search](super::search) for a better node.
+    pub is_probe: bool,
     /// Nothing passes before this.
     pub stalled_until: Time,
     /// When the last thing sent to the node arrives, and the last sent to the worker.
@@ -43,9 +45,19 @@ impl World {
         self.process(node)?;
         let (conn, life) = (ConnId(self.connections.len() as u64), self.machine(node).life);
         let (stalled_until, up, down) = Default::default();
-        let (broken, reset, watched) = (false, false, false);
-        let connection =
-            Connection { worker, node, life, broken, reset, watched, stalled_until, up, down };
+        let (broken, reset, watched, is_probe) = Default::default();
+        let connection = Connection {
+            worker,
+            node,
+            life,
+            broken,
+            reset,
+            watched,
+            is_probe,
+            stalled_until,
+            up,
+            down,
+        };
         self.connections.push(connection);
         self.post_up(conn, Input::WorkerJoined(conn, tessel_wire::Role::Operator));
         Some(conn)

@@ -40,7 +40,7 @@ pub enum Fault {
     Resume(NodeId),
     /// Nothing passes from the first nodes to the second.
     Cut(Vec<NodeId>, Vec<NodeId>),
-    /// Nothing passes between this node and the others.
+    /// Nothing passes between this node and the others. The workers on its machine find no better node.
     Isolate(NodeId),
     /// Ends every cut.
     Heal,
@@ -123,10 +123,11 @@ impl World {
             Fault::Resume(node) => self.set_paused(node, false),
             Fault::Cut(senders, hearers) => self.cut(&senders, &hearers),
             Fault::Isolate(node) => {
+                self.network.isolated.insert(node);
                 self.cut(&[node], &self.all_nodes());
                 self.cut(&self.all_nodes(), &[node]);
             }
-            Fault::Heal => self.network.cuts.clear(),
+            Fault::Heal => self.network.heal(),
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::StallDisk(node, span) => {
                 let until = &mut self.machine(node).disk_stalled_until;
@@ -174,7 +175,7 @@ impl World {
         self.agenda.retain(|event| !matches!(event, Event::Fault(_)));
         self.release();
         self.trace.note(self.now(), format_args!("MEND"));
-        self.network.cuts.clear();
+        self.network.heal();
         self.network.weather = Weather::default();
         for node in self.all_nodes() {
             self.bury_original(node);

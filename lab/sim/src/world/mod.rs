@@ -18,6 +18,7 @@ mod health;
 mod machine;
 mod membership;
 mod network;
+mod search;
 mod twins;
 
 use std::cell::{Ref, RefCell};
@@ -348,8 +349,8 @@ impl World {
     }
 
     /// Whether one of the worker's connections has ever ended.
-    pub(crate) fn was_disconnected(&self, worker: usize) -> bool {
-        self.connections.iter().any(|connection| connection.worker == worker && connection.broken)
+    pub fn was_disconnected(&self, worker: usize) -> bool {
+        self.connections.iter().any(|it| it.worker == worker && it.broken && !it.is_probe)
     }
 
     fn sight(&mut self, moment: &'static str, from: NodeId, to: NodeId) {

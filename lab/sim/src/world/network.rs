@@ -57,6 +57,8 @@ pub struct Network {
     pub weather: Weather,
     /// Nothing passes from the first node of a pair to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The machines that are cut off as a whole, so that their workers find no better node.
+    pub isolated: BTreeSet<NodeId>,
     pub filters: Vec<Filter>,
     pub held: Vec<Packet>,
     /// The second node of each pair has missed a message from the first, and does not yet know.
@@ -68,6 +70,13 @@ pub struct Network {
     sent: u64,
     /// When the last punctual message on each link arrives.
     last: FxHashMap<(NodeId, NodeId), Time>,
+}
+
+impl Network {
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.isolated.clear();
+    }
 }
 
 impl Packet {

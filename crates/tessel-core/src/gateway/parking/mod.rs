@@ -69,6 +69,8 @@ struct Park {
 pub struct Parking {
     parks: FxHashMap<ParkId, Park>,
     deadlines: BTreeSet<(Time, ParkId)>,
+    /// For each host, how many of its keys each connection's parks are waiting on.
+    conns: BTreeMap<HostId, FxHashMap<ConnId, usize>>,
     last_id: u64,
     watches: Watches,
     pins: Pins,
@@ -86,7 +88,17 @@ impl Parking {
     }
 
     pub fn is_watching(&self, host: HostId) -> bool {
-        self.watches.has_any_at(host)
+        self.conns.contains_key(&host)
+    }
+
+    /// The hosts that some call is parked on.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.conns.keys().copied()
+    }
+
+    /// The connections that have a call parked on `host`.
+    pub fn parked_at(&self, host: HostId) -> impl Iterator<Item = ConnId> {
+        self.conns.get(&host).into_iter().flat_map(|conns| conns.keys().copied())
     }
 
     /// The connection of each call that is parked on some part of `var`.
@@ -119,6 +131,9 @@ impl Parking {
         let since = (!repeated).then_some(now);
         let pinned: Vec<_> = reads.iter().filter(|it| it.needs_pin()).map(|it| it.key).collect();
         self.pins.change(&pinned, next, true);
+        for read in &reads {
+            *self.conns.entry(read.key.host()).or_default().entry(caller.conn).or_default() += 1;
+        }
         self.parks.insert(id, Park { rerun, interests, pinned, since, deadline: None });
 
         let stale: Vec<_> =
@@ -260,8 +275,23 @@ impl Parking {
         if let Some((at, _)) = park.deadline {
             self.deadlines.remove(&(at, id));
         }
-        park.interests.iter().for_each(|&interest| self.watches.leave(id, interest));
+        for &interest in &park.interests {
+            self.watches.leave(id, interest);
+            self.uncount(interest.key.host(), park.rerun.caller.conn);
+        }
         self.pins.change(&park.pinned, park.rerun.priority, false);
         park.rerun
+    }
+
+    fn uncount(&mut self, host: HostId, conn: ConnId) {
+        let conns = self.conns.get_mut(&host).expect("a park's hosts are listed");
+        let count = conns.get_mut(&conn).expect("a park's connection is listed");
+        *count -= 1;
+        if *count == 0 {
+            conns.remove(&conn);
+        }
+        if conns.is_empty() {
+            self.conns.remove(&host);
+        }
     }
 }

@@ -185,10 +185,6 @@ impl Watches {
         self.watches.len()
     }
 
-    pub fn has_any_at(&self, host: HostId) -> bool {
-        self.watches.keys().any(|key| key.host() == host)
-    }
-
     /// Adds a park to a key's watch. The park is due at once if its read is known to be stale.
     pub fn join(&mut self, park: ParkId, read: &Parked, now: Time) -> Option<Due> {
         let (interest, watch) = (Interest::of(read), self.watches.entry(read.key).or_default());

@@ -181,9 +181,9 @@ impl Sessions {
         open.map(move |(&id, &open)| (Caller { conn, id }, open))
     }
 
-    /// Whether the worker on `conn` is waiting for the response to anything other than a park.
-    pub fn is_waiting(&self, conn: ConnId) -> bool {
-        self.conns.get(&conn).is_some_and(|conn| conn.open.len() > conn.parked)
+    /// The connections that are waiting for the response to anything other than a park.
+    pub fn waiting(&self) -> impl Iterator<Item = ConnId> {
+        self.conns.iter().filter(|(_, it)| it.open.len() > it.parked).map(|(&conn, _)| conn)
     }
 
     /// How many requests are queued, and how many others are open and are not parks.

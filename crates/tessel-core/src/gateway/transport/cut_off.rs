@@ -1,25 +1,37 @@
-//! Telling workers that this node may be cut off, so that they look for a better one.
+//! Noticing that a host is out of this node's reach, and telling the workers that need it.
 //!
-//! A parked call sends no requests, so its gateway would never notice a partition. But a node's
-//! replicas hear from their leaders all the time. While one of them does not, the gateway probes
-//! the hosts that its workers are parked on. A healthy node therefore spends nothing on this, and
-//! one dead host does not make every worker look for another node.
+//! A parked call sends no requests, so its gateway would never notice a partition, or a leader whose
+//! machine has gone without a word. The gateway therefore probes the hosts that its workers are
+//! parked on. It does so seldom while the node's own replicas hear from their leaders, and at once
+//! when one of them does not.
+//!
+//! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
+//! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tessel_wire::HostId;
 
 use super::Transport;
 use crate::io::ConnId;
+use crate::rules::Rule;
 use crate::{Time, timing};
+
+/// A worker that is waiting for a response is told of this many hosts at most.
+const HOSTS_NAMED: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct CutOffCheck {
-    /// When to check whether the hosts that workers are parked on can be reached.
-    next_look: Option<Time>,
+    /// When next to probe the hosts that workers are parked on, if there are any.
+    probe_at: Option<Time>,
     /// Whether the node seemed to be partitioned at the last check. It is `None` until the node has
     /// first been in touch with the cluster.
     was_partitioned: Option<bool>,
+    /// When next to look for workers to tell.
+    tell_at: Time,
+    /// The connections that have been told of each host, and when the first of them was.
+    told: BTreeSet<(HostId, ConnId)>,
+    told_since: Time,
 }
 
 impl CutOffCheck {
@@ -29,31 +41,55 @@ impl CutOffCheck {
         let has_changed = self.was_partitioned == Some(!is_partitioned);
         self.was_partitioned =
             (self.was_partitioned.is_some() || !is_partitioned).then_some(is_partitioned);
-        let should_look = is_partitioned && has_parks;
-        self.next_look =
-            should_look.then(|| self.next_look.unwrap_or(now + timing::CUT_OFF_CHECK_INTERVAL));
+        let next = match is_partitioned {
+            true if has_changed => now,
+            true => now + timing::CUT_OFF_CHECK_INTERVAL,
+            false => now + timing::PARKED_HOST_CHECK_INTERVAL,
+        };
+        self.probe_at = has_parks.then(|| self.probe_at.map_or(next, |at| at.min(next)));
         has_changed
     }
 
+    /// Telling workers needs no timer, since the transport is polled often while it searches.
     pub fn next_timer(&self) -> Time {
-        self.next_look.unwrap_or(Time::NEVER)
+        self.probe_at.unwrap_or(Time::NEVER)
     }
 
-    /// Returns the connections that are `parked` on an unreachable host, each with that host.
-    pub fn poll(
+    /// Probes the hosts that workers are `parked_on`, if that is due.
+    pub fn probe(
         &mut self,
-        parked: impl Iterator<Item = (HostId, ConnId)>,
+        parked_on: impl Iterator<Item = HostId>,
         transport: &mut Transport,
         now: Time,
-    ) -> BTreeMap<ConnId, HostId> {
-        let mut cut_off = BTreeMap::new();
-        if let Some(next_look) = self.next_look.as_mut().filter(|at| **at <= now) {
-            *next_look = now + timing::CUT_OFF_CHECK_INTERVAL;
-            for (host, conn) in parked.collect::<BTreeSet<_>>() {
-                transport.sound_out(host, now);
-                cut_off.extend(transport.is_unreachable(host, now).then_some((conn, host)));
-            }
+    ) {
+        if self.probe_at.take_if(|at| *at <= now).is_some() && Rule::ParkedHostsAreProbed.kept() {
+            parked_on.for_each(|host| transport.sound_out(host, now));
         }
-        cut_off
+    }
+
+    /// Returns the connections to tell that a host is out of reach, each with that host. They are those
+    /// that are `parked_on` it, and those that are `waiting` for any response.
+    pub fn hints<P: Iterator<Item = ConnId>>(
+        &mut self,
+        parked_on: impl Fn(HostId) -> P,
+        waiting: impl Iterator<Item = ConnId>,
+        transport: &Transport,
+        now: Time,
+    ) -> Vec<(HostId, ConnId)> {
+        let hosts = transport.out_of_reach();
+        if hosts.is_empty() {
+            self.told.clear();
+        }
+        if hosts.is_empty() || now < self.tell_at || !Rule::CutOffWorkersAreTold.kept() {
+            return Vec::new();
+        }
+        self.tell_at = now + timing::MIN_TIMEOUT;
+        let pause = timing::MOVE_HINT_PAUSE_EACH * self.told.len() as u32;
+        if self.told.is_empty() || now - self.told_since >= pause.max(timing::MIN_MOVE_HINT_PAUSE) {
+            (self.told, self.told_since) = (BTreeSet::new(), now);
+        }
+        let parked = hosts.iter().flat_map(|&host| parked_on(host).map(move |conn| (host, conn)));
+        let named = |conn| hosts.iter().take(HOSTS_NAMED).map(move |&host| (host, conn));
+        parked.chain(waiting.flat_map(named)).filter(|&hint| self.told.insert(hint)).collect()
     }
 }

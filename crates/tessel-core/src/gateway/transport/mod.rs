@@ -130,6 +130,8 @@ pub struct Transport {
     bulk: Bulk,
     /// When some route is next to be checked.
     check_at: Time,
+    /// See [`Self::out_of_reach`].
+    out_of_reach: Vec<HostId>,
     /// Limits the rate of probes. When many hosts are silent at once the network is at fault, and
     /// repeated probes would keep it congested.
     probes: TokenBucket,
@@ -153,6 +155,7 @@ impl Transport {
             postponed,
             bulk,
             check_at: Time::NEVER,
+            out_of_reach: Vec::new(),
             probes: TokenBucket::new(timing::PROBE_INTERVAL, PROBE_BURST),
             ask_for_map_at: Time(0),
             members_asked: seed as u16 as usize,
@@ -282,8 +285,10 @@ impl Transport {
         self.routes.get(&host).is_some_and(|route| route.is_unreachable(now))
     }
 
-    pub fn any_unreachable(&self, now: Time) -> Option<HostId> {
-        self.routes.iter().find(|(_, route)| route.is_unreachable(now)).map(|(&host, _)| host)
+    /// The hosts that another node might reach, though this one cannot. Most of their replicas are
+    /// silent, or the search for their leader has been long. An election is neither.
+    pub fn out_of_reach(&self) -> &[HostId] {
+        &self.out_of_reach
     }
 
     /// For each host that owes a vote, when the oldest such vote was asked for.
@@ -460,15 +465,22 @@ impl Transport {
             return;
         }
         let (mut to_probe, mut any_unreachable, mut next) = (Vec::new(), false, Time::NEVER);
+        self.out_of_reach.clear();
         for (&host, route) in &mut self.routes {
             if route.next_check() <= now {
                 to_probe.extend(route.check(detector, now).map(|due| (due, host)));
             }
-            if let Some(probed_at) = route.probed_at() {
+            if let Some(asked_at) = route.asked_at() {
                 // A silent replica may lead, behind a broken link. Suspecting it starts a detour.
-                for replica in self.map.holders(host) {
-                    _ = detector.has_heard(replica, probed_at)
-                        || detector.suspects(replica, probed_at, now);
+                let is_silent = |&replica: &NodeId| {
+                    !detector.has_heard(replica, asked_at)
+                        && detector.suspects(replica, asked_at, now)
+                };
+                let silent = self.map.holders(host).filter(is_silent).count();
+                if 2 * silent > self.map.holders(host).count()
+                    || route.searched_for(now) > timing::OUT_OF_REACH_AFTER
+                {
+                    self.out_of_reach.push(host);
                 }
             }
             any_unreachable |= route.is_unreachable(now);

@@ -134,9 +134,9 @@ impl Route {
         }
     }
 
-    /// When the replicas were last probed, if a search is under way.
-    pub fn probed_at(&self) -> Option<Time> {
-        self.search?.probed_at
+    /// Since when the replicas have owed an answer, if a search is under way.
+    pub fn asked_at(&self) -> Option<Time> {
+        self.search.map(|search| search.probed_at.unwrap_or(search.since))
     }
 
     /// The earliest time at which [`Self::check`] may have something to do.
@@ -164,7 +164,7 @@ impl Route {
         self.searched_for(now) > timing::UNREACHABLE_AFTER
     }
 
-    fn searched_for(&self, now: Time) -> Duration {
+    pub fn searched_for(&self, now: Time) -> Duration {
         self.search.map_or(Duration::ZERO, |search| now - search.since)
     }
 

@@ -27,7 +27,7 @@ use crate::{Time, timing};
 
 /// The most ticks of silence before a ping, when the last request sent was a query.
 const MAX_TICKS_QUEUED: u32 = 16;
-/// The ticks of silence before a watched node is pinged. Its answer says if a host is unreachable.
+/// The ticks of silence before a watched node is pinged.
 const TICKS_WHEN_WATCHED: u32 = 10;
 /// The ticks allowed for a ping's answer. They double with each hang-up, in case every node is just
 /// busy. A parked call cannot afford that, so while there is one, a ping gets only twice as long as

@@ -306,7 +306,7 @@ impl Session {
         if let Response::Committed(_) | Response::Answers(_) = response {
             self.releases.note_service(now);
         }
-        if id == NO_ID && matches!(response, Response::Pong | Response::Unreachable(_)) {
+        if id == NO_ID && matches!(response, Response::Pong) {
             self.health.ponged();
         }
         match (self.link, response) {
