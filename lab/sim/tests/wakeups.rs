@@ -163,10 +163,9 @@ fn a_parked_call_wakes_though_its_relay_fails() {
     }
 }
 
-/// Node 1 is cut off from all its peers but one. Only the nine that follow the leader are asked to relay.
+/// Node 1 is cut off from all its peers but one.
 #[test]
-#[should_panic(expected = "the distant relay was not found")]
-fn known_issue_a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
+fn a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
     let wakes_through = |relay: u32| {
         let world = &mut ready(13);
         let call = park(world, 0);
@@ -176,7 +175,45 @@ fn known_issue_a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader()
         has_rerun(world, call)
     };
     assert!(wakes_through(9));
-    assert!(wakes_through(12), "the distant relay was not found");
+    for relay in 3..=13 {
+        assert!(wakes_through(relay), "the distant relay was not found: node {relay}");
+    }
+}
+
+/// The same, but the worker cannot move, as when it is its own node or shares that node's machine.
+#[test]
+fn a_node_that_is_cut_off_finds_any_relay_in_the_end() {
+    for relay in 3..=20 {
+        Rule::CutOffWorkersAreTold.broken_in(|| {
+            let world = &mut ready(20);
+            let call = park(world, 0);
+            let others = (2..=20).filter(|&it| it != relay);
+            others.for_each(|it| break_link(world, [1, it].map(NodeId)));
+            commit(world, 1, [Set(B)]);
+            world.run_for(ms(3000));
+            assert!(has_rerun(world, call), "node {relay} was not found");
+        });
+    }
+}
+
+/// Node 1 hears only the nodes that share a host with it, so it sees nothing wrong.
+#[test]
+fn a_leader_finds_a_relay_among_the_nodes_that_share_a_host_with_the_gateway() {
+    let (world, one) = (&mut ready(30), NodeId(1));
+    let key = VarId::root(HostId(15)).at(0);
+    let call = world.call(0, [AwaitChange(key)]);
+    world.run_for(ms(100));
+    let shared = world.map().hosts.values().filter(|replicas| replicas.contains(&one));
+    let sharers = Vec::from_iter(shared.flatten().copied());
+    for node in world.nodes().into_iter().filter(|node| !sharers.contains(node)) {
+        break_link(world, [one, node]);
+    }
+    for node in sharers.into_iter().filter(|node| node.0 < 15) {
+        break_link(world, [node, NodeId(15)]);
+    }
+    commit(world, 14, [Set(key)]);
+    world.run_for(ms(600));
+    assert!(has_rerun(world, call) && !world.was_disconnected(0));
 }
 
 #[test]

@@ -19,10 +19,10 @@
 //! - A node drops what comes by any path but its own. So if the two disagree, because a turn was
 //!   lost or one has restarted, each is silent to the other until one of them turns again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_wire::NodeId;
 use tessel_wire::peer::{Carried, Envelope, PeerMessage};
+use tessel_wire::{ClusterMap, NodeId};
 
 use super::{Effect, Node};
 use crate::rules::Rule;
@@ -31,7 +31,7 @@ use crate::{Time, timing};
 /// How many relays are tried at a time.
 const RELAYS_TRIED: usize = 3;
 /// How many of the peer's neighbours take turns at that. If every member did, one dead node would
-/// have all the others link to each other, and dial it.
+/// have all the others link to each other, and dial it. Only a node that may be cut off asks them all.
 const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
 
 /// See the [module](self). A path is named by its first node, which is the peer itself if it is direct.
@@ -72,6 +72,7 @@ impl Node {
     /// Looks for other paths to the peers that were suspected during the last poll.
     pub(super) fn seek_detours(&mut self, now: Time) {
         for peer in self.detector.take_suspects() {
+            let is_partitioned = self.is_partitioned() && !self.replicas.is_empty();
             let timeout = self.detector.timeout_for(peer, now);
             let new = || Search { since: now, call_at: now, relays_tried: 0, found: None };
             let search = self.detours.searches.entry(peer).or_insert_with(new);
@@ -83,12 +84,10 @@ impl Node {
                     self.turn(peer, path, Carried::Turn, now)
                 }
                 None if search.call_at <= now => {
-                    // The peer's neighbours are tried, since they are likely to have links to it.
-                    let map = self.gateway.map().clone();
-                    let first = map.members.range(..peer).count() + search.relays_tried;
-                    let others = map.others_from(first % map.members.len().max(1), peer);
-                    let relays = others.filter(|&it| it != self.id).take(RELAYS_TRIED);
-                    search.relays_tried = (search.relays_tried + RELAYS_TRIED) % NEIGHBOURS_TRIED;
+                    let all = relays_to(self.gateway.map(), peer, self.id, is_partitioned);
+                    let turn = all.iter().cycle().skip(search.relays_tried % all.len().max(1));
+                    let relays = turn.copied().take(RELAYS_TRIED.min(all.len()));
+                    search.relays_tried += RELAYS_TRIED;
                     search.call_at = timing::back_off(search.since, timeout, now);
                     for path in Vec::from_iter(relays.chain([peer])) {
                         self.signal(peer, path, Carried::Call);
@@ -198,6 +197,17 @@ impl Node {
     fn signal(&mut self, peer: NodeId, path: NodeId, signal: Carried) {
         self.outbox.send(path, enclose(self.id, peer, signal));
     }
+}
+
+/// The nodes that `me` may ask to relay to `peer`, best first. The peer's neighbours are those that share
+/// a host with it, and then those that follow it in the map. If it hears none of the first, its replicas
+/// lose their leaders, and it searches for itself.
+fn relays_to(map: &ClusterMap, peer: NodeId, me: NodeId, ask_all: bool) -> Vec<NodeId> {
+    let sharers = map.hosts.values().filter(|replicas| replicas.contains(&peer)).flatten().copied();
+    let followers = map.others_from(map.members.range(..peer).count(), peer);
+    let mut seen = BTreeSet::from([peer, me]);
+    let relays = sharers.chain(followers).filter(|&node| seen.insert(node));
+    relays.take(if ask_all { usize::MAX } else { NEIGHBOURS_TRIED }).collect()
 }
 
 fn enclose(from: NodeId, to: NodeId, carried: Carried) -> PeerMessage {
