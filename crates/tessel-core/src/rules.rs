@@ -51,6 +51,10 @@ rules! {
     DurableVersionsGoAhead,
     /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
     DecisionsGoAhead,
+    /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
+    InheritedChangesAreAwaited,
+    /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
+    InheritedDecisionsAreTold,
     /// A gateway probes the hosts that its workers are parked on.
     ParkedHostsAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.

@@ -161,6 +161,9 @@ pub struct Change {
     /// Whether the key is an empty value of a table that has forgotten when it was last emptied, if it
     /// ever was. `version` is then the latest that this may have been.
     pub is_purged: bool,
+    /// Whether an earlier leader left a transaction undecided that would change the key. That leader may
+    /// have shown the change already. The watch fires when the transaction is decided, either way.
+    pub is_undecided: bool,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
     /// How many of the node's parked consumers could get an item.

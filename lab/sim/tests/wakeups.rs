@@ -9,7 +9,7 @@ use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Packet, Weather, World, ms};
-use tessel_wire::host::Request;
+use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
@@ -391,8 +391,7 @@ fn known_issue_a_parked_call_wakes_though_its_node_loses_large_packets() {
 /// The call reads what a commit across hosts wrote. Its host's leader then dies, before a follower has
 /// the record of the decision.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
+fn a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     let world = &mut ready(3);
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
     commit(world, 0, [Set(A), Set(B)]);
@@ -404,7 +403,72 @@ fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
     world.run_for(ms(3000));
+    assert_woken_by_a_commit(world, call);
+}
+
+#[test]
+fn inherited_changes_are_awaited() {
+    let story = a_failover_just_after_a_commit_across_hosts_wakes_no_one;
+    assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
+}
+
+/// The same, but the dead node was the commit's gateway too, and had told no other host. The commit is
+/// recovered, with a later timestamp.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_a_failover_that_loses_a_commits_timestamp_wakes_no_one() {
+    let world = &mut ready(3);
+    world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
+    let writer = world.call(1, [Set(A), Set(B)]);
+    world.run_for(ms(20));
+    world.release();
+    world.hold(|packet| {
+        let is_decision = matches!(packet.request(), Some(Request::Decide(..)));
+        packet.from == TWO && (is_decision || carries_entries(packet))
+    });
+    world.run_for(ms(5));
+    assert!(matches!(world.history().calls[writer].end, Some((_, End::Done))));
+    let call = world.call(0, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(3000));
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// A transaction on `B` is prepared, and aborts. A later write of `B` is read, and is then lost with the
+/// leader, as is the abort. The new leader learns of the abort only after the watch has been set again.
+#[test]
+fn inherited_decisions_are_told() {
+    let story = || {
+        let world = &mut ready(5);
+        let is_prepare = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
+        let doomed = [Append(A), Set(B)];
+        world.hold(move |packet| packet.to == NodeId(1) && is_prepare(packet));
+        world.call(4, doomed);
+        world.run_for(ms(20));
+        commit(world, 0, [Set(A)]);
+        world.inflict(Fault::Close(4));
+        world.release();
+        world.hold(|packet| packet.from == TWO && carries_entries(packet));
+        world.run_for(ms(10));
+        world.call(1, [Set(B)]);
+        world.run_for(ms(10));
+        let call = world.call(0, [AwaitChange(B)]);
+        world.run_for(ms(10));
+        assert!(world.history().calls[call].is_parked());
+        world.inflict(Fault::Close(1));
+        world.inflict(Fault::Kill(TWO));
+        world.hold(|packet| matches!(packet.request(), Some(Request::QueryAndFence(_))));
+        world.run_for(ms(150));
+        assert!(world.leader(HOST).is_some() && !has_rerun(world, call));
+        world.held().retain(|packet| packet.from != TWO);
+        world.release();
+        world.run_for(ms(1000));
+        assert!(has_rerun(world, call), "the call sleeps on a write that was lost");
+    };
+    story();
+    assert_needed(Rule::InheritedDecisionsAreTold, "a write that was lost", story);
 }
 
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back

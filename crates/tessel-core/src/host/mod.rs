@@ -98,7 +98,8 @@ impl Leader {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
         let timers = Timers::new(step.state());
-        Self { participant, scheduler, watches: Watches::new(step), timers, messages: 0 }
+        let watches = Watches::new(participant.view(step).intents, step);
+        Self { participant, scheduler, watches, timers, messages: 0 }
     }
 
     /// Takes a new reading of the wall clock, by which timers fire.
@@ -467,6 +468,7 @@ impl Leader {
     /// An aborted transaction keeps its locks, since its retry would only take them again.
     fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
+        self.watches.on_decided(&prepared, step);
         let Some(changed) = changed else { return };
         self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {

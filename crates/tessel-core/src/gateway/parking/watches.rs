@@ -106,6 +106,8 @@ struct Report {
     version: Timestamp,
     /// See [`Change::is_purged`].
     is_purged: bool,
+    /// The opposite of [`Change::is_undecided`], so that the later report is the greater.
+    is_settled: bool,
 }
 
 impl Report {
@@ -125,6 +127,12 @@ impl Report {
         };
         if is_same {
             read.unsure_in = None;
+            None
+        } else if !self.is_settled
+            && self.version < read.version
+            && Rule::InheritedChangesAreAwaited.kept()
+        {
+            // The read may have seen a commit whose decision the new leader has yet to learn.
             None
         } else if read.unsure_in.is_some_and(|read_in| read_in < self.term) {
             // The version that was read may never have been durable, so there may have been no
@@ -211,9 +219,9 @@ impl Watches {
     pub fn report(
         &mut self,
         term: Term,
-        &Change { key, version, is_purged, .. }: &Change,
+        &Change { key, version, is_purged, is_undecided, .. }: &Change,
     ) -> Vec<Due> {
-        let report = Report { term, version, is_purged };
+        let report = Report { term, version, is_purged, is_settled: !is_undecided };
         let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
             return Vec::new();
         };

@@ -25,7 +25,7 @@ use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
 
 use self::offers::Offers;
 use super::Step;
-use super::participant::{Outbox, Participant};
+use super::participant::{Intents, Outbox, Participant, Prepared};
 use super::request::Asker;
 use crate::detector::Detector;
 use crate::rules::Rule;
@@ -65,6 +65,8 @@ pub struct Watches {
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
+    /// How many undecided transactions, of those that earlier leaders prepared, would change each key.
+    inherited: FxHashMap<Key, usize>,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -81,8 +83,11 @@ pub struct Watches {
 }
 
 impl Watches {
-    pub fn new(step: &Step) -> Self {
+    pub fn new(inherited: &Intents, step: &Step) -> Self {
         let mut watches = Self { swept_at: step.now, ..Self::default() };
+        for key in inherited.transactions().flat_map(keys_to_change) {
+            *watches.inherited.entry(key).or_default() += 1;
+        }
         for &node in step.state().subscribers() {
             watches
                 .subscribers
@@ -115,7 +120,7 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        let versions: Vec<_> = keys.into_iter().map(|key| self.current(key, asker, step)).collect();
         if is_new && is_log_slow {
             self.announce_when_durable(asker.node, &versions, step, participant);
         }
@@ -139,7 +144,7 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let version = |key| Change { stands: true, ..current(key, asker, step) };
+        let version = |key| Change { stands: true, ..self.current(key, asker, step) };
         let versions: Vec<_> = keys.into_iter().map(version).collect();
         if is_new && is_log_slow {
             self.announce_when_durable(asker.node, &versions, step, participant);
@@ -235,6 +240,21 @@ impl Watches {
         }
     }
 
+    /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
+    /// waiting to hear of that, even if it has changed nothing.
+    pub fn on_decided(&mut self, prepared: &Prepared, step: &Step) {
+        for key in keys_to_change(prepared).filter(|_| prepared.since.is_none()) {
+            let count = self.inherited.get_mut(&key).expect("an inherited change is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.inherited.remove(&key);
+                if Rule::InheritedDecisionsAreTold.kept() {
+                    self.end_watches(key, None, step);
+                }
+            }
+        }
+    }
+
     /// Tells watchers that a commit has changed some keys, without waiting for its decision to be
     /// durable here. `before` has each key's durable version from before the commit.
     ///
@@ -247,7 +267,7 @@ impl Watches {
             // To report the key's current version would tell gateways that it is durable.
             if step.state().version(key) > old.next() {
                 for &asker in self.watchers.get(&key).into_iter().flatten() {
-                    let change = Change { version: old.next(), ..current(key, asker, step) };
+                    let change = Change { version: old.next(), ..self.current(key, asker, step) };
                     news.entry(asker.node).or_default().push((unnamed(change), began));
                 }
             }
@@ -385,7 +405,7 @@ impl Watches {
             .all()
             .filter(|(key, asker)| is_awake(key) && !self.subscribers[&asker.node].unresponsive);
         for (key, asker) in subscriptions.collect::<Vec<_>>() {
-            let change = Change { stands: true, ..current(key, asker, step) };
+            let change = Change { stands: true, ..self.current(key, asker, step) };
             self.announce(asker, (change, None), step.now, step);
         }
         let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
@@ -442,7 +462,7 @@ impl Watches {
         let apart = timing::MAX_NOTIFY_INTERVAL.min(left / count as u32);
         for (place, asker) in watchers.into_iter().enumerate() {
             let at = step.now + apart * (place + 1).saturating_sub(MAX_NOTIFIED_AT_ONCE) as u32;
-            self.announce(asker, (current(key, asker, step), began), at, step);
+            self.announce(asker, (self.current(key, asker, step), began), at, step);
             self.note_ended(asker.node, step.now);
         }
     }
@@ -450,7 +470,7 @@ impl Watches {
     fn offer(&mut self, key: Key, items: usize, step: &Step) {
         let is_responsive = |node| !self.subscribers[&node].unresponsive;
         for (asker, offer) in self.offers.distribute(key, items, is_responsive, step.now) {
-            let change = Change { stands: true, offer, ..current(key, asker, step) };
+            let change = Change { stands: true, offer, ..self.current(key, asker, step) };
             self.announce(asker, (change, None), step.now, step);
         }
     }
@@ -473,6 +493,20 @@ impl Watches {
         self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
     }
 
+    fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
+        let purged = step.state().purged(key);
+        Change {
+            key,
+            watch: asker.id,
+            stands: false,
+            version: purged.unwrap_or_else(|| step.state().version(key)),
+            is_purged: purged.is_some(),
+            is_undecided: self.inherited.contains_key(&key),
+            age_us: None,
+            offer: 0,
+        }
+    }
+
     fn note_ended(&mut self, node: NodeId, now: Time) {
         let subscriber = self.subscriber(node);
         (subscriber.watches, subscriber.last_used) = (subscriber.watches - 1, now);
@@ -489,11 +523,8 @@ fn unnamed(change: Change) -> Change {
     Change { watch: RequestId::default(), stands: false, ..change }
 }
 
-fn current(key: Key, asker: Asker, step: &Step) -> Change {
-    let purged = step.state().purged(key);
-    let (version, is_purged) =
-        (purged.unwrap_or_else(|| step.state().version(key)), purged.is_some());
-    Change { key, watch: asker.id, stands: false, version, is_purged, age_us: None, offer: 0 }
+fn keys_to_change(prepared: &Prepared) -> impl Iterator<Item = Key> {
+    prepared.accesses.iter().filter(|it| it.access.is_change()).map(|it| it.key)
 }
 
 fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {
