@@ -59,6 +59,10 @@ rules! {
     ParkedHostsAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.
     CutOffWorkersAreTold,
+    /// A node that suspects a peer looks for a relay to it.
+    BrokenLinksAreGoneRound,
+    /// A change of the path between two nodes counts as a broken link, at both ends.
+    TurnIsABrokenLink,
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
     /// The election timeout doubles while elections keep throwing large entries away.

@@ -104,6 +104,18 @@ fn a_parked_call_wakes_behind_a_broken_link() {
 }
 
 #[test]
+fn broken_links_are_gone_round() {
+    let story = a_parked_call_wakes_behind_a_broken_link;
+    assert_needed(Rule::BrokenLinksAreGoneRound, "was not woken", story);
+}
+
+#[test]
+fn turn_is_a_broken_link() {
+    let story = a_parked_call_wakes_behind_a_broken_link;
+    assert_needed(Rule::TurnIsABrokenLink, "was not woken", story);
+}
+
+#[test]
 fn a_call_reaches_a_healthy_host_behind_a_broken_link() {
     behind_each_broken_link(|world, worker, cut| {
         commit(world, worker, [Append(B)]);

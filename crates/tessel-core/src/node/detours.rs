@@ -39,6 +39,8 @@ const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
 pub struct Detours {
     taken: BTreeMap<NodeId, Detour>,
     searches: BTreeMap<NodeId, Search>,
+    /// When a turn to each peer was last logged, and how many there have been since.
+    logged: BTreeMap<NodeId, (Time, u32)>,
 }
 
 struct Detour {
@@ -59,6 +61,17 @@ struct Search {
 impl Detours {
     pub fn path_to(&self, peer: NodeId) -> NodeId {
         self.taken.get(&peer).map_or(peer, |detour| detour.relay)
+    }
+
+    /// Each break of the link to a relay causes a turn, so on a lossy network most go unlogged.
+    fn log_turn(&mut self, peer: NodeId, path: NodeId, now: Time) {
+        match self.logged.get_mut(&peer) {
+            Some((at, unlogged)) if now - *at < timing::DETOUR_REVIEW_INTERVAL => *unlogged += 1,
+            _ => {
+                let unlogged = self.logged.insert(peer, (now, 0)).map_or(0, |(_, count)| count);
+                tracing::info!(%peer, through = %path, unlogged, "took another path to a node");
+            }
+        }
     }
 
     /// Whether a message that came straight from `peer` should have come through a relay.
@@ -83,7 +96,7 @@ impl Node {
                 Some((path, at)) if now - at >= timeout => {
                     self.turn(peer, path, Carried::Turn, now)
                 }
-                None if search.call_at <= now => {
+                None if search.call_at <= now && Rule::BrokenLinksAreGoneRound.kept() => {
                     let all = relays_to(self.gateway.map(), peer, self.id, is_partitioned);
                     let turn = all.iter().cycle().skip(search.relays_tried % all.len().max(1));
                     let relays = turn.copied().take(RELAYS_TRIED.min(all.len()));
@@ -122,7 +135,7 @@ impl Node {
                 }
             }
             Carried::Turn => self.turn(peer, path, Carried::Turned, now),
-            Carried::Turned if is_on_path => self.handle_broken_path(peer, false, now),
+            Carried::Turned if is_on_path => self.handle_turn(peer, now),
             // Two turns have crossed, and each node has taken the other's path. One gives way.
             Carried::Turned if peer < self.id => self.turn(peer, path, Carried::Turn, now),
             Carried::ToHost(it) if is_on_path => {
@@ -181,7 +194,7 @@ impl Node {
     /// Starts to use `path`, and tells the peer so with `signal`.
     fn turn(&mut self, peer: NodeId, path: NodeId, signal: Carried, now: Time) {
         if path != self.detours.path_to(peer) {
-            tracing::info!(%peer, through = %path, "took another path to a node");
+            self.detours.log_turn(peer, path, now);
         }
         let call_directly_at = now + timing::DETOUR_REVIEW_INTERVAL;
         match path == peer {
@@ -191,7 +204,13 @@ impl Node {
         self.detours.searches.remove(&peer);
         self.detector.measure_afresh(peer);
         self.signal(peer, path, signal);
-        self.handle_broken_path(peer, false, now);
+        self.handle_turn(peer, now);
+    }
+
+    fn handle_turn(&mut self, peer: NodeId, now: Time) {
+        if Rule::TurnIsABrokenLink.kept() {
+            self.handle_broken_path(peer, false, now);
+        }
     }
 
     fn signal(&mut self, peer: NodeId, path: NodeId, signal: Carried) {
