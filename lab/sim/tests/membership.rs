@@ -134,6 +134,39 @@ fn a_disk_from_when_it_was_the_only_replica_serves_nothing_while_cut_off() {
     }
 }
 
+/// Node 4 reaches that disk only through node 3, and no map reaches it at all. A relay decides nothing, so
+/// it is the witnesses that keep the read from being stale, whatever the relay knows.
+#[test]
+fn nor_does_such_a_disk_serve_anything_through_a_relay() {
+    story_needs(Rule::LoneReplicaAsksWitnesses, 2, |world| {
+        let [two, three, four] = [2, 3, 4].map(NodeId);
+        world.complete(0, [Append(B)])?;
+        world.inflict(Fault::BackUp(two));
+        while world.nodes().len() < 4 {
+            order(world, Order::Join)?;
+            world.settle()?;
+        }
+        world.complete(0, [Append(B)])?;
+        world.run_for(ms(2000));
+        world.inflict(Fault::Kill(two));
+        for (node, others) in [(ONE, vec![two, three, four]), (four, vec![two])] {
+            world.inflict(Fault::Cut(vec![node], others.clone()));
+            world.inflict(Fault::Cut(others, vec![node]));
+        }
+        world.hold(move |packet| {
+            packet.to == two
+                && matches!(packet.message, PeerMessage::Map(_) | PeerMessage::Replica(..))
+        });
+        world.inflict(Fault::Restart(two, Comeback::Old));
+        let reader = world.start_worker(four);
+        world.call(reader, [Read(B)]);
+        world.run_for(ms(3000));
+        world.held().clear();
+        world.release();
+        Ok(())
+    });
+}
+
 #[test]
 fn a_lone_node_grows_only_once_it_has_seeds() {
     story_needs(Rule::GrowthNeedsSeeds, 1, |world| outgrow(world, ONE, A));
