@@ -33,6 +33,9 @@ const SPARE_BYTES: usize = 4096;
 /// The most that a TLS handshake and a hello may take together.
 const OPENING_BYTES: usize = 64 << 10;
 
+/// With its headers, a packet of this many bytes fits the 576 that every IPv4 host must accept.
+const SMALL_PACKET_BYTES: usize = 512;
+
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
 pub enum Broken {
@@ -80,6 +83,7 @@ pub struct Connection {
     /// Whether the other end of the shared-memory channel needs to be woken.
     alert: bool,
     acks: Option<DelayedAcks>,
+    keeps_packets_small: bool,
 }
 
 impl Connection {
@@ -108,6 +112,7 @@ impl Connection {
             shm: None,
             alert: false,
             acks: None,
+            keeps_packets_small: false,
         })
     }
 
@@ -119,6 +124,11 @@ impl Connection {
     /// Has TCP's acknowledgements wait for the next write. Call it once the opening has been read.
     pub fn delay_acks(&mut self) {
         self.acks = Some(DelayedAcks::default());
+    }
+
+    /// Chooses whether to send only packets that any path carries. Each then costs a system call.
+    pub fn keep_packets_small(&mut self, is_wanted: bool) {
+        self.keeps_packets_small = is_wanted;
     }
 
     /// Moves to shared memory, before any frame is sent.
@@ -314,8 +324,10 @@ impl Connection {
     fn write_raw(&mut self) -> io::Result<usize> {
         let unsent = &self.outbox[self.sent..];
         let Some(shm) = &mut self.shm else {
-            let sent = rustix::net::send(&self.socket, unsent, SendFlags::NOSIGNAL);
-            let sent = if sent == Err(Errno::AGAIN) { 0 } else { sent? };
+            let sent = match self.keeps_packets_small {
+                true => send_in_small_packets(&self.socket, unsent)?,
+                false => send(&self.socket, unsent, SendFlags::empty())?,
+            };
             self.acks.iter_mut().try_for_each(|acks| acks.finish_write(&self.socket))?;
             return Ok(sent);
         };
@@ -369,6 +381,27 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Returns how many bytes the socket had room for.
+fn send(socket: &Socket, bytes: &[u8], flags: SendFlags) -> io::Result<usize> {
+    match rustix::net::send(socket, bytes, flags | SendFlags::NOSIGNAL) {
+        Err(Errno::AGAIN) => Ok(0),
+        sent => Ok(sent?),
+    }
+}
+
+/// Each piece is marked as the end of a record, so the kernel joins it to no other, even to resend it.
+fn send_in_small_packets(socket: &Socket, bytes: &[u8]) -> io::Result<usize> {
+    let mut total = 0;
+    for piece in bytes.chunks(SMALL_PACKET_BYTES) {
+        let sent = send(socket, piece, SendFlags::EOR)?;
+        total += sent;
+        if sent < piece.len() {
+            break;
+        }
+    }
+    Ok(total)
 }
 
 impl Drop for Connection {

@@ -13,7 +13,7 @@ use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
-use tessel_wire::{HostId, Key, NodeId, Term, VarId, frame, worker};
+use tessel_wire::{HostId, Key, NodeId, Term, VarId, worker};
 
 const HOST: HostId = HostId(2);
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -384,22 +384,6 @@ fn no_worker_moves_for_a_failover_or_for_a_host_that_is_down() {
     }
 }
 
-/// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
-/// commit changes many keys that its calls are parked on, so the news of it is such a message.
-#[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_though_its_node_loses_large_packets() {
-    let world = &mut ready(3);
-    let keys = Vec::from_iter((0..100).map(|index| B.var.at(index)));
-    let calls = Vec::from_iter(keys.iter().map(|&key| world.call(2, [AwaitChange(key)])));
-    world.run_for(ms(500));
-    assert!(calls.iter().all(|&call| world.history().calls[call].is_parked()));
-    world.hold(|packet| packet.to == THREE && frame::encode(&packet.message).len() > 1000);
-    commit(world, 1, Vec::from_iter(keys.into_iter().map(Set)));
-    world.run_for(ms(1000));
-    assert!(has_rerun(world, calls[0]), "the parked call was not woken within a second");
-}
-
 /// The call reads what a commit across hosts wrote. Its host's leader then dies, before a follower has
 /// the record of the decision.
 #[test]
@@ -460,7 +444,7 @@ fn inherited_decisions_are_told() {
         world.call(4, doomed);
         world.run_for(ms(20));
         commit(world, 0, [Set(A)]);
-        world.inflict(Fault::Close(4));
+        world.inflict(Fault::KillWorker(4));
         world.release();
         world.hold(|packet| packet.from == TWO && carries_entries(packet));
         world.run_for(ms(10));
@@ -469,7 +453,7 @@ fn inherited_decisions_are_told() {
         let call = world.call(0, [AwaitChange(B)]);
         world.run_for(ms(10));
         assert!(world.history().calls[call].is_parked());
-        world.inflict(Fault::Close(1));
+        world.inflict(Fault::KillWorker(1));
         world.inflict(Fault::Kill(TWO));
         world.hold(|packet| matches!(packet.request(), Some(Request::QueryAndFence(_))));
         world.run_for(ms(150));

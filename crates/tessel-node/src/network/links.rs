@@ -12,6 +12,8 @@
 //!   when it dials.
 //! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
 //!   hello is the older of the two.
+//! - A link that stalls, and can be made again at once, may be on a path that loses large packets, as
+//!   one with a wrong MTU does. So for a while both ends send only small ones (compare RFC 4821).
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -43,6 +45,10 @@ const READ_BYTES: usize = 256 << 10;
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
 /// No such dial starts while this many dials are under way, so a slow network sets the pace.
 const FEW_DIALS: usize = 4;
+/// A link that is made again within this long of a stall sends only small packets.
+const PROMPT_RELINK: Duration = Duration::from_secs(1);
+/// It then tries large ones again after this long, which costs another stall if they are still lost.
+const SMALL_PACKETS_FOR: Duration = Duration::from_secs(60);
 
 struct Link {
     connection: Connection,
@@ -54,12 +60,20 @@ struct Link {
     confirmed: bool,
     /// The [`Dialler::slowdown`] that the kernel was last told of.
     slowdown: u32,
+    small_packets_until: Option<Instant>,
 }
 
 impl Link {
     fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
         connection.delay_acks();
-        Self { connection, framing: Framing::new(), theirs, confirmed, slowdown: 0 }
+        Self {
+            connection,
+            framing: Framing::new(),
+            theirs,
+            confirmed,
+            slowdown: 0,
+            small_packets_until: None,
+        }
     }
 }
 
@@ -68,6 +82,8 @@ pub struct Links {
     mailbox: Arc<Mailbox>,
     links: FxHashMap<NodeId, Link>,
     dials: FxHashMap<NodeId, Dial>,
+    /// When the link to each peer stalled, if there has been none since.
+    stalled: FxHashMap<NodeId, Instant>,
     /// No dial is due before this.
     dials_due: Option<Instant>,
     /// Peers to dial ahead of need, and when the next may be.
@@ -101,6 +117,7 @@ impl Links {
             mailbox,
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
+            stalled: FxHashMap::default(),
             dials_due: None,
             expected: BTreeSet::new(),
             dial_ahead_at: Instant::now(),
@@ -205,6 +222,11 @@ impl Links {
         tracing::debug!(%peer, "linked");
         if let Some(dial) = self.dials.remove(&peer) {
             dial.held.iter().for_each(|message| link.framing.send(message, &mut link.connection));
+        }
+        // A peer replaces a link that has stalled at its end.
+        let (now, stalled) = (Instant::now(), self.stalled.remove(&peer));
+        if self.links.contains_key(&peer) || stalled.is_some_and(|at| now < at + PROMPT_RELINK) {
+            link.small_packets_until = Some(now + SMALL_PACKETS_FOR);
         }
         if self.links.insert(peer, link).is_some() {
             inputs.push(Input::LinkBroken(peer));
@@ -314,6 +336,7 @@ impl Links {
         });
         // The link stalled with messages on their way, and the core will want to repeat them.
         if let Broken::Failed(_) = why {
+            self.stalled.insert(peer, now);
             self.dial(peer, now);
         }
     }
@@ -336,9 +359,9 @@ impl Links {
 
     pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
         for peer in mem::take(&mut self.unflushed) {
-            let Some(Link { connection, framing, slowdown, .. }) = self.links.get_mut(&peer) else {
-                continue;
-            };
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            let Link { connection, framing, slowdown, small_packets_until, .. } = link;
+            connection.keep_packets_small(small_packets_until.is_some_and(|until| now < until));
             if mem::replace(slowdown, self.dialler.slowdown) != self.dialler.slowdown {
                 // If the socket has failed, the write says so.
                 _ = self.dialler.watch(connection);

@@ -258,6 +258,36 @@ fn garbage_from_a_peer_ends_the_link() {
     assert!(matches!(one.inputs[..], [Input::PeerLinked(TWO), Input::LinkBroken(TWO)]));
 }
 
+/// As with a wrong MTU, no packet of over 1,000 bytes reaches node 2. Node 1 sends it a large message, and
+/// repeats it whenever the link breaks, as the core would.
+#[test]
+fn large_messages_pass_on_a_path_that_loses_large_packets() {
+    const LOSE_LARGE: [SockFilter; 4] = [
+        SockFilter::new(0x80, 0, 0, 0),        // Load the packet's length.
+        SockFilter::new(0x25, 0, 1, 1000),     // If it is greater,
+        SockFilter::new(0x06, 0, 0, 0),        // keep none of the packet,
+        SockFilter::new(0x06, 0, 0, u32::MAX), // and otherwise all.
+    ];
+    let two = listener();
+    two.tcp.attach_filter(&LOSE_LARGE).unwrap();
+    let one = listener();
+    let map = map_of(&[one.address(), two.address()]);
+    let (mut one, mut two) = (Rig::new(ONE, one, &map), Rig::new(TWO, two, &map));
+    let (host, term, clock, reply) =
+        (HostId(1), Term(1), Timestamp(1), Reply::Answer(heavy_answer()));
+    let large = PeerMessage::FromHost(FromHost { host, id: RequestId(1), term, clock, reply });
+    let mut sent = 0;
+    until(|| {
+        if sent <= one.count(|input| matches!(input, Input::LinkBroken(_) | Input::PeerLost(_))) {
+            one.network.send_to_peer(TWO, &large, Instant::now());
+            sent += 1;
+        }
+        one.turn();
+        two.turn().inputs.iter().any(|input| matches!(input, Input::Peer(_, it) if *it == large))
+    });
+    assert!(sent > 1, "no packet was lost");
+}
+
 #[test]
 fn a_partition_is_outlasted_by_redialling_and_nothing_is_sent_twice() {
     /// A packet filter that keeps no byte of any packet.
