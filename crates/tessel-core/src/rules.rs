@@ -55,7 +55,7 @@ rules! {
     InheritedChangesAreAwaited,
     /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
     InheritedDecisionsAreTold,
-    /// A gateway probes the hosts that its workers are parked on.
+    /// A gateway checks on the leaders of the hosts that its workers are parked on.
     ParkedHostsAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.
     CutOffWorkersAreTold,

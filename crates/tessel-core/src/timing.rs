@@ -97,7 +97,7 @@ pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
 pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
 /// How long a node stays a subscriber with nothing watched.
 pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
-/// How often a gateway probes the hosts that its workers are parked on.
+/// How often a gateway checks on the leaders of the hosts that its workers are parked on.
 pub const PARKED_HOST_CHECK_INTERVAL: Duration = LOST_AFTER;
 /// How often it does so while its node may be cut off.
 pub const CUT_OFF_CHECK_INTERVAL: Duration = times(HEARTBEAT, ELECTION_TICKS);

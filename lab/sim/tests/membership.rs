@@ -202,6 +202,7 @@ fn a_lone_replica_grows_only_once_its_witnesses_know() {
 fn a_node_declared_gone_is_not_listened_to() {
     story_needs(Rule::DismissedAreIgnored, 5, |world| {
         let (gone, worker) = (NodeId(4), world.start_worker(NodeId(4)));
+        world.keep_in_place(worker);
         world.complete(worker, [Append(A)])?;
         world
             .hold(move |packet| packet.to == gone && matches!(packet.message, PeerMessage::Map(_)));

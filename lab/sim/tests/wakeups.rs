@@ -105,7 +105,13 @@ fn a_parked_call_wakes_behind_a_broken_link() {
 
 #[test]
 fn broken_links_are_gone_round() {
-    let story = a_parked_call_wakes_behind_a_broken_link;
+    let story = || {
+        let world = &mut ready(5);
+        let call = park(world, 4);
+        break_link(world, [FIVE, TWO]);
+        assert_woken_by_a_commit(world, call);
+    };
+    story();
     assert_needed(Rule::BrokenLinksAreGoneRound, "was not woken", story);
 }
 
@@ -196,15 +202,14 @@ fn a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
 #[test]
 fn a_node_that_is_cut_off_finds_any_relay_in_the_end() {
     for relay in 3..=20 {
-        Rule::CutOffWorkersAreTold.broken_in(|| {
-            let world = &mut ready(20);
-            let call = park(world, 0);
-            let others = (2..=20).filter(|&it| it != relay);
-            others.for_each(|it| break_link(world, [1, it].map(NodeId)));
-            commit(world, 1, [Set(B)]);
-            world.run_for(ms(3000));
-            assert!(has_rerun(world, call), "node {relay} was not found");
-        });
+        let world = &mut ready(20);
+        world.keep_in_place(0);
+        let call = park(world, 0);
+        let others = (2..=20).filter(|&it| it != relay);
+        others.for_each(|it| break_link(world, [1, it].map(NodeId)));
+        commit(world, 1, [Set(B)]);
+        world.run_for(ms(3000));
+        assert!(has_rerun(world, call), "node {relay} was not found");
     }
 }
 

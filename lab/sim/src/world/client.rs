@@ -48,6 +48,8 @@ pub struct Client {
     /// The locks of its ancestors, which it holds until it has enrolled.
     inherited: std::rc::Weak<Vec<Arc<()>>>,
     pub searches: Vec<Search>,
+    /// Whether it stays on a node that cannot reach a host.
+    pub stays: bool,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
     /// While the worker has no connection: when it next dials, and which node, if that is fixed.
@@ -130,6 +132,7 @@ impl World {
             share: Some(share),
             inherited: Default::default(),
             searches: Vec::new(),
+            stays: false,
             hooks,
             inbox: Vec::new(),
             redial: (now, Some(node)),

@@ -24,11 +24,17 @@ pub struct Search {
 }
 
 impl World {
+    /// Keeps a worker from looking for a better node, like a program that is its own node.
+    pub fn keep_in_place(&mut self, worker: usize) {
+        self.clients[worker].stays = true;
+    }
+
     /// The worker's node has said that it cannot reach `host`.
     pub(super) fn start_search(&mut self, worker: usize, host: HostId) {
         let client = &self.clients[worker];
         let Some(conn) = client.conn else { return };
-        if self.network.isolated.contains(&client.seat)
+        if client.stays
+            || self.network.isolated.contains(&client.seat)
             || client.searches.len() == MAX_SEARCHES
             || client.searches.iter().any(|search| search.host == host)
         {

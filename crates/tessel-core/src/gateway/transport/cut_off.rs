@@ -1,9 +1,9 @@
 //! Noticing that a host is out of this node's reach, and telling the workers that need it.
 //!
 //! A parked call sends no requests, so its gateway would never notice a partition, or a leader whose
-//! machine has gone without a word. The gateway therefore probes the hosts that its workers are
-//! parked on. It does so seldom while the node's own replicas hear from their leaders, and at once
-//! when one of them does not.
+//! machine has gone without a word. The gateway therefore listens for the nodes that lead the hosts
+//! which its workers are parked on, and pings any that is silent. While one of the node's own replicas
+//! has no leader, it probes those hosts instead, at once and then often.
 //!
 //! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
 //! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
@@ -63,7 +63,10 @@ impl CutOffCheck {
         now: Time,
     ) {
         if self.probe_at.take_if(|at| *at <= now).is_some() && Rule::ParkedHostsAreProbed.kept() {
-            parked_on.for_each(|host| transport.sound_out(host, now));
+            parked_on.for_each(|host| match self.was_partitioned {
+                Some(false) => transport.listen_for(host, now),
+                _ => transport.sound_out(host, now),
+            });
         }
     }
 

@@ -281,6 +281,11 @@ impl Transport {
         }
     }
 
+    /// Finds out whether the node that leads `host` is still there. If it is, the host gets no message.
+    pub fn listen_for(&mut self, host: HostId, now: Time) {
+        self.change_route(host, |route| route.listen_for(now));
+    }
+
     pub fn is_unreachable(&self, host: HostId, now: Time) -> bool {
         self.routes.get(&host).is_some_and(|route| route.is_unreachable(now))
     }

@@ -31,6 +31,8 @@ pub struct Route {
     wanted_until: Time,
     /// When the leader was sent a probe that it has yet to answer.
     sounded_at: Option<Time>,
+    /// Whether to keep searching for a leader if this one's node gives no sign of life.
+    is_listened_for: bool,
     search: Option<Search>,
 }
 
@@ -73,6 +75,12 @@ impl Route {
         is_new
     }
 
+    /// Starts to expect any sign of life from the leader's node. The failure detector pings it if need be.
+    pub fn listen_for(&mut self, now: Time) {
+        self.owed_from.get_or_insert(now);
+        self.is_listened_for = true;
+    }
+
     /// Whether to believe a node that claims to lead in `term`. After a long search even an earlier
     /// term is believed, since an operator may have brought the host back from an old disk.
     pub fn believes(&self, term: Term, now: Time) -> bool {
@@ -81,6 +89,7 @@ impl Route {
 
     pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) {
         (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
+        self.is_listened_for = false;
         self.owed_from = match (self.awaited, self.unacknowledged) {
             (1.., _) => Some(now),
             (0, 1..) => Some(now + timing::ACKNOWLEDGEMENT_DELAY),
@@ -110,7 +119,7 @@ impl Route {
             && self.sounded_at.is_none();
         let is_alive = self.leader.is_some_and(|leader| detector.has_heard(leader, owed_from));
         if is_idle && (is_alive || self.is_lost(now)) {
-            (self.owed_from, self.search) = (None, None);
+            (self.owed_from, self.search, self.is_listened_for) = (None, None, false);
             return None;
         }
         let is_trusted = self.leader.is_some_and(|leader| {
@@ -120,6 +129,9 @@ impl Route {
         if is_trusted {
             self.search = None;
             return None;
+        }
+        if self.is_listened_for {
+            self.sounded_at.get_or_insert(now);
         }
         let search =
             self.search.get_or_insert(Search { since: now, probe_at: now, probed_at: None });
