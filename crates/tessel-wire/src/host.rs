@@ -149,6 +149,16 @@ pub struct News {
     pub changes: Vec<Change>,
 }
 
+/// How a key's version depends on a transaction that an earlier leader left undecided. That leader may have
+/// shown the transaction's write already, under a version that is now lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Inherited {
+    /// The transaction would change the key. The watch fires when it is decided, either way.
+    Undecided,
+    /// The transaction made this version, straight from the version `before`. The digest is of what it wrote.
+    Committed { before: Timestamp, digest: u64 },
+}
+
 /// A key's durable version.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
@@ -161,9 +171,7 @@ pub struct Change {
     /// Whether the key is an empty value of a table that has forgotten when it was last emptied, if it
     /// ever was. `version` is then the latest that this may have been.
     pub is_purged: bool,
-    /// Whether an earlier leader left a transaction undecided that would change the key. That leader may
-    /// have shown the change already. The watch fires when the transaction is decided, either way.
-    pub is_undecided: bool,
+    pub inherited: Option<Inherited>,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
     /// How many of the node's parked consumers could get an item.

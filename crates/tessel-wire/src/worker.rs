@@ -113,6 +113,8 @@ pub struct Parked {
     pub version: Timestamp,
     /// The term in which the key was read, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
+    /// A digest of the key's content, if the version is unsure and the content was read exactly.
+    pub digest: Option<u64>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
     /// Whether the key held a value of no bytes.

@@ -75,6 +75,7 @@ impl Story {
             unsure_in: None,
             wants_item: false,
             was_empty: false,
+            digest: None,
         }];
         call.attempts.push(attempt(woken_ms, Reason::Woken, &[]));
     }

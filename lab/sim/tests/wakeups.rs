@@ -8,12 +8,12 @@ use std::panic::{UnwindSafe, catch_unwind};
 use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Fault, Packet, Weather, World, ms};
-use tessel_wire::host::{Reply, Request};
+use tessel_sim::{Comeback, Fault, Packet, Step, Weather, World, ms};
+use tessel_wire::host::Request;
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
-use tessel_wire::{HostId, Key, NodeId, Term, VarId, worker};
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, Term, VarId, worker};
 
 const HOST: HostId = HostId(2);
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -39,7 +39,7 @@ fn has_rerun(world: &World, call: usize) -> bool {
     world.history().calls[call].attempts.len() > 1
 }
 
-fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<tessel_sim::Step>>) {
+fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) {
     let call = world.complete(worker, steps).unwrap();
     assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
 }
@@ -407,33 +407,45 @@ fn a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     assert_woken_by_a_commit(world, call);
 }
 
-#[test]
-fn inherited_changes_are_awaited() {
-    let story = a_failover_just_after_a_commit_across_hosts_wakes_no_one;
-    assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
-}
-
-/// The same, but the dead node was the commit's gateway too, and had told no other host. The commit is
-/// recovered, with a later timestamp.
-#[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_a_failover_that_loses_a_commits_timestamp_wakes_no_one() {
-    let world = &mut ready(3);
-    world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
-    let writer = world.call(1, [Set(A), Set(B)]);
-    world.run_for(ms(20));
-    world.release();
-    world.hold(|packet| {
-        let is_decision = matches!(packet.request(), Some(Request::Decide(..)));
-        packet.from == TWO && (is_decision || carries_entries(packet))
-    });
+/// The same, with the new leader slow to learn the decision.
+fn fail_over_slowly(world: &mut World, write: Step, wait: Step) -> usize {
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), write]);
     world.run_for(ms(5));
-    assert!(matches!(world.history().calls[writer].end, Some((_, End::Done))));
-    let call = world.call(0, [AwaitChange(B)]);
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(0, [wait]);
     world.run_for(ms(20));
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
+    world.hold(|packet| {
+        matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+    });
+    world.run_for(ms(100));
+    world.held().retain(|packet| packet.from != TWO);
+    world.release();
     world.run_for(ms(3000));
+    call
+}
+
+#[test]
+fn inherited_changes_are_awaited() {
+    let story = || {
+        let world = &mut ready(3);
+        let call = fail_over_slowly(world, Set(B), AwaitChange(B));
+        assert_woken_by_a_commit(world, call);
+    };
+    story();
+    assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
+}
+
+/// The call learns only that a counter is short, and so has no content to compare.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_taker() {
+    let world = &mut ready(3);
+    let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
+    let call = fail_over_slowly(world, Add(counter, 1), Take(counter, 5));
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
@@ -444,9 +456,9 @@ fn inherited_decisions_are_told() {
     let story = || {
         let world = &mut ready(5);
         let is_prepare = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
-        let doomed = [Append(A), Set(B)];
+        commit(world, 1, [Set(B)]);
         world.hold(move |packet| packet.to == NodeId(1) && is_prepare(packet));
-        world.call(4, doomed);
+        world.call(4, [Append(A), Set(B)]);
         world.run_for(ms(20));
         commit(world, 0, [Set(A)]);
         world.inflict(Fault::KillWorker(4));

@@ -53,6 +53,7 @@ fn park(keys: impl Iterator<Item = Key>) -> Request {
         unsure_in: None,
         wants_item: false,
         was_empty: false,
+        digest: None,
     });
     let (priority, next, prefetch) = (Priority::default(), Priority::default(), vec![read(A, 1)]);
     Request::Park(Park { priority, reads: reads.collect(), next, prefetch, repeated: false })

@@ -159,6 +159,7 @@ impl Babbler {
     fn park(&mut self, hosts: &[HostId]) -> Park {
         let reads = self.some(3, |it| Parked {
             was_empty: false,
+            digest: None,
             key: it.key(hosts[0]),
             version: it.timestamp(),
             unsure_in: it.rng.bool().then(|| Term(it.number() as u64)),

@@ -99,6 +99,11 @@ fn hash_variable(var: VarId, variable: Variable, buffer: &mut Vec<u8>) -> u64 {
     hasher.finish()
 }
 
+/// A digest of one cell's content, by which a worker and a host can tell that they have the same.
+pub fn content_digest(content: &tessel_wire::Content) -> u64 {
+    XxHash64::oneshot(0, &tessel_wire::frame::encode(content))
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -31,6 +31,7 @@ use tessel_wire::{
     Timestamp, TxId, Value, VarId,
 };
 
+pub(crate) use digest::content_digest;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};

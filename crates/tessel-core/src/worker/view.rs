@@ -20,6 +20,7 @@ use tessel_wire::{
 use super::Stop;
 use super::taken::TakenIndexes;
 use crate::rules::Rule;
+use crate::state::content_digest;
 
 /// One answer from a host, not yet shown to the body.
 pub struct Sighting {
@@ -302,6 +303,7 @@ impl View {
             key,
             version: known.version.max(known.since),
             unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
+            digest: known.exact.iter().flatten().find(|_| !known.durable).map(content_digest),
             wants_item: known.had_no_item,
             was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
         };

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::host::{Change, Request};
+use tessel_wire::host::{Change, Inherited, Request};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
 
@@ -106,13 +106,23 @@ struct Report {
     version: Timestamp,
     /// See [`Change::is_purged`].
     is_purged: bool,
-    /// The opposite of [`Change::is_undecided`], so that the later report is the greater.
+    /// Whether no inherited transaction would still change the key. Of two reports of one version, the
+    /// settled one is the later.
     is_settled: bool,
+    inherited: Option<Inherited>,
 }
 
 impl Report {
     /// Why the transaction that made this read should rerun, if it should.
     fn wake_reason(self, read: &mut Parked) -> Option<Reason> {
+        if let Some(Inherited::Committed { before, digest }) = self.inherited
+            && read.unsure_in.is_some_and(|read_in| read_in < self.term)
+            && read.version > before
+            && read.digest == Some(digest)
+        {
+            // The call has seen this very change, under the version that an earlier leader gave it.
+            read.version = self.version;
+        }
         let is_same = match self.is_purged {
             // The value may have been filled and emptied again, though the host cannot be sure of it.
             true if read.was_empty
@@ -219,9 +229,10 @@ impl Watches {
     pub fn report(
         &mut self,
         term: Term,
-        &Change { key, version, is_purged, is_undecided, .. }: &Change,
+        &Change { key, version, is_purged, inherited, .. }: &Change,
     ) -> Vec<Due> {
-        let report = Report { term, version, is_purged, is_settled: !is_undecided };
+        let is_settled = inherited != Some(Inherited::Undecided);
+        let report = Report { term, version, is_purged, is_settled, inherited };
         let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
             return Vec::new();
         };

@@ -13,6 +13,7 @@
 //!
 //! News also carries [`offers`] of items. A subscriber that is suspected gets no offers.
 
+mod inheritance;
 mod offers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +24,7 @@ use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
 
+use self::inheritance::Inheritance;
 use self::offers::Offers;
 use super::Step;
 use super::participant::{Intents, Outbox, Participant, Prepared};
@@ -65,8 +67,7 @@ pub struct Watches {
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
-    /// How many undecided transactions, of those that earlier leaders prepared, would change each key.
-    inherited: FxHashMap<Key, usize>,
+    inheritance: Inheritance,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -84,10 +85,8 @@ pub struct Watches {
 
 impl Watches {
     pub fn new(inherited: &Intents, step: &Step) -> Self {
-        let mut watches = Self { swept_at: step.now, ..Self::default() };
-        for key in inherited.transactions().flat_map(keys_to_change) {
-            *watches.inherited.entry(key).or_default() += 1;
-        }
+        let inheritance = Inheritance::new(inherited, step.state());
+        let mut watches = Self { inheritance, swept_at: step.now, ..Self::default() };
         for &node in step.state().subscribers() {
             watches
                 .subscribers
@@ -182,7 +181,12 @@ impl Watches {
                 {
                     announce(
                         position,
-                        Change { version: cell.version, is_purged: false, ..change },
+                        Change {
+                            version: cell.version,
+                            is_purged: false,
+                            inherited: self.inheritance.of(change.key, cell.version),
+                            ..change
+                        },
                     );
                 }
                 written_at = Some(replaced_at);
@@ -234,6 +238,7 @@ impl Watches {
 
     /// Notes that `key` has just changed, in a commit that began no earlier than `began`.
     pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
+        self.inheritance.on_change(key, step.state());
         self.end_watches(key, began, step);
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
             *self.changed.entry(key).or_default() += new;
@@ -243,14 +248,9 @@ impl Watches {
     /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
     /// waiting to hear of that, even if it has changed nothing.
     pub fn on_decided(&mut self, prepared: &Prepared, step: &Step) {
-        for key in keys_to_change(prepared).filter(|_| prepared.since.is_none()) {
-            let count = self.inherited.get_mut(&key).expect("an inherited change is counted");
-            *count -= 1;
-            if *count == 0 {
-                self.inherited.remove(&key);
-                if Rule::InheritedDecisionsAreTold.kept() {
-                    self.end_watches(key, None, step);
-                }
+        for key in self.inheritance.on_decided(prepared, step.state()) {
+            if Rule::InheritedDecisionsAreTold.kept() {
+                self.end_watches(key, None, step);
             }
         }
     }
@@ -495,13 +495,14 @@ impl Watches {
 
     fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
         let purged = step.state().purged(key);
+        let version = purged.unwrap_or_else(|| step.state().version(key));
         Change {
             key,
             watch: asker.id,
             stands: false,
-            version: purged.unwrap_or_else(|| step.state().version(key)),
+            version,
             is_purged: purged.is_some(),
-            is_undecided: self.inherited.contains_key(&key),
+            inherited: self.inheritance.of(key, version),
             age_us: None,
             offer: 0,
         }
@@ -521,10 +522,6 @@ impl Watches {
 /// of its watches to have fired.
 fn unnamed(change: Change) -> Change {
     Change { watch: RequestId::default(), stands: false, ..change }
-}
-
-fn keys_to_change(prepared: &Prepared) -> impl Iterator<Item = Key> {
-    prepared.accesses.iter().filter(|it| it.access.is_change()).map(|it| it.key)
 }
 
 fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {

@@ -1,0 +1,68 @@
+//! What watchers need to know of the transactions that earlier leaders left undecided.
+//!
+//! The last leader may have applied such a transaction, and shown its write to a call that then parked.
+//! This leader first has the key's older version, and then applies the write under a new one. Neither is
+//! the version that the call read, and yet nothing has changed for it.
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::Inherited;
+use tessel_wire::{Key, Timestamp};
+
+use crate::host::participant::{Intents, Prepared};
+use crate::state::{State, content_digest};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Inheritance {
+    /// For each key, how many such transactions would still change it, and its version meanwhile.
+    undecided: FxHashMap<Key, (usize, Timestamp)>,
+    /// The version that the last such transaction gave each key.
+    committed: FxHashMap<Key, (Timestamp, Inherited)>,
+}
+
+impl Inheritance {
+    pub fn new(intents: &Intents, state: &State) -> Self {
+        let mut undecided = FxHashMap::default();
+        for key in intents.transactions().flat_map(keys_to_change) {
+            undecided.entry(key).or_insert((0, state.version(key))).0 += 1;
+        }
+        Self { undecided, committed: FxHashMap::default() }
+    }
+
+    /// What to report with this `version` of the key.
+    pub fn of(&self, key: Key, version: Timestamp) -> Option<Inherited> {
+        let committed = self.committed.get(&key).filter(|(made, _)| *made == version);
+        let undecided = self.undecided.contains_key(&key).then_some(Inherited::Undecided);
+        undecided.or(committed.map(|&(_, it)| it))
+    }
+
+    pub fn on_change(&mut self, key: Key, state: &State) {
+        if let Some((_, version)) = self.undecided.get_mut(&key) {
+            *version = state.version(key);
+        }
+    }
+
+    /// Takes in a transaction that has just been carried out or aborted. Returns the keys that now have no
+    /// inherited transaction left.
+    pub fn on_decided(&mut self, prepared: &Prepared, state: &State) -> Vec<Key> {
+        let mut settled = Vec::new();
+        for key in keys_to_change(prepared).take_while(|_| prepared.since.is_none()) {
+            let (count, before) = self.undecided.get_mut(&key).expect("the change was counted");
+            *count -= 1;
+            if *count > 0 {
+                continue;
+            }
+            if let Some(cell) = state.cell(key).filter(|cell| cell.version > *before) {
+                let (before, digest) = (*before, content_digest(&cell.content));
+                self.committed.insert(key, (cell.version, Inherited::Committed { before, digest }));
+            }
+            self.undecided.remove(&key);
+            settled.push(key);
+        }
+        settled
+    }
+}
+
+fn keys_to_change(prepared: &Prepared) -> impl Iterator<Item = Key> {
+    prepared.accesses.iter().filter(|it| it.access.is_change()).map(|it| it.key)
+}
