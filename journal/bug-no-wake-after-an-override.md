@@ -11,8 +11,8 @@ have a new leader, so its watches were not set again.
 
 **The fix.** A watch forgets its last report when its host has a new leader. A gateway whose link to a leader
 breaks searches for the next one, if it has watches there. A leader that is found after a search of over a
-second counts as new, whatever its term. A gateway that never notices its link to the old leader break still
-does not search, which is [a bug of its own](bug-no-wake-after-a-power-cut-and-an-override.md).
+second counts as new, whatever its term. A gateway that never noticed its link to the old leader break still
+did not search, which was [a bug of its own](bug-no-wake-after-a-power-cut-and-an-override.md).
 
 **The cost.** While a host is down, each gateway with calls parked on it probes its replicas, at most every
 400 ms after the first second. So a new call through such a gateway may fail as `Unreachable` after 1 s and

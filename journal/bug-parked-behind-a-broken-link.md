@@ -4,9 +4,9 @@
 commit to the variable that the worker was parked on never woke it (P4), and `tessel status` listed no
 problem. Among three nodes the wake took 7 s.
 
-**The cause.** News went only over the direct link, and a parked call sends nothing. A gateway probes the
-hosts that are parked on only while one of its own replicas has no leader (`gateway/transport/cut_off.rs`). It
-then tells its workers to move only after 5 s.
+**The cause.** News went only over the direct link, and a parked call sends nothing. A gateway probed the
+hosts that are parked on only while one of its own replicas had no leader (`gateway/transport/cut_off.rs`). It
+then told its workers to move only after 5 s.
 
 **The fix.** Two nodes that cannot hear each other take a detour through a third (`node/detours.rs`). The
 leader's news is unacknowledged, so it suspects the gateway, and calls it through other nodes. Both then turn
@@ -16,9 +16,13 @@ other choice. It would need constant probes, and would not help a program that i
 **The cost.** The messages between nodes have a new kind, `Envelope`. A node that waits for a dead peer sends
 four more small messages at most every 50 ms, and soon every 400 ms. Each turn makes the commits that are on
 their way between the two nodes resolve as after a broken link. A detour adds a hop, and is reviewed every 5 s.
-It goes through only one node, among the nine that follow the silent end in the map. So a worker whose node has no such
-relay to the leader still has to move, which takes over 5 s. `tessel status` does not show a detour, though both
-nodes log it. A link that has become slow, or keeps failing, may be left and taken again at every review.
+It goes through only one node, [among nine](bug-distant-relay-is-not-found.md). A worker whose node has no
+relay to the leader [has to move](bug-parked-on-a-node-that-is-cut-off.md). `tessel status` does not show a detour, though both
+nodes log it. A link that has become slow, or keeps failing, may be left and taken again at every review. Each break of the link to
+a relay is a turn too, and under loss there were 14 a second. Only one in 5 s is logged for each peer.
+
+A relay decides nothing, so its map may be stale. A host's only replica on an old disk is kept from serving by its witnesses, through a
+relay as on a direct link (`nor_does_such_a_disk_serve_anything_through_a_relay` in `lab/sim/tests/membership.rs`).
 
 **Three flaws in the first version.**
 

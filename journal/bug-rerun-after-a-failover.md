@@ -1,19 +1,25 @@
-# A failover just after a commit reruns a parked call for nothing
+# A failover just after a commit reran a parked call for nothing
 
 **How it showed.** A commit across two hosts returned. A call read one of its variables and parked, and that
 host's leader was killed before a follower had its record of the decision. The call was rerun with the reason
 `conflict`, and saw the same value (P4).
 
-**The cause.** The next leader inherits the commit as undecided, and reports the key's version from before it.
-The gateway cannot tell that from a write which was lost with its leader, and after which the call must rerun
-(`Report::wake_reason` in `gateway/parking/watches.rs`).
+**The cause.** The next leader inherits the commit as undecided. It first reports the key's version from before it, and then
+applies it under a new version. The gateway could not tell either from a write which was lost with its leader, and after which
+the call must rerun.
 
-**Open.** Three fixes were considered, and none was built. If the leader reported nothing under an inherited
-intent, an earlier change to the key would wake no one for as long as the commit's other host was down. If the
-read counted as durable, a decision that came back with a later timestamp would wake the call as if by a new
-commit. A flag on the report, which says that a decision is still to come, avoids both. But it changes the
-wire format, and is not enough for a counter with several inherited intents, or if the timestamp changes. A
-needless rerun does less harm than a missed wake.
+**The fix.** A report now says if an inherited transaction would still change the key, and an older version then wakes no one. The
+watch fires when that transaction is decided, either way. If it committed, the report has the version before it and a digest of what
+it wrote (`host/watch/inheritance.rs`). A call that read that content, after that version, stays parked.
 
-**The test.** `known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one` in
-`lab/sim/tests/wakeups.rs`.
+The flag alone was tried first, and failed because the version always changes. Comparing the commit's timestamp would be unsound, since a
+lost write may have had the same one.
+
+**The cost.** A report and a parked read each have one more field, so the formats have changed. A worker hashes a value that it parks on,
+if that value is not yet durable. A call that is parked on a lost write now waits for any inherited transaction on its key.
+
+**Open.** A call that did not read the content has nothing to compare, and still reruns. That is so for a take from a counter, a bag or a
+queue. So does one whose key had several inherited changes, or that meets a second failover. A needless rerun does less harm than a missed wake.
+
+**The tests.** `a_failover_just_after_a_commit_across_hosts_wakes_no_one` and the three after it, in `lab/sim/tests/wakeups.rs`.
+`known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_taker` is expected to fail.

@@ -213,6 +213,18 @@ fn a_node_that_is_cut_off_finds_any_relay_in_the_end() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_worker_that_cannot_move_wakes_through_any_relay() {
+    let world = &mut ready(40);
+    world.keep_in_place(0);
+    let call = park(world, 0);
+    (2..=40).filter(|&it| it != 30).for_each(|it| break_link(world, [1, it].map(NodeId)));
+    commit(world, 1, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
 /// Node 1 hears only the nodes that share a host with it, so it sees nothing wrong.
 #[test]
 fn a_leader_finds_a_relay_among_the_nodes_that_share_a_host_with_the_gateway() {
