@@ -18,8 +18,8 @@ lost write may have had the same one.
 **The cost.** A report and a parked read each have one more field, so the formats have changed. A worker hashes a value that it parks on,
 if that value is not yet durable. A call that is parked on a lost write now waits for any inherited transaction on its key.
 
-**Open.** A call that did not read the content has nothing to compare, and still reruns. That is so for a take from a counter, a bag or a
-queue. So does one whose key had several inherited changes, or that meets a second failover. A needless rerun does less harm than a missed wake.
+**Open.** A bag, queue or map that is not empty has no such digest, since its length does not show that its items are the same. A call that
+read one still reruns. So does one whose counter had several inherited changes, or that meets a second failover. A needless rerun does less harm than a missed wake.
 
-**The tests.** `a_failover_just_after_a_commit_across_hosts_wakes_no_one` and the three after it, in `lab/sim/tests/wakeups.rs`.
-`known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_taker` is expected to fail.
+**The tests.** `a_failover_just_after_a_commit_across_hosts_wakes_no_one` and those after it, in `lab/sim/tests/wakeups.rs`.
+`known_issue_nor_does_it_wake_a_call_that_read_a_collection_with_items` is expected to fail.

@@ -6,6 +6,7 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use tessel_core::rules::Rule;
+use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Packet, Step, Weather, World, ms};
@@ -420,13 +421,13 @@ fn a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
 }
 
 /// The same, with the new leader slow to learn the decision.
-fn fail_over_slowly(world: &mut World, write: Step, wait: Step) -> usize {
+fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
     commit(world, 0, [Set(A), write]);
     world.run_for(ms(5));
     world.release();
     world.hold(|packet| packet.from == TWO && carries_entries(packet));
-    let call = world.call(0, [wait]);
+    let call = world.call(0, wait);
     world.run_for(ms(20));
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
@@ -444,20 +445,28 @@ fn fail_over_slowly(world: &mut World, write: Step, wait: Step) -> usize {
 fn inherited_changes_are_awaited() {
     let story = || {
         let world = &mut ready(3);
-        let call = fail_over_slowly(world, Set(B), AwaitChange(B));
+        let call = fail_over_slowly(world, Set(B), vec![AwaitChange(B)]);
         assert_woken_by_a_commit(world, call);
     };
     story();
     assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
 }
 
-/// The call learns only that a counter is short, and so has no content to compare.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_taker() {
+fn nor_does_it_wake_a_call_that_found_a_counter_short() {
     let world = &mut ready(3);
     let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
-    let call = fail_over_slowly(world, Add(counter, 1), Take(counter, 5));
+    let call = fail_over_slowly(world, Add(counter, 1), vec![Take(counter, 5)]);
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// A bag's length does not show that its items are the same.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_does_it_wake_a_call_that_read_a_collection_with_items() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let call = fail_over_slowly(world, Put(bag), vec![Len(bag), Retry]);
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 

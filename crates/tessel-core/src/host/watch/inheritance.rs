@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Inherited;
-use tessel_wire::{Key, Timestamp};
+use tessel_wire::{Content, Key, Timestamp};
 
 use crate::host::participant::{Intents, Prepared};
 use crate::state::{State, content_digest};
@@ -52,7 +52,10 @@ impl Inheritance {
             if *count > 0 {
                 continue;
             }
-            if let Some(cell) = state.cell(key).filter(|cell| cell.version > *before) {
+            if let Some(cell) = state.cell(key)
+                && cell.version > *before
+                && is_self_contained(key, &cell.content, state)
+            {
                 let (before, digest) = (*before, content_digest(&cell.content));
                 self.committed.insert(key, (cell.version, Inherited::Committed { before, digest }));
             }
@@ -61,6 +64,13 @@ impl Inheritance {
         }
         settled
     }
+}
+
+/// Whether `content` is all that a reader of `key` can have seen. A collection's length is not, since a
+/// write that was lost may have left as many items, but other ones.
+fn is_self_contained(key: Key, content: &Content, state: &State) -> bool {
+    let has_items = state.variable(key.var).is_some_and(|variable| variable.items().is_some());
+    !matches!(content, Content::Count(1..)) || !(has_items || state.table(key.var).is_some())
 }
 
 fn keys_to_change(prepared: &Prepared) -> impl Iterator<Item = Key> {
