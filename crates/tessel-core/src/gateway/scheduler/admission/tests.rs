@@ -408,6 +408,7 @@ fn a_long_queue_does_not_delay_word_that_its_host_is_unreachable() {
         rig.now = rig.now + 50 * MS;
         rig.sent();
     }
-    let responses = rig.gateway.take_responses().map(|(_, message)| message.response);
+    let answers = rig.gateway.take_responses().filter(|(_, it)| it.id != RequestId::default());
+    let responses = answers.map(|(_, message)| message.response);
     assert_eq!(responses.filter(|it| *it == Response::Unreachable(B)).count(), 7000);
 }
