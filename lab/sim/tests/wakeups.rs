@@ -460,6 +460,35 @@ fn nor_does_it_wake_a_call_that_found_a_counter_short() {
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
+/// The watch is set again while the new leader's record of the decision, which is large, is on its way.
+#[test]
+fn nor_does_it_wake_a_call_while_the_record_of_the_decision_is_slow() {
+    let world = &mut ready(3);
+    let is_decision = |packet: &Packet| {
+        matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+    };
+    let is_watch = |packet: &Packet| matches!(packet.request(), Some(Request::Watch(_)));
+    world.hold(is_decision);
+    commit(world, 0, [Set(A), Set(B), Fill(B.var.at(1), 1_000_000)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(0, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.hold(move |packet| is_decision(packet) || is_watch(packet));
+    world.run_for(ms(100));
+    world.held().retain(|packet| packet.from != TWO);
+    world.held().sort_by_key(is_watch);
+    world.release();
+    world.hold(carries_entries);
+    world.run_for(ms(50));
+    world.release();
+    world.run_for(ms(3000));
+    assert_woken_by_a_commit(world, call);
+}
+
 /// A bag's length does not show that its items are the same.
 #[test]
 #[should_panic(expected = "the parked call was rerun for nothing")]

@@ -29,11 +29,14 @@ impl Inheritance {
         Self { undecided, committed: FxHashMap::default() }
     }
 
-    /// What to report with this `version` of the key.
+    /// What to report with this `version` of the key. An earlier version than the current one is reported
+    /// while the current one waits for a slow log.
     pub fn of(&self, key: Key, version: Timestamp) -> Option<Inherited> {
-        let committed = self.committed.get(&key).filter(|(made, _)| *made == version);
-        let undecided = self.undecided.contains_key(&key).then_some(Inherited::Undecided);
-        undecided.or(committed.map(|&(_, it)| it))
+        match self.committed.get(&key) {
+            Some(&(made, committed)) if version == made => Some(committed),
+            Some(&(made, _)) => (version < made).then_some(Inherited::Undecided),
+            None => self.undecided.contains_key(&key).then_some(Inherited::Undecided),
+        }
     }
 
     pub fn on_change(&mut self, key: Key, state: &State) {
