@@ -137,6 +137,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 
 - [A parked call was never woken after an override](bug-no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](bug-dial-in-a-silent-outage.md).
+- [A dial that was accepted and never greeted waited for seconds](bug-dial-that-is-never-greeted.md).
 - [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
 - [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).
 - [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use mio::Interest;
 use mio::event::Event;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
@@ -37,6 +37,9 @@ const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
 /// kernel that acknowledges, so a peer that is only busy does not trip this.
 const STALL: Duration = Duration::from_millis(300);
+/// How often the kernel checks on a peer that has yet to greet. If its machine has lost power and come
+/// back, only a packet from here draws the reset.
+const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Beyond this many dials at once, each connects less often in proportion.
 const DIALS_AT_FULL_PACE: usize = 16;
 /// How often the wait for a greeting may double.
@@ -190,6 +193,7 @@ impl Dial {
             match connection.receive_opening()? {
                 None => {}
                 Some(Greeting::Peer(link)) if connection.format() >= required => {
+                    connection.socket().set_keepalive(false)?;
                     let connection = self.awaiting_greeting.take().expect("it greeted");
                     return Ok(Progress::Linked(connection.into(), link));
                 }
@@ -254,6 +258,8 @@ impl Dial {
         dialler: &mut Dialler,
     ) -> Result<(), Broken> {
         dialler.watch(&connection)?;
+        let probes = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        connection.socket().set_tcp_keepalive(&probes)?;
         connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
         let (from, to) = (dialler.me, self.peer);

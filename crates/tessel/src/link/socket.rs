@@ -2,15 +2,17 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{SendFlags, send};
 use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 use tessel_tls::{Identity, Session};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
@@ -25,6 +27,12 @@ use super::shm::ShmChannel;
 const FIRST_BYTES: usize = 4 << 10;
 /// If this is set, a worker stays on TCP even on its node's machine.
 const TCP_VARIABLE: &str = "TESSEL_TCP";
+/// How often the kernel checks on a node that has yet to greet. If the node's machine has lost power and
+/// come back, only a packet from here draws the reset.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+/// If that machine acknowledges nothing for this long, it is dialled afresh. It is the node's kernel that
+/// acknowledges, so a node that is only busy does not trip this.
+const STALL: Duration = Duration::from_secs(2);
 
 /// A TLS session. The task decrypts with it, and whichever thread flushes encrypts with it.
 pub(super) type SharedSession = Arc<Mutex<Session>>;
@@ -56,10 +64,12 @@ impl Connection {
     pub(super) async fn to(address: &str) -> io::Result<Self> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
         let found: Vec<_> = lookup_host(address).await?.collect();
-        let stream = super::dial::connect_afresh(|| TcpStream::connect(&found[..])).await?;
-        stream.set_nodelay(true)?;
-        let (tcp, unix_name) =
-            Self::greet(stream.into_std()?.into(), Hello::Worker, identity).await?;
+        let (tcp, unix_name) = loop {
+            match Self::to_tcp(&found, identity).await {
+                Err(error) if error.kind() == ErrorKind::TimedOut => {}
+                greeted => break greeted?,
+            }
+        };
         match unix_name.filter(|_| std::env::var_os(TCP_VARIABLE).is_none()) {
             Some(name) => Ok(Self::to_unix(&name).await.unwrap_or(tcp)),
             None => Ok(tcp),
@@ -70,6 +80,23 @@ impl Connection {
     pub(super) async fn over(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self::greet(socket, Hello::LocalWorker, None).await?.0)
+    }
+
+    async fn to_tcp(
+        addresses: &[SocketAddr],
+        identity: Option<&Identity>,
+    ) -> io::Result<(Self, Option<String>)> {
+        let stream = super::dial::connect_afresh(|| TcpStream::connect(addresses)).await?;
+        let socket = Socket::from(stream.into_std()?);
+        socket.set_tcp_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        socket.set_tcp_keepalive(&probes)?;
+        socket.set_tcp_user_timeout(Some(STALL))?;
+        let (connection, unix_name) = Self::greet(socket, Hello::Worker, identity).await?;
+        // From here on, the session's pings show whether the node is there.
+        connection.socket().set_keepalive(false)?;
+        connection.socket().set_tcp_user_timeout(None)?;
+        Ok((connection, unix_name))
     }
 
     async fn to_unix(name: &str) -> io::Result<Self> {
@@ -256,9 +283,34 @@ impl Write for Sender<'_> {
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
-    use socket2::{Domain, Type};
+    use socket2::{Domain, SockFilter, SockRef, Type};
+    use tokio::net::TcpListener;
 
     use super::*;
+
+    /// The node's machine takes the hello and then falls silent, as when it loses power.
+    #[tokio::test]
+    async fn a_dial_that_is_accepted_and_never_greeted_is_made_afresh() {
+        const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let node = async {
+            let mut silent = Vec::new();
+            while silent.len() < 2 {
+                let (stream, _) = listener.accept().await.unwrap();
+                // A spare handshake closes without a hello.
+                if stream.peek(&mut [0]).await.is_ok_and(|count| count > 0) {
+                    SockRef::from(&stream).attach_filter(&DROP_ALL).unwrap();
+                    silent.push(stream);
+                }
+            }
+        };
+        tokio::select! {
+            () = node => {}
+            _ = Connection::to(&address) => panic!("the dial ended"),
+            () = tokio::time::sleep(Duration::from_secs(60)) => panic!("it was not made afresh"),
+        }
+    }
 
     #[test]
     fn writing_to_an_ended_connection_raises_no_signal() {

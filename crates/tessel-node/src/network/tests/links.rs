@@ -322,6 +322,28 @@ fn a_partition_is_outlasted_by_redialling_and_nothing_is_sent_twice() {
     assert_eq!(one.lost(), 0);
 }
 
+/// The peer's machine takes the hello and then falls silent. The dial's own clock stands still, because
+/// its wait for a greeting grows to many seconds.
+#[test]
+fn a_dial_that_is_accepted_and_never_greeted_ends_once_the_peers_machine_is_silent() {
+    const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
+    let two = listener();
+    let mut one = Rig::first(&[two.address()]);
+    let (now, mut accepted) = (Instant::now(), Vec::new());
+    one.network.send_to_peer(TWO, &PeerMessage::Epoch(1), now);
+    let mut awaits_greeting = || {
+        one.network.wait(Some(Instant::now() + Duration::from_millis(1))).unwrap();
+        one.network.links.poll(now, &mut one.inputs);
+        one.network.links.has_said_hello(TWO)
+    };
+    until(|| {
+        accepted.extend(two.tcp.accept().map(|(socket, _)| socket));
+        awaits_greeting() && !accepted.is_empty()
+    });
+    accepted[0].attach_filter(&DROP_ALL).unwrap();
+    until(|| !awaits_greeting());
+}
+
 #[test]
 fn a_peer_that_is_only_slow_keeps_its_link() {
     let two = listener();
