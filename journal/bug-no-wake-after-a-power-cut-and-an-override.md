@@ -16,8 +16,11 @@ Probing the host itself was tried first. It gave each leader two messages a seco
 `parks_cost_nothing_for_a_day_and_then_wake`. The other choice was for an overridden host to announce itself to every node. But
 any of its replicas may be the next leader, so all would have to remember the override.
 
-**The cost.** At most one ping a second goes from a gateway to each such node. A leader of a lower term is believed only after
-a second's search. So a wake could still be late if the machines were back and overridden within about 2 s of losing power.
+**The cost.** At most one ping a second goes from a gateway to each such node.
+
+**Open.** The gateway takes up to a second to miss the old leader, and believes a lower term only after a second's search. So a wake is
+late, by under a second, if the machines are back and overridden and the commit is made within about a second of the power cut.
+`known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut` shows it.
 
 **The test.** `a_parked_call_wakes_after_a_power_cut_and_an_override` in `lab/sim/tests/wakeups.rs`, and
 `parked_hosts_are_probed`, which switches the rule off.

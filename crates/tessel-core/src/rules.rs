@@ -55,6 +55,8 @@ rules! {
     InheritedChangesAreAwaited,
     /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
     InheritedDecisionsAreTold,
+    /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
+    InheritedCountsAreAwaitedBriefly,
     /// A gateway checks on the leaders of the hosts that its workers are parked on.
     ParkedHostsAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.

@@ -97,6 +97,8 @@ pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
 pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
 /// How long a node stays a subscriber with nothing watched.
 pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
+/// For how long a new leader lets the watchers of a count wait for a transaction that it has inherited.
+pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
 /// How often a gateway checks on the leaders of the hosts that its workers are parked on.
 pub const PARKED_HOST_CHECK_INTERVAL: Duration = LOST_AFTER;
 /// How often it does so while its node may be cut off.

@@ -499,6 +499,48 @@ fn known_issue_nor_does_it_wake_a_call_that_read_a_collection_with_items() {
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
+/// The report tells only of the last of the inherited changes.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_does_it_wake_a_call_whose_counter_had_two_such_commits() {
+    let world = &mut ready(3);
+    let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A.var.at(1)), Add(counter, 1)]);
+    let call = fail_over_slowly(world, Add(counter, 1), vec![Take(counter, 5)]);
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// The second leader applies the commit, and dies before the watch reaches it. The third inherits nothing.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_do_two_failovers_in_a_row() {
+    let world = &mut ready(5);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), Set(B)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(4, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    let is_watch = |packet: &Packet| matches!(packet.request(), Some(Request::Watch(_)));
+    world.hold(is_watch);
+    world.run_for(ms(100));
+    world.held().clear();
+    world.release();
+    world.hold(is_watch);
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(500));
+    assert!(!has_rerun(world, call));
+    world.inflict(Fault::Kill(world.leader(HOST).unwrap()));
+    world.held().clear();
+    world.release();
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
 /// A transaction on `B` is prepared, and aborts. A later write of `B` is read, and is then lost with the
 /// leader, as is the abort. The new leader learns of the abort only after the watch has been set again.
 #[test]
@@ -534,9 +576,51 @@ fn inherited_decisions_are_told() {
     assert_needed(Rule::InheritedDecisionsAreTold, "a write that was lost", story);
 }
 
+/// The call finds a counter short, because of a write that is then lost with the leader. The next leader
+/// inherits an earlier change of that counter, and cannot learn its outcome.
+#[test]
+fn inherited_counts_are_awaited_briefly() {
+    let story = || {
+        let world = &mut ready(5);
+        let shape = Shape::One(Content::Count(4));
+        let counter = world.create(0, [Create(HOST, shape)]).unwrap()[0].head();
+        commit(world, 1, [Add(counter, 1)]);
+        world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+        commit(world, 4, [Set(A), Add(counter, 1)]);
+        world.run_for(ms(5));
+        world.release();
+        world.hold(|packet| packet.from == TWO && carries_entries(packet));
+        world.run_for(ms(5));
+        world.call(1, [Take(counter, 5)]);
+        world.run_for(ms(10));
+        let call = world.call(0, [Take(counter, 5)]);
+        world.run_for(ms(10));
+        assert!(world.history().calls[call].is_parked());
+        world.inflict(Fault::KillWorker(1));
+        world.inflict(Fault::Kill(TWO));
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        world.run_for(ms(1000));
+        let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
+        assert!(is_done, "the call sleeps on a write that was lost");
+    };
+    story();
+    assert_needed(Rule::InheritedCountsAreAwaitedBriefly, "a write that was lost", story);
+}
+
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
 /// from two disks that are older than those elections. `end` stops the host's nodes. Returns the call.
 fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
+    park_across_override_after(world, end, [4000, 5000])
+}
+
+/// The same, with these pauses, in milliseconds, before the override and after it.
+fn park_across_override_after(
+    world: &mut World,
+    end: fn(NodeId) -> Fault,
+    pauses: [u64; 2],
+) -> usize {
     commit(world, 4, [Set(B)]);
     world.run_for(ms(500));
     for node in [THREE, FOUR] {
@@ -556,11 +640,11 @@ fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
     for node in [THREE, FOUR] {
         world.inflict(Fault::Restart(node, Comeback::OldAnyway));
     }
-    world.run_for(ms(4000));
+    world.run_for(ms(pauses[0]));
     for host in (0..=8).map(HostId) {
         world.tell_nodes(&worker::Request::Override { host, gone: TWO });
     }
-    world.run_for(ms(5000));
+    world.run_for(ms(pauses[1]));
     assert!(term(world) < before);
     call
 }
@@ -600,6 +684,20 @@ fn a_parked_call_wakes_after_a_power_cut_and_an_override() {
     commit(world, 7, [Set(B)]);
     world.run_for(ms(1000));
     assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+/// The gateway takes a second to miss the old leader, and another to believe a lower term.
+#[test]
+#[should_panic(expected = "the parked call was not woken within a second")]
+fn known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut() {
+    let world = &mut ready(8);
+    let call = park_across_override_after(world, Fault::PowerOff, [0, 320]);
+    commit(world, 7, [Set(B)]);
+    world.run_for(ms(1000));
+    let was_prompt = has_rerun(world, call);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the wake was lost");
+    assert!(was_prompt, "the parked call was not woken within a second");
 }
 
 #[test]

@@ -3,13 +3,18 @@
 //! The last leader may have applied such a transaction, and shown its write to a call that then parked.
 //! This leader first has the key's older version, and then applies the write under a new one. Neither is
 //! the version that the call read, and yet nothing has changed for it.
+//!
+//! The call may instead have read a write that was lost, and the decision may take as long as another host
+//! is down. Others can use a counter or a collection meanwhile, so its watchers wait only for a moment.
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Inherited;
 use tessel_wire::{Content, Key, Timestamp};
 
 use crate::host::participant::{Intents, Prepared};
+use crate::rules::Rule;
 use crate::state::{State, content_digest};
+use crate::{Time, timing};
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
@@ -18,15 +23,34 @@ pub struct Inheritance {
     undecided: FxHashMap<Key, (usize, Timestamp)>,
     /// The version that the last such transaction gave each key.
     committed: FxHashMap<Key, (Timestamp, Inherited)>,
+    /// When to stop waiting for the transactions that change counts.
+    counts_wait_until: Option<Time>,
 }
 
 impl Inheritance {
-    pub fn new(intents: &Intents, state: &State) -> Self {
+    pub fn new(intents: &Intents, state: &State, now: Time) -> Self {
         let mut undecided = FxHashMap::default();
         for key in intents.transactions().flat_map(keys_to_change) {
             undecided.entry(key).or_insert((0, state.version(key))).0 += 1;
         }
-        Self { undecided, committed: FxHashMap::default() }
+        let counts_wait_until = (!undecided.is_empty()).then(|| now + timing::INHERITED_COUNT_WAIT);
+        Self { undecided, committed: FxHashMap::default(), counts_wait_until }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.counts_wait_until.unwrap_or(Time::NEVER)
+    }
+
+    /// Returns the counts whose watchers have now waited long enough.
+    pub fn take_overdue(&mut self, state: &State, now: Time) -> Vec<Key> {
+        if self.counts_wait_until.take_if(|at| *at <= now).is_none()
+            || !Rule::InheritedCountsAreAwaitedBriefly.kept()
+        {
+            return Vec::new();
+        }
+        let is_count =
+            |key| state.cell(key).is_some_and(|it| matches!(it.content, Content::Count(_)));
+        self.undecided.extract_if(|&key, _| is_count(key)).map(|(key, _)| key).collect()
     }
 
     /// What to report with this `version` of the key. An earlier version than the current one is reported
@@ -50,7 +74,7 @@ impl Inheritance {
     pub fn on_decided(&mut self, prepared: &Prepared, state: &State) -> Vec<Key> {
         let mut settled = Vec::new();
         for key in keys_to_change(prepared).take_while(|_| prepared.since.is_none()) {
-            let (count, before) = self.undecided.get_mut(&key).expect("the change was counted");
+            let Some((count, before)) = self.undecided.get_mut(&key) else { continue };
             *count -= 1;
             if *count > 0 {
                 continue;

@@ -85,7 +85,7 @@ pub struct Watches {
 
 impl Watches {
     pub fn new(inherited: &Intents, step: &Step) -> Self {
-        let inheritance = Inheritance::new(inherited, step.state());
+        let inheritance = Inheritance::new(inherited, step.state(), step.now);
         let mut watches = Self { inheritance, swept_at: step.now, ..Self::default() };
         for &node in step.state().subscribers() {
             watches
@@ -286,6 +286,9 @@ impl Watches {
         self.offer_new(&is_reserved, step);
         self.offer_again(&is_reserved, step);
         self.sweep(step);
+        for key in self.inheritance.take_overdue(step.state(), step.now) {
+            self.end_watches(key, None, step);
+        }
     }
 
     /// Offers the new items that no waiting consumer has reserved.
@@ -429,7 +432,8 @@ impl Watches {
         } else {
             self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT
         };
-        let news = self.send_at.into_iter().chain(self.check_at);
+        let news =
+            self.send_at.into_iter().chain(self.check_at).chain([self.inheritance.next_timer()]);
         news.fold(sweep_at.min(self.offers.next_timer()), Time::min)
     }
 
