@@ -143,8 +143,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).
 - [Wakes were late while a node was cut off from all its peers](bug-parked-on-a-node-that-is-cut-off.md).
 - [A relay that was far from the leader in the map was never found](bug-distant-relay-is-not-found.md). **Open.**
-- [A parked call was not woken after a power cut and an override](bug-no-wake-after-a-power-cut-and-an-override.md).
-- [Wakes were late while a node lost its large packets](bug-large-packets-lost.md).
+- [A parked call was not woken after a power cut and an override](bug-no-wake-after-a-power-cut-and-an-override.md). **Open.**
+- [Wakes were late while a node lost its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reran a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalls its leader](bug-crowd-on-one-counter.md). **Open.**

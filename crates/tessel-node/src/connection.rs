@@ -116,8 +116,10 @@ impl Connection {
         })
     }
 
-    /// Chooses between TLS and plaintext, before anything is sent.
+    /// Chooses between TLS and plaintext, before anything is sent. A TLS handshake goes in small
+    /// packets, so that a link can be made on a path that loses large ones.
     pub fn set_session(&mut self, session: Option<Session>) {
+        self.keeps_packets_small = session.is_some();
         self.session = session;
     }
 
@@ -264,7 +266,7 @@ impl Connection {
             if let Some((opening, format)) =
                 handshake::take_with_format(&mut rest, handshake::HELLO_BYTES)?
             {
-                self.format = format;
+                (self.format, self.keeps_packets_small) = (format, false);
                 self.partial = rest.to_vec();
                 self.readable |= !self.partial.is_empty();
                 return Ok(Some(opening));

@@ -47,8 +47,31 @@ const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
 const FEW_DIALS: usize = 4;
 /// A link that is made again within this long of a stall sends only small packets.
 const PROMPT_RELINK: Duration = Duration::from_secs(1);
-/// It then tries large ones again after this long, which costs another stall if they are still lost.
-const SMALL_PACKETS_FOR: Duration = Duration::from_secs(60);
+/// It then tries large ones again, which costs another stall if they are still lost. Small packets carry
+/// far less, and most stalls are brief cuts, so the first try comes soon.
+const FIRST_SMALL_SPELL: Duration = Duration::from_secs(2);
+const MAX_SMALL_SPELL: Duration = Duration::from_secs(60);
+/// A stall within this long of such a try makes the next spell four times as long.
+const RELAPSE: Duration = Duration::from_secs(10);
+
+/// A time for which the link to a peer sends only small packets.
+#[derive(Clone, Copy)]
+pub(super) struct SmallSpell {
+    pub length: Duration,
+    pub until: Instant,
+}
+
+impl SmallSpell {
+    /// The spell that a stall begins. A stall during the `last` one was not caused by large packets.
+    pub fn after(last: Option<Self>, now: Instant) -> Self {
+        let length = match last {
+            Some(last) if now < last.until => last.length,
+            Some(last) if now < last.until + RELAPSE => MAX_SMALL_SPELL.min(4 * last.length),
+            _ => FIRST_SMALL_SPELL,
+        };
+        Self { length, until: now + length }
+    }
+}
 
 struct Link {
     connection: Connection,
@@ -84,6 +107,8 @@ pub struct Links {
     dials: FxHashMap<NodeId, Dial>,
     /// When the link to each peer stalled, if there has been none since.
     stalled: FxHashMap<NodeId, Instant>,
+    /// The latest spell of small packets to each peer.
+    small_spells: FxHashMap<NodeId, SmallSpell>,
     /// No dial is due before this.
     dials_due: Option<Instant>,
     /// Peers to dial ahead of need, and when the next may be.
@@ -118,6 +143,7 @@ impl Links {
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
             stalled: FxHashMap::default(),
+            small_spells: FxHashMap::default(),
             dials_due: None,
             expected: BTreeSet::new(),
             dial_ahead_at: Instant::now(),
@@ -226,7 +252,9 @@ impl Links {
         // A peer replaces a link that has stalled at its end.
         let (now, stalled) = (Instant::now(), self.stalled.remove(&peer));
         if self.links.contains_key(&peer) || stalled.is_some_and(|at| now < at + PROMPT_RELINK) {
-            link.small_packets_until = Some(now + SMALL_PACKETS_FOR);
+            let spell = SmallSpell::after(self.small_spells.get(&peer).copied(), now);
+            self.small_spells.insert(peer, spell);
+            link.small_packets_until = Some(spell.until);
         }
         if self.links.insert(peer, link).is_some() {
             inputs.push(Input::LinkBroken(peer));

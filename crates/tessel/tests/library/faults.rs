@@ -63,6 +63,22 @@ async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked
     in_time(async { join!(wait, transfer) }).await.0.unwrap();
 }
 
+/// There is no other node for the worker to move to.
+#[tokio::test]
+#[should_panic(expected = "the large value did not get through")]
+async fn known_issue_a_worker_is_served_on_a_path_that_loses_large_packets() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+    let node =
+        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
+    let cable = Cable::that_loses_large_packets(port[0].address()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let var = node.var(String::new()).await.unwrap();
+    set(&behind, &var, "x".into()).await;
+    let write = async |tx: &Tx| var.write(tx, "x".repeat(10_000));
+    let written = tokio::time::timeout(10 * A_WHILE, behind.atomically(write)).await;
+    assert!(written.is_ok(), "the large value did not get through");
+}
+
 #[tokio::test]
 async fn a_doubt_is_resolved_truly_by_anyone_and_any_number_of_times() {
     let cluster = Cluster::start();

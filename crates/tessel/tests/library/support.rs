@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockFilter, SockRef};
 use tempfile::TempDir;
 use tessel::status::Role;
 use tessel::{TVar, Tessel};
@@ -140,7 +141,23 @@ pub struct Cable {
 
 impl Cable {
     pub async fn to(node: String) -> Self {
+        Self::from(TcpListener::bind("127.0.0.1:0").await.unwrap(), node)
+    }
+
+    /// As with a wrong MTU, no packet of over 1,000 bytes from the worker gets through.
+    pub async fn that_loses_large_packets(node: String) -> Self {
+        const LOSE_LARGE: [SockFilter; 4] = [
+            SockFilter::new(0x80, 0, 0, 0),        // Load the packet's length.
+            SockFilter::new(0x25, 0, 1, 1000),     // If it is greater,
+            SockFilter::new(0x06, 0, 0, 0),        // keep none of the packet,
+            SockFilter::new(0x06, 0, 0, u32::MAX), // and otherwise all.
+        ];
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        SockRef::from(&listener).attach_filter(&LOSE_LARGE).unwrap();
+        Self::from(listener, node)
+    }
+
+    fn from(listener: TcpListener, node: String) -> Self {
         let address = listener.local_addr().unwrap().to_string();
         let flow = Arc::new(watch::Sender::new(Flow::Both));
         let flows = flow.subscribe();

@@ -1,14 +1,22 @@
 //! Links between nodes, on real sockets.
 
+use std::net::TcpStream;
+use std::time::SystemTime;
+
+use mio::Interest;
 use socket2::SockFilter;
 use tessel_core::disk::DiskEvent;
+use tessel_tls::{Authority, Identity};
 use tessel_wire::handshake::{LinkId, Rejection};
 use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{AddressClaim, Format, HostId, RequestId};
+use tessel_wire::{AddressClaim, Format, HostId, RequestId, Role};
 
 use super::*;
+use crate::connection::Connection;
 use crate::mailbox::Mail;
+use crate::network::links::SmallSpell;
+use crate::reactor::Owner;
 
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
@@ -258,34 +266,106 @@ fn garbage_from_a_peer_ends_the_link() {
     assert!(matches!(one.inputs[..], [Input::PeerLinked(TWO), Input::LinkBroken(TWO)]));
 }
 
-/// As with a wrong MTU, no packet of over 1,000 bytes reaches node 2. Node 1 sends it a large message, and
-/// repeats it whenever the link breaks, as the core would.
-#[test]
-fn large_messages_pass_on_a_path_that_loses_large_packets() {
+/// A listener that, as with a wrong MTU, is reached by no packet of over 600 bytes.
+fn listener_that_loses_large_packets() -> Listener {
     const LOSE_LARGE: [SockFilter; 4] = [
         SockFilter::new(0x80, 0, 0, 0),        // Load the packet's length.
-        SockFilter::new(0x25, 0, 1, 1000),     // If it is greater,
+        SockFilter::new(0x25, 0, 1, 600),      // If it is greater,
         SockFilter::new(0x06, 0, 0, 0),        // keep none of the packet,
         SockFilter::new(0x06, 0, 0, u32::MAX), // and otherwise all.
     ];
-    let two = listener();
-    two.tcp.attach_filter(&LOSE_LARGE).unwrap();
-    let one = listener();
-    let map = map_of(&[one.address(), two.address()]);
-    let (mut one, mut two) = (Rig::new(ONE, one, &map), Rig::new(TWO, two, &map));
+    let listener = listener();
+    listener.tcp.attach_filter(&LOSE_LARGE).unwrap();
+    listener
+}
+
+/// Sends a large message, and repeats it whenever the link breaks, as the core would. Returns how many
+/// times it was sent before it arrived.
+fn send_large(from: &mut Rig, to: &mut Rig, peer: NodeId) -> usize {
     let (host, term, clock, reply) =
         (HostId(1), Term(1), Timestamp(1), Reply::Answer(heavy_answer()));
     let large = PeerMessage::FromHost(FromHost { host, id: RequestId(1), term, clock, reply });
     let mut sent = 0;
+    from.inputs.clear();
     until(|| {
-        if sent <= one.count(|input| matches!(input, Input::LinkBroken(_) | Input::PeerLost(_))) {
-            one.network.send_to_peer(TWO, &large, Instant::now());
+        if sent <= from.count(|input| matches!(input, Input::LinkBroken(_) | Input::PeerLost(_))) {
+            from.network.send_to_peer(peer, &large, Instant::now());
             sent += 1;
         }
-        one.turn();
-        two.turn().inputs.iter().any(|input| matches!(input, Input::Peer(_, it) if *it == large))
+        from.turn();
+        to.turn().inputs.iter().any(|input| matches!(input, Input::Peer(_, it) if *it == large))
     });
-    assert!(sent > 1, "no packet was lost");
+    sent
+}
+
+#[test]
+fn large_messages_pass_on_a_path_that_loses_large_packets() {
+    let (one, two) = (listener(), listener_that_loses_large_packets());
+    let map = map_of(&[one.address(), two.address()]);
+    let (mut one, mut two) = (Rig::new(ONE, one, &map), Rig::new(TWO, two, &map));
+    assert!(send_large(&mut one, &mut two, TWO) > 1, "no packet was lost");
+}
+
+/// A wakeup has time for one stall, but each link has to find out for itself.
+#[test]
+#[should_panic(expected = "the message met a stall on each link")]
+fn known_issue_a_message_that_crosses_two_such_links_meets_one_stall_at_most() {
+    const THREE: NodeId = NodeId(3);
+    let (one, [two, three]) = (listener(), [(); 2].map(|()| listener_that_loses_large_packets()));
+    let map = map_of(&[one.address(), two.address(), three.address()]);
+    let [mut one, mut two, mut three] =
+        [(ONE, one), (TWO, two), (THREE, three)].map(|(id, it)| Rig::new(id, it, &map));
+    let sent = [send_large(&mut one, &mut two, TWO), send_large(&mut two, &mut three, THREE)];
+    assert!(sent.contains(&1), "the message met a stall on each link");
+}
+
+#[test]
+fn packets_stay_small_for_long_only_if_large_ones_keep_stalling_the_link() {
+    let mut spell = SmallSpell::after(None, Instant::now());
+    assert_eq!(spell.length.as_secs(), 2);
+    // Each stall comes this many seconds after the last spell began.
+    for (stall, length) in [(1, 2), (3, 8), (1, 8), (9, 32), (33, 60), (61, 60), (80, 2)] {
+        let now = spell.until - spell.length + Duration::from_secs(stall);
+        spell = SmallSpell::after(Some(spell), now);
+        assert_eq!(spell.length.as_secs(), length);
+    }
+}
+
+#[test]
+fn a_tls_handshake_passes_on_a_path_that_loses_large_packets() {
+    let folder = tempfile::tempdir().unwrap();
+    let (node, expiry) = (folder.path().join("node"), SystemTime::now() + 10 * PATIENCE);
+    let authority = Authority::create(&folder.path().join("authority")).unwrap();
+    authority.issue(&node, Role::Node, expiry).unwrap();
+    let identity = Identity::read(&node).unwrap();
+
+    let far = listener_that_loses_large_packets();
+    let dialled = TcpStream::connect(far.address()).unwrap();
+    let mut accepted = None;
+    until(|| {
+        accepted = far.tcp.accept().ok();
+        accepted.is_some()
+    });
+    let mut reactor = Reactor::new().unwrap();
+    let registry = reactor.registry().unwrap();
+    let ends = [(dialled.into(), identity.dial()), (accepted.unwrap().0, identity.accept())];
+    let mut ends = ends.map(|(socket, session): (Socket, _)| {
+        socket.set_nonblocking(true).unwrap();
+        let mut end =
+            Connection::new(socket, &registry, Owner::Peer(TWO), Interest::READABLE).unwrap();
+        end.set_session(Some(session));
+        end
+    });
+    ends[0].queue_opening(&Hello::Worker);
+    until(|| {
+        for (_, event) in
+            reactor.wait(Some(Instant::now() + Duration::from_millis(1)), None).unwrap()
+        {
+            ends.iter_mut().for_each(|end| end.note(event));
+        }
+        ends[0].receive_opening::<Greeting>().unwrap();
+        ends[1].receive_opening::<Hello>().unwrap().is_some()
+    });
 }
 
 #[test]
