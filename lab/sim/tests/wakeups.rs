@@ -9,7 +9,7 @@ use tessel_core::rules::Rule;
 use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Fault, Packet, Step, Weather, World, ms};
+use tessel_sim::{Comeback, Fault, Packet, Patience, Step, Weather, World, ms};
 use tessel_wire::host::Request;
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
@@ -386,6 +386,36 @@ fn a_parked_call_wakes_on_the_smaller_side_of_a_split() {
         [FOUR, FIVE].into_iter().for_each(|node| break_link(world, [node, peer]));
     }
     assert_woken_by_a_commit(world, call);
+}
+
+/// Host 1 has its majority on node 1's side, and host 4 on the other. Only another worker needs host 4.
+#[test]
+fn a_worker_that_is_being_served_is_not_sent_across_a_split() {
+    let world = &mut ready(5);
+    for peer in (1..=3).map(NodeId) {
+        [FOUR, FIVE].into_iter().for_each(|node| break_link(world, [node, peer]));
+    }
+    world.run_for(ms(2000));
+    let other = world.start_worker(NodeId(1));
+    world.keep_in_place(other);
+    world.call(other, [AwaitChange(VarId::root(HostId(4)).at(0))]);
+    let end = world.now() + ms(3000);
+    while world.now() < end {
+        commit(world, 0, [Set(A)]);
+    }
+    assert!(!world.was_disconnected(0), "the worker moved");
+}
+
+/// No request of this worker is open for long, but none is answered either.
+#[test]
+fn a_worker_with_short_deadlines_leaves_a_node_that_is_cut_off() {
+    let world = &mut ready(5);
+    (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
+    for _ in 0..50 {
+        world.call_with(4, [Read(B)], Patience::Deadline(ms(20)));
+        world.run_for(ms(20));
+    }
+    assert!(world.was_disconnected(4), "the worker stayed");
 }
 
 #[test]

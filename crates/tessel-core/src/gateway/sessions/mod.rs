@@ -57,6 +57,8 @@ struct Conn {
     open: FxHashMap<RequestId, Open>,
     /// How many of the open requests are parks, woken or not.
     parked: usize,
+    /// How many queries have been answered, and commits made.
+    served: u64,
     /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
     large: FxHashMap<RequestId, usize>,
     large_bytes: usize,
@@ -181,9 +183,15 @@ impl Sessions {
         open.map(move |(&id, &open)| (Caller { conn, id }, open))
     }
 
-    /// The connections that are waiting for the response to anything other than a park.
-    pub fn waiting(&self) -> impl Iterator<Item = ConnId> {
-        self.conns.iter().filter(|(_, it)| it.open.len() > it.parked).map(|(&conn, _)| conn)
+    /// The connections that are waiting for the response to anything other than a park. Each comes with
+    /// the oldest such request, and with how many queries and commits it has had served.
+    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
+        let waiting = self.conns.iter().filter(|(_, it)| it.open.len() > it.parked);
+        waiting.filter_map(|(&conn, it)| {
+            let is_park = |open: &Open| matches!(open, Open::Park(_) | Open::Waking { .. });
+            let ids = it.open.iter().filter(|(_, open)| !is_park(open)).map(|(&id, _)| id);
+            Some((conn, (ids.min()?, it.served)))
+        })
     }
 
     /// How many requests are queued, and how many others are open and are not parks.
@@ -214,6 +222,9 @@ impl Sessions {
     /// Queues a response. It carries the gateway's clock, which the worker's clock follows. The
     /// session's credits are filled in when the response is sent.
     pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
+        if let Response::Answers(_) | Response::Committed(_) = response {
+            self.conns.entry(to.conn).and_modify(|conn| conn.served += 1);
+        }
         let clock = transport.clock.read(now);
         self.responses.push((to.conn, ToWorker { id: to.id, clock, credits: 0, response }));
     }

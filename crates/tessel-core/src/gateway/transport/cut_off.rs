@@ -8,9 +8,9 @@
 //! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
 //! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_wire::HostId;
+use tessel_wire::{HostId, RequestId};
 
 use super::Transport;
 use crate::io::ConnId;
@@ -32,6 +32,8 @@ pub struct CutOffCheck {
     /// The connections that have been told of each host, and when the first of them was.
     told: BTreeSet<(HostId, ConnId)>,
     told_since: Time,
+    /// Each connection that was waiting at the last look, its oldest request, and how many had been served.
+    was_waiting: BTreeMap<ConnId, (RequestId, u64)>,
 }
 
 impl CutOffCheck {
@@ -71,17 +73,19 @@ impl CutOffCheck {
     }
 
     /// Returns the connections to tell that a host is out of reach, each with that host. They are those
-    /// that are `parked_on` it, and those that are `waiting` for any response.
+    /// that are `parked_on` it, and those that have been `waiting` in vain since the last look. A
+    /// worker that is being served is not told, since the node that it found might not reach its own hosts.
     pub fn hints<P: Iterator<Item = ConnId>>(
         &mut self,
         parked_on: impl Fn(HostId) -> P,
-        waiting: impl Iterator<Item = ConnId>,
+        waiting: impl Iterator<Item = (ConnId, (RequestId, u64))>,
         transport: &Transport,
         now: Time,
     ) -> Vec<(HostId, ConnId)> {
         let hosts = transport.out_of_reach();
         if hosts.is_empty() {
             self.told.clear();
+            self.was_waiting.clear();
         }
         if hosts.is_empty() || now < self.tell_at || !Rule::CutOffWorkersAreTold.kept() {
             return Vec::new();
@@ -93,6 +97,10 @@ impl CutOffCheck {
         }
         let parked = hosts.iter().flat_map(|&host| parked_on(host).map(move |conn| (host, conn)));
         let named = |conn| hosts.iter().take(HOSTS_NAMED).map(move |&host| (host, conn));
-        parked.chain(waiting.flat_map(named)).filter(|&hint| self.told.insert(hint)).collect()
+        let before = std::mem::replace(&mut self.was_waiting, waiting.collect());
+        let kept_waiting = self.was_waiting.iter().filter_map(|(conn, &(oldest, served))| {
+            before.get(conn).filter(|it| it.0 == oldest || it.1 == served).map(|_| *conn)
+        });
+        parked.chain(kept_waiting.flat_map(named)).filter(|&hint| self.told.insert(hint)).collect()
     }
 }
