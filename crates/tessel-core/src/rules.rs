@@ -53,6 +53,20 @@ rules! {
     DurableVersionsGoAhead,
     /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
     DecisionsGoAhead,
+    /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
+    InheritedChangesAreAwaited,
+    /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
+    InheritedDecisionsAreTold,
+    /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
+    InheritedCountsAreAwaitedBriefly,
+    /// A gateway checks on the leaders of the hosts that its workers are parked on.
+    ParkedHostsAreProbed,
+    /// A gateway tells its workers when a host that they may need is out of its reach.
+    CutOffWorkersAreTold,
+    /// A node that suspects a peer looks for a relay to it.
+    BrokenLinksAreGoneRound,
+    /// A change of the path between two nodes counts as a broken link, at both ends.
+    TurnIsABrokenLink,
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
     /// The election timeout doubles while elections keep throwing large entries away.

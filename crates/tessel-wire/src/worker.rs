@@ -113,6 +113,8 @@ pub struct Parked {
     pub version: Timestamp,
     /// The term in which the key was read, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
+    /// A digest of the key's content, if the version is unsure and the content was read exactly.
+    pub digest: Option<u64>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
     /// Whether the key held a value of no bytes.
@@ -158,9 +160,8 @@ pub enum Response {
     Again,
     Committed(Timestamp),
     Refused(Refusal),
-    /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
-    /// requests are open. It is also sent unprompted, with no id, to a worker that is parked on the
-    /// host.
+    /// The gateway cannot reach this host. This is also sent unprompted, with no id, to a worker that is
+    /// parked on the host or has other requests open, so that it looks for a better node.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
     /// slow.

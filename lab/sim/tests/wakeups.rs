@@ -3,14 +3,18 @@
 //! Worker `i` starts on node `i + 1`, and hosts are led by their homes. Host 2 has its
 //! replicas on nodes 2, 3 and 4.
 
+use std::panic::{UnwindSafe, catch_unwind};
+
+use tessel_core::rules::Rule;
+use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
-use tessel_sim::{Comeback, Fault, Packet, Weather, World, ms};
+use tessel_sim::{Comeback, Fault, Packet, Patience, Step, Weather, World, ms};
 use tessel_wire::host::Request;
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
-use tessel_wire::{HostId, Key, NodeId, Term, VarId, frame, worker};
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, Term, VarId, worker};
 
 const HOST: HostId = HostId(2);
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -36,9 +40,17 @@ fn has_rerun(world: &World, call: usize) -> bool {
     world.history().calls[call].attempts.len() > 1
 }
 
-fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<tessel_sim::Step>>) {
+fn commit(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) {
     let call = world.complete(worker, steps).unwrap();
     assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+}
+
+/// Checks that `story` fails with this `complaint` once the rule is off.
+fn assert_needed(rule: Rule, complaint: &str, story: impl FnOnce() + UnwindSafe) {
+    let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
+    let said = panic.downcast_ref::<String>().map(String::as_str);
+    let said = said.or(panic.downcast_ref::<&str>().copied());
+    assert!(said.is_some_and(|it| it.contains(complaint)), "{said:?}");
 }
 
 fn break_link(world: &mut World, nodes: [NodeId; 2]) {
@@ -90,6 +102,24 @@ fn a_parked_call_wakes_behind_a_broken_link() {
             assert_woken_by_a_commit(world, call);
         });
     }
+}
+
+#[test]
+fn broken_links_are_gone_round() {
+    let story = || {
+        let world = &mut ready(5);
+        let call = park(world, 4);
+        break_link(world, [FIVE, TWO]);
+        assert_woken_by_a_commit(world, call);
+    };
+    story();
+    assert_needed(Rule::BrokenLinksAreGoneRound, "was not woken", story);
+}
+
+#[test]
+fn turn_is_a_broken_link() {
+    let story = a_parked_call_wakes_behind_a_broken_link;
+    assert_needed(Rule::TurnIsABrokenLink, "was not woken", story);
 }
 
 #[test]
@@ -152,10 +182,9 @@ fn a_parked_call_wakes_though_its_relay_fails() {
     }
 }
 
-/// Node 1 is cut off from all its peers but one. Only the nine that follow the leader are asked to relay.
+/// Node 1 is cut off from all its peers but one.
 #[test]
-#[should_panic(expected = "the distant relay was not found")]
-fn known_issue_a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
+fn a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader() {
     let wakes_through = |relay: u32| {
         let world = &mut ready(13);
         let call = park(world, 0);
@@ -165,7 +194,56 @@ fn known_issue_a_parked_call_wakes_through_a_relay_that_is_far_from_the_leader()
         has_rerun(world, call)
     };
     assert!(wakes_through(9));
-    assert!(wakes_through(12), "the distant relay was not found");
+    for relay in 3..=13 {
+        assert!(wakes_through(relay), "the distant relay was not found: node {relay}");
+    }
+}
+
+/// The same, but the worker cannot move, as when it is its own node or shares that node's machine.
+#[test]
+fn a_node_that_is_cut_off_finds_any_relay_in_the_end() {
+    for relay in 3..=20 {
+        let world = &mut ready(20);
+        world.keep_in_place(0);
+        let call = park(world, 0);
+        let others = (2..=20).filter(|&it| it != relay);
+        others.for_each(|it| break_link(world, [1, it].map(NodeId)));
+        commit(world, 1, [Set(B)]);
+        world.run_for(ms(3000));
+        assert!(has_rerun(world, call), "node {relay} was not found");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the parked call was not woken")]
+fn known_issue_a_worker_that_cannot_move_wakes_through_any_relay() {
+    let world = &mut ready(40);
+    world.keep_in_place(0);
+    let call = park(world, 0);
+    (2..=40).filter(|&it| it != 30).for_each(|it| break_link(world, [1, it].map(NodeId)));
+    commit(world, 1, [Set(B)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+/// Node 1 hears only the nodes that share a host with it, so it sees nothing wrong.
+#[test]
+fn a_leader_finds_a_relay_among_the_nodes_that_share_a_host_with_the_gateway() {
+    let (world, one) = (&mut ready(30), NodeId(1));
+    let key = VarId::root(HostId(15)).at(0);
+    let call = world.call(0, [AwaitChange(key)]);
+    world.run_for(ms(100));
+    let shared = world.map().hosts.values().filter(|replicas| replicas.contains(&one));
+    let sharers = Vec::from_iter(shared.flatten().copied());
+    for node in world.nodes().into_iter().filter(|node| !sharers.contains(node)) {
+        break_link(world, [one, node]);
+    }
+    for node in sharers.into_iter().filter(|node| node.0 < 15) {
+        break_link(world, [node, NodeId(15)]);
+    }
+    commit(world, 14, [Set(key)]);
+    world.run_for(ms(600));
+    assert!(has_rerun(world, call) && !world.was_disconnected(0));
 }
 
 #[test]
@@ -247,8 +325,7 @@ fn calls_and_wakes_behind_a_broken_link_outlast_brief_faults_on_every_path() {
 
 /// No relay can help, but the worker reaches every node, and host 2 has all its replicas.
 #[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
+fn a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
     let world = &mut ready(5);
     let call = park(world, 4);
     (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
@@ -256,27 +333,109 @@ fn known_issue_a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers
     assert_woken_by_a_commit(world, call);
 }
 
-/// As with a wrong MTU, node 3 gets heartbeats and pings, but no message of over 1,000 bytes. One
-/// commit changes many keys that its calls are parked on, so the news of it is such a message.
 #[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_though_its_node_loses_large_packets() {
-    let world = &mut ready(3);
-    let keys = Vec::from_iter((0..100).map(|index| B.var.at(index)));
-    let calls = Vec::from_iter(keys.iter().map(|&key| world.call(2, [AwaitChange(key)])));
-    world.run_for(ms(500));
-    assert!(calls.iter().all(|&call| world.history().calls[call].is_parked()));
-    world.hold(|packet| packet.to == THREE && frame::encode(&packet.message).len() > 1000);
-    commit(world, 1, Vec::from_iter(keys.into_iter().map(Set)));
-    world.run_for(ms(1000));
-    assert!(has_rerun(world, calls[0]), "the parked call was not woken within a second");
+fn cut_off_workers_are_told() {
+    let story = a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers;
+    assert_needed(Rule::CutOffWorkersAreTold, "was not woken", story);
+}
+
+/// Runs `story` with the last node's worker, and each cut between that node and all its peers: one way,
+/// the other way, and both.
+fn on_each_cut_off_node(story: impl Fn(&mut World, usize, &[Fault])) {
+    for (nodes, seed) in [3, 5, 9].into_iter().flat_map(|nodes| (0..4).map(move |it| (nodes, it))) {
+        let (last, peers) =
+            (vec![NodeId(nodes as u32)], Vec::from_iter((1..nodes as u32).map(NodeId)));
+        let cuts = [Fault::Cut(last.clone(), peers.clone()), Fault::Cut(peers, last)];
+        for cuts in [&cuts[..1], &cuts[1..], &cuts] {
+            story(&mut World::ready(nodes, nodes, seed).unwrap(), nodes - 1, cuts);
+        }
+    }
+}
+
+#[test]
+fn a_parked_call_wakes_however_soon_the_commit_follows_the_cut() {
+    for wait in [0, 250, 8000] {
+        on_each_cut_off_node(|world, worker, cuts| {
+            let call = park(world, worker);
+            cuts.iter().for_each(|cut| world.inflict(cut.clone()));
+            world.run_for(ms(wait));
+            assert_woken_by_a_commit(world, call);
+        });
+    }
+}
+
+#[test]
+fn a_call_through_a_node_that_is_cut_off_is_only_slower() {
+    for wait in [0, 8000] {
+        on_each_cut_off_node(|world, worker, cuts| {
+            cuts.iter().for_each(|cut| world.inflict(cut.clone()));
+            world.run_for(ms(wait));
+            let began = world.now();
+            commit(world, worker, [Append(A), Append(B)]);
+            assert!(world.now() - began < ms(1000));
+        });
+    }
+}
+
+/// Nodes 4 and 5 still hear each other, and node 4 has one of the host's replicas.
+#[test]
+fn a_parked_call_wakes_on_the_smaller_side_of_a_split() {
+    let world = &mut ready(5);
+    let call = park(world, 4);
+    for peer in (1..=3).map(NodeId) {
+        [FOUR, FIVE].into_iter().for_each(|node| break_link(world, [node, peer]));
+    }
+    assert_woken_by_a_commit(world, call);
+}
+
+/// Host 1 has its majority on node 1's side, and host 4 on the other. Only another worker needs host 4.
+#[test]
+fn a_worker_that_is_being_served_is_not_sent_across_a_split() {
+    let world = &mut ready(5);
+    for peer in (1..=3).map(NodeId) {
+        [FOUR, FIVE].into_iter().for_each(|node| break_link(world, [node, peer]));
+    }
+    world.run_for(ms(2000));
+    let other = world.start_worker(NodeId(1));
+    world.keep_in_place(other);
+    world.call(other, [AwaitChange(VarId::root(HostId(4)).at(0))]);
+    let end = world.now() + ms(3000);
+    while world.now() < end {
+        commit(world, 0, [Set(A)]);
+    }
+    assert!(!world.was_disconnected(0), "the worker moved");
+}
+
+/// No request of this worker is open for long, but none is answered either.
+#[test]
+fn a_worker_with_short_deadlines_leaves_a_node_that_is_cut_off() {
+    let world = &mut ready(5);
+    (1..5).for_each(|peer| break_link(world, [FIVE, NodeId(peer)]));
+    for _ in 0..50 {
+        world.call_with(4, [Read(B)], Patience::Deadline(ms(20)));
+        world.run_for(ms(20));
+    }
+    assert!(world.was_disconnected(4), "the worker stayed");
+}
+
+#[test]
+fn no_worker_moves_for_a_failover_or_for_a_host_that_is_down() {
+    for lost in [&[TWO][..], &[TWO, THREE], &[TWO, THREE, FOUR]] {
+        let world = &mut ready(8);
+        let call = park(world, 6);
+        lost.iter().for_each(|&node| world.inflict(Fault::Pause(node)));
+        world.run_for(ms(4000));
+        lost.iter().for_each(|&node| world.inflict(Fault::Resume(node)));
+        world.run_for(ms(1000));
+        assert_woken_by_a_commit(world, call);
+        assert!(!world.was_disconnected(6), "the worker moved while {lost:?} were paused");
+    }
 }
 
 /// The call reads what a commit across hosts wrote. Its host's leader then dies, before a follower has
 /// the record of the decision.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
+fn a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     let world = &mut ready(3);
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
     commit(world, 0, [Set(A), Set(B)]);
@@ -288,12 +447,210 @@ fn known_issue_a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
     world.run_for(ms(3000));
+    assert_woken_by_a_commit(world, call);
+}
+
+/// The same, with the new leader slow to learn the decision.
+fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), write]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(0, wait);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.hold(|packet| {
+        matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+    });
+    world.run_for(ms(100));
+    world.held().retain(|packet| packet.from != TWO);
+    world.release();
+    world.run_for(ms(3000));
+    call
+}
+
+#[test]
+fn inherited_changes_are_awaited() {
+    let story = || {
+        let world = &mut ready(3);
+        let call = fail_over_slowly(world, Set(B), vec![AwaitChange(B)]);
+        assert_woken_by_a_commit(world, call);
+    };
+    story();
+    assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
+}
+
+#[test]
+fn nor_does_it_wake_a_call_that_found_a_counter_short() {
+    let world = &mut ready(3);
+    let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
+    let call = fail_over_slowly(world, Add(counter, 1), vec![Take(counter, 5)]);
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// The watch is set again while the new leader's record of the decision, which is large, is on its way.
+#[test]
+fn nor_does_it_wake_a_call_while_the_record_of_the_decision_is_slow() {
+    let world = &mut ready(3);
+    let is_decision = |packet: &Packet| {
+        matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+    };
+    let is_watch = |packet: &Packet| matches!(packet.request(), Some(Request::Watch(_)));
+    world.hold(is_decision);
+    commit(world, 0, [Set(A), Set(B), Fill(B.var.at(1), 1_000_000)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(0, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.hold(move |packet| is_decision(packet) || is_watch(packet));
+    world.run_for(ms(100));
+    world.held().retain(|packet| packet.from != TWO);
+    world.held().sort_by_key(is_watch);
+    world.release();
+    world.hold(carries_entries);
+    world.run_for(ms(50));
+    world.release();
+    world.run_for(ms(3000));
+    assert_woken_by_a_commit(world, call);
+}
+
+/// A bag's length does not show that its items are the same.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_does_it_wake_a_call_that_read_a_collection_with_items() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let call = fail_over_slowly(world, Put(bag), vec![Len(bag), Retry]);
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// The report tells only of the last of the inherited changes.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_does_it_wake_a_call_whose_counter_had_two_such_commits() {
+    let world = &mut ready(3);
+    let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A.var.at(1)), Add(counter, 1)]);
+    let call = fail_over_slowly(world, Add(counter, 1), vec![Take(counter, 5)]);
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// The second leader applies the commit, and dies before the watch reaches it. The third inherits nothing.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_do_two_failovers_in_a_row() {
+    let world = &mut ready(5);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), Set(B)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(4, [AwaitChange(B)]);
+    world.run_for(ms(20));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    let is_watch = |packet: &Packet| matches!(packet.request(), Some(Request::Watch(_)));
+    world.hold(is_watch);
+    world.run_for(ms(100));
+    world.held().clear();
+    world.release();
+    world.hold(is_watch);
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(500));
+    assert!(!has_rerun(world, call));
+    world.inflict(Fault::Kill(world.leader(HOST).unwrap()));
+    world.held().clear();
+    world.release();
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+/// A transaction on `B` is prepared, and aborts. A later write of `B` is read, and is then lost with the
+/// leader, as is the abort. The new leader learns of the abort only after the watch has been set again.
+#[test]
+fn inherited_decisions_are_told() {
+    let story = || {
+        let world = &mut ready(5);
+        let is_prepare = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
+        commit(world, 1, [Set(B)]);
+        world.hold(move |packet| packet.to == NodeId(1) && is_prepare(packet));
+        world.call(4, [Append(A), Set(B)]);
+        world.run_for(ms(20));
+        commit(world, 0, [Set(A)]);
+        world.inflict(Fault::KillWorker(4));
+        world.release();
+        world.hold(|packet| packet.from == TWO && carries_entries(packet));
+        world.run_for(ms(10));
+        world.call(1, [Set(B)]);
+        world.run_for(ms(10));
+        let call = world.call(0, [AwaitChange(B)]);
+        world.run_for(ms(10));
+        assert!(world.history().calls[call].is_parked());
+        world.inflict(Fault::KillWorker(1));
+        world.inflict(Fault::Kill(TWO));
+        world.hold(|packet| matches!(packet.request(), Some(Request::QueryAndFence(_))));
+        world.run_for(ms(150));
+        assert!(world.leader(HOST).is_some() && !has_rerun(world, call));
+        world.held().retain(|packet| packet.from != TWO);
+        world.release();
+        world.run_for(ms(1000));
+        assert!(has_rerun(world, call), "the call sleeps on a write that was lost");
+    };
+    story();
+    assert_needed(Rule::InheritedDecisionsAreTold, "a write that was lost", story);
+}
+
+/// The call finds a counter short, because of a write that is then lost with the leader. The next leader
+/// inherits an earlier change of that counter, and cannot learn its outcome.
+#[test]
+fn inherited_counts_are_awaited_briefly() {
+    let story = || {
+        let world = &mut ready(5);
+        let shape = Shape::One(Content::Count(4));
+        let counter = world.create(0, [Create(HOST, shape)]).unwrap()[0].head();
+        commit(world, 1, [Add(counter, 1)]);
+        world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+        commit(world, 4, [Set(A), Add(counter, 1)]);
+        world.run_for(ms(5));
+        world.release();
+        world.hold(|packet| packet.from == TWO && carries_entries(packet));
+        world.run_for(ms(5));
+        world.call(1, [Take(counter, 5)]);
+        world.run_for(ms(10));
+        let call = world.call(0, [Take(counter, 5)]);
+        world.run_for(ms(10));
+        assert!(world.history().calls[call].is_parked());
+        world.inflict(Fault::KillWorker(1));
+        world.inflict(Fault::Kill(TWO));
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        world.run_for(ms(1000));
+        let is_done = matches!(world.history().calls[call].end, Some((_, End::Done)));
+        assert!(is_done, "the call sleeps on a write that was lost");
+    };
+    story();
+    assert_needed(Rule::InheritedCountsAreAwaitedBriefly, "a write that was lost", story);
 }
 
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
 /// from two disks that are older than those elections. `end` stops the host's nodes. Returns the call.
 fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
+    park_across_override_after(world, end, [4000, 5000])
+}
+
+/// The same, with these pauses, in milliseconds, before the override and after it.
+fn park_across_override_after(
+    world: &mut World,
+    end: fn(NodeId) -> Fault,
+    pauses: [u64; 2],
+) -> usize {
     commit(world, 4, [Set(B)]);
     world.run_for(ms(500));
     for node in [THREE, FOUR] {
@@ -313,11 +670,11 @@ fn park_across_override(world: &mut World, end: fn(NodeId) -> Fault) -> usize {
     for node in [THREE, FOUR] {
         world.inflict(Fault::Restart(node, Comeback::OldAnyway));
     }
-    world.run_for(ms(4000));
+    world.run_for(ms(pauses[0]));
     for host in (0..=8).map(HostId) {
         world.tell_nodes(&worker::Request::Override { host, gone: TWO });
     }
-    world.run_for(ms(5000));
+    world.run_for(ms(pauses[1]));
     assert!(term(world) < before);
     call
 }
@@ -351,13 +708,32 @@ fn so_does_one_that_was_parked_through_a_relay() {
 
 /// The old leader's machine says nothing as it goes, and the gateway has nothing to send it.
 #[test]
-#[should_panic(expected = "the parked call was not woken")]
-fn known_issue_a_parked_call_wakes_after_a_power_cut_and_an_override() {
+fn a_parked_call_wakes_after_a_power_cut_and_an_override() {
     let world = &mut ready(8);
     let call = park_across_override(world, Fault::PowerOff);
     commit(world, 7, [Set(B)]);
     world.run_for(ms(1000));
     assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+/// The gateway takes a second to miss the old leader, and another to believe a lower term.
+#[test]
+#[should_panic(expected = "the parked call was not woken within a second")]
+fn known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut() {
+    let world = &mut ready(8);
+    let call = park_across_override_after(world, Fault::PowerOff, [0, 320]);
+    commit(world, 7, [Set(B)]);
+    world.run_for(ms(1000));
+    let was_prompt = has_rerun(world, call);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the wake was lost");
+    assert!(was_prompt, "the parked call was not woken within a second");
+}
+
+#[test]
+fn parked_hosts_are_probed() {
+    let story = a_parked_call_wakes_after_a_power_cut_and_an_override;
+    assert_needed(Rule::ParkedHostsAreProbed, "was not woken", story);
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.

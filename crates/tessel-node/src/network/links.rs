@@ -12,6 +12,8 @@
 //!   when it dials.
 //! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
 //!   hello is the older of the two.
+//! - A link that stalls, and can be made again at once, may be on a path that loses large packets, as
+//!   one with a wrong MTU does. So for a while both ends send only small ones (compare RFC 4821).
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -43,6 +45,33 @@ const READ_BYTES: usize = 256 << 10;
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
 /// No such dial starts while this many dials are under way, so a slow network sets the pace.
 const FEW_DIALS: usize = 4;
+/// A link that is made again within this long of a stall sends only small packets.
+const PROMPT_RELINK: Duration = Duration::from_secs(1);
+/// It then tries large ones again, which costs another stall if they are still lost. Small packets carry
+/// far less, and most stalls are brief cuts, so the first try comes soon.
+const FIRST_SMALL_SPELL: Duration = Duration::from_secs(2);
+const MAX_SMALL_SPELL: Duration = Duration::from_secs(60);
+/// A stall within this long of such a try makes the next spell four times as long.
+const RELAPSE: Duration = Duration::from_secs(10);
+
+/// A time for which the link to a peer sends only small packets.
+#[derive(Clone, Copy)]
+pub(super) struct SmallSpell {
+    pub length: Duration,
+    pub until: Instant,
+}
+
+impl SmallSpell {
+    /// The spell that a stall begins. A stall during the `last` one was not caused by large packets.
+    pub fn after(last: Option<Self>, now: Instant) -> Self {
+        let length = match last {
+            Some(last) if now < last.until => last.length,
+            Some(last) if now < last.until + RELAPSE => MAX_SMALL_SPELL.min(4 * last.length),
+            _ => FIRST_SMALL_SPELL,
+        };
+        Self { length, until: now + length }
+    }
+}
 
 struct Link {
     connection: Connection,
@@ -54,12 +83,20 @@ struct Link {
     confirmed: bool,
     /// The [`Dialler::slowdown`] that the kernel was last told of.
     slowdown: u32,
+    small_packets_until: Option<Instant>,
 }
 
 impl Link {
     fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
         connection.delay_acks();
-        Self { connection, framing: Framing::new(), theirs, confirmed, slowdown: 0 }
+        Self {
+            connection,
+            framing: Framing::new(),
+            theirs,
+            confirmed,
+            slowdown: 0,
+            small_packets_until: None,
+        }
     }
 }
 
@@ -68,6 +105,10 @@ pub struct Links {
     mailbox: Arc<Mailbox>,
     links: FxHashMap<NodeId, Link>,
     dials: FxHashMap<NodeId, Dial>,
+    /// When the link to each peer stalled, if there has been none since.
+    stalled: FxHashMap<NodeId, Instant>,
+    /// The latest spell of small packets to each peer.
+    small_spells: FxHashMap<NodeId, SmallSpell>,
     /// No dial is due before this.
     dials_due: Option<Instant>,
     /// Peers to dial ahead of need, and when the next may be.
@@ -101,6 +142,8 @@ impl Links {
             mailbox,
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
+            stalled: FxHashMap::default(),
+            small_spells: FxHashMap::default(),
             dials_due: None,
             expected: BTreeSet::new(),
             dial_ahead_at: Instant::now(),
@@ -205,6 +248,13 @@ impl Links {
         tracing::debug!(%peer, "linked");
         if let Some(dial) = self.dials.remove(&peer) {
             dial.held.iter().for_each(|message| link.framing.send(message, &mut link.connection));
+        }
+        // A peer replaces a link that has stalled at its end.
+        let (now, stalled) = (Instant::now(), self.stalled.remove(&peer));
+        if self.links.contains_key(&peer) || stalled.is_some_and(|at| now < at + PROMPT_RELINK) {
+            let spell = SmallSpell::after(self.small_spells.get(&peer).copied(), now);
+            self.small_spells.insert(peer, spell);
+            link.small_packets_until = Some(spell.until);
         }
         if self.links.insert(peer, link).is_some() {
             inputs.push(Input::LinkBroken(peer));
@@ -314,6 +364,7 @@ impl Links {
         });
         // The link stalled with messages on their way, and the core will want to repeat them.
         if let Broken::Failed(_) = why {
+            self.stalled.insert(peer, now);
             self.dial(peer, now);
         }
     }
@@ -336,9 +387,9 @@ impl Links {
 
     pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
         for peer in mem::take(&mut self.unflushed) {
-            let Some(Link { connection, framing, slowdown, .. }) = self.links.get_mut(&peer) else {
-                continue;
-            };
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            let Link { connection, framing, slowdown, small_packets_until, .. } = link;
+            connection.keep_packets_small(small_packets_until.is_some_and(|until| now < until));
             if mem::replace(slowdown, self.dialler.slowdown) != self.dialler.slowdown {
                 // If the socket has failed, the write says so.
                 _ = self.dialler.watch(connection);

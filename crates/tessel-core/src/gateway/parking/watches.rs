@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::host::{Change, Request};
+use tessel_wire::host::{Change, Inherited, Request};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
 
@@ -106,11 +106,23 @@ struct Report {
     version: Timestamp,
     /// See [`Change::is_purged`].
     is_purged: bool,
+    /// Whether no inherited transaction would still change the key. Of two reports of one version, the
+    /// settled one is the later.
+    is_settled: bool,
+    inherited: Option<Inherited>,
 }
 
 impl Report {
     /// Why the transaction that made this read should rerun, if it should.
     fn wake_reason(self, read: &mut Parked) -> Option<Reason> {
+        if let Some(Inherited::Committed { before, digest }) = self.inherited
+            && read.unsure_in.is_some_and(|read_in| read_in < self.term)
+            && read.version > before
+            && read.digest == Some(digest)
+        {
+            // The call has seen this very change, under the version that an earlier leader gave it.
+            read.version = self.version;
+        }
         let is_same = match self.is_purged {
             // The value may have been filled and emptied again, though the host cannot be sure of it.
             true if read.was_empty
@@ -125,6 +137,12 @@ impl Report {
         };
         if is_same {
             read.unsure_in = None;
+            None
+        } else if !self.is_settled
+            && self.version < read.version
+            && Rule::InheritedChangesAreAwaited.kept()
+        {
+            // The read may have seen a commit whose decision the new leader has yet to learn.
             None
         } else if read.unsure_in.is_some_and(|read_in| read_in < self.term) {
             // The version that was read may never have been durable, so there may have been no
@@ -185,10 +203,6 @@ impl Watches {
         self.watches.len()
     }
 
-    pub fn has_any_at(&self, host: HostId) -> bool {
-        self.watches.keys().any(|key| key.host() == host)
-    }
-
     /// Adds a park to a key's watch. The park is due at once if its read is known to be stale.
     pub fn join(&mut self, park: ParkId, read: &Parked, now: Time) -> Option<Due> {
         let (interest, watch) = (Interest::of(read), self.watches.entry(read.key).or_default());
@@ -215,9 +229,10 @@ impl Watches {
     pub fn report(
         &mut self,
         term: Term,
-        &Change { key, version, is_purged, .. }: &Change,
+        &Change { key, version, is_purged, inherited, .. }: &Change,
     ) -> Vec<Due> {
-        let report = Report { term, version, is_purged };
+        let is_settled = inherited != Some(Inherited::Undecided);
+        let report = Report { term, version, is_purged, is_settled, inherited };
         let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
             return Vec::new();
         };

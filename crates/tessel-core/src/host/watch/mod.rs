@@ -13,6 +13,7 @@
 //!
 //! News also carries [`offers`] of items. A subscriber that is suspected gets no offers.
 
+mod inheritance;
 mod offers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,9 +24,10 @@ use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
 
+use self::inheritance::Inheritance;
 use self::offers::Offers;
 use super::Step;
-use super::participant::{Outbox, Participant};
+use super::participant::{Intents, Outbox, Participant, Prepared};
 use super::request::Asker;
 use crate::detector::Detector;
 use crate::rules::Rule;
@@ -65,6 +67,7 @@ pub struct Watches {
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
+    inheritance: Inheritance,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -81,8 +84,9 @@ pub struct Watches {
 }
 
 impl Watches {
-    pub fn new(step: &Step) -> Self {
-        let mut watches = Self { swept_at: step.now, ..Self::default() };
+    pub fn new(inherited: &Intents, step: &Step) -> Self {
+        let inheritance = Inheritance::new(inherited, step.state(), step.now);
+        let mut watches = Self { inheritance, swept_at: step.now, ..Self::default() };
         for &node in step.state().subscribers() {
             watches
                 .subscribers
@@ -115,7 +119,7 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        let versions: Vec<_> = keys.into_iter().map(|key| self.current(key, asker, step)).collect();
         if is_new && is_log_slow {
             self.announce_when_durable(asker.node, &versions, step, participant);
         }
@@ -139,7 +143,7 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let version = |key| Change { stands: true, ..current(key, asker, step) };
+        let version = |key| Change { stands: true, ..self.current(key, asker, step) };
         let versions: Vec<_> = keys.into_iter().map(version).collect();
         if is_new && is_log_slow {
             self.announce_when_durable(asker.node, &versions, step, participant);
@@ -177,7 +181,12 @@ impl Watches {
                 {
                     announce(
                         position,
-                        Change { version: cell.version, is_purged: false, ..change },
+                        Change {
+                            version: cell.version,
+                            is_purged: false,
+                            inherited: self.inheritance.of(change.key, cell.version),
+                            ..change
+                        },
                     );
                 }
                 written_at = Some(replaced_at);
@@ -229,9 +238,20 @@ impl Watches {
 
     /// Notes that `key` has just changed, in a commit that began no earlier than `began`.
     pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
+        self.inheritance.on_change(key, step.state());
         self.end_watches(key, began, step);
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
             *self.changed.entry(key).or_default() += new;
+        }
+    }
+
+    /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
+    /// waiting to hear of that, even if it has changed nothing.
+    pub fn on_decided(&mut self, prepared: &Prepared, step: &Step) {
+        for key in self.inheritance.on_decided(prepared, step.state()) {
+            if Rule::InheritedDecisionsAreTold.kept() {
+                self.end_watches(key, None, step);
+            }
         }
     }
 
@@ -247,7 +267,7 @@ impl Watches {
             // To report the key's current version would tell gateways that it is durable.
             if step.state().version(key) > old.next() {
                 for &asker in self.watchers.get(&key).into_iter().flatten() {
-                    let change = Change { version: old.next(), ..current(key, asker, step) };
+                    let change = Change { version: old.next(), ..self.current(key, asker, step) };
                     news.entry(asker.node).or_default().push((unnamed(change), began));
                 }
             }
@@ -266,6 +286,9 @@ impl Watches {
         self.offer_new(&is_reserved, step);
         self.offer_again(&is_reserved, step);
         self.sweep(step);
+        for key in self.inheritance.take_overdue(step.state(), step.now) {
+            self.end_watches(key, None, step);
+        }
     }
 
     /// Offers the new items that no waiting consumer has reserved.
@@ -385,7 +408,7 @@ impl Watches {
             .all()
             .filter(|(key, asker)| is_awake(key) && !self.subscribers[&asker.node].unresponsive);
         for (key, asker) in subscriptions.collect::<Vec<_>>() {
-            let change = Change { stands: true, ..current(key, asker, step) };
+            let change = Change { stands: true, ..self.current(key, asker, step) };
             self.announce(asker, (change, None), step.now, step);
         }
         let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
@@ -409,7 +432,8 @@ impl Watches {
         } else {
             self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT
         };
-        let news = self.send_at.into_iter().chain(self.check_at);
+        let news =
+            self.send_at.into_iter().chain(self.check_at).chain([self.inheritance.next_timer()]);
         news.fold(sweep_at.min(self.offers.next_timer()), Time::min)
     }
 
@@ -442,7 +466,7 @@ impl Watches {
         let apart = timing::MAX_NOTIFY_INTERVAL.min(left / count as u32);
         for (place, asker) in watchers.into_iter().enumerate() {
             let at = step.now + apart * (place + 1).saturating_sub(MAX_NOTIFIED_AT_ONCE) as u32;
-            self.announce(asker, (current(key, asker, step), began), at, step);
+            self.announce(asker, (self.current(key, asker, step), began), at, step);
             self.note_ended(asker.node, step.now);
         }
     }
@@ -450,7 +474,7 @@ impl Watches {
     fn offer(&mut self, key: Key, items: usize, step: &Step) {
         let is_responsive = |node| !self.subscribers[&node].unresponsive;
         for (asker, offer) in self.offers.distribute(key, items, is_responsive, step.now) {
-            let change = Change { stands: true, offer, ..current(key, asker, step) };
+            let change = Change { stands: true, offer, ..self.current(key, asker, step) };
             self.announce(asker, (change, None), step.now, step);
         }
     }
@@ -473,6 +497,21 @@ impl Watches {
         self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
     }
 
+    fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
+        let purged = step.state().purged(key);
+        let version = purged.unwrap_or_else(|| step.state().version(key));
+        Change {
+            key,
+            watch: asker.id,
+            stands: false,
+            version,
+            is_purged: purged.is_some(),
+            inherited: self.inheritance.of(key, version),
+            age_us: None,
+            offer: 0,
+        }
+    }
+
     fn note_ended(&mut self, node: NodeId, now: Time) {
         let subscriber = self.subscriber(node);
         (subscriber.watches, subscriber.last_used) = (subscriber.watches - 1, now);
@@ -487,13 +526,6 @@ impl Watches {
 /// of its watches to have fired.
 fn unnamed(change: Change) -> Change {
     Change { watch: RequestId::default(), stands: false, ..change }
-}
-
-fn current(key: Key, asker: Asker, step: &Step) -> Change {
-    let purged = step.state().purged(key);
-    let (version, is_purged) =
-        (purged.unwrap_or_else(|| step.state().version(key)), purged.is_some());
-    Change { key, watch: asker.id, stands: false, version, is_purged, age_us: None, offer: 0 }
 }
 
 fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {
