@@ -157,7 +157,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Collections walked the empty pages of sparse arrays](bug-sparse-arrays-in-collections.md).
 - [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
 - [Deleting a large collection deposes its leader](bug-large-deletion-in-one-turn.md). **Open.**
-- [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md). **Open.**
+- [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md).
 - [A goodbye is lost when its node restarts](bug-goodbye-lost-in-a-restart.md). **Open.**
 - [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md). **Open.**
 - [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md). **Open.**

@@ -278,6 +278,8 @@ rules! {
     ContactMovesHorizon,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
+    /// A full bag or queue counts as referring to the due timers that wait for room in it.
+    TargetsKeepBlockedTimers,
 
     // Dropping the outcomes of sessions that are gone.
 

@@ -220,7 +220,7 @@ pub struct Description {
 /// How many references one host has to a variable, by where they are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// In names and exports, and one if it is an armed timer.
+    /// In names and exports, and one if it is an armed timer that is not waiting for room.
     pub named: u64,
     pub in_memory: u64,
     pub spilled: u64,

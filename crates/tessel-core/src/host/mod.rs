@@ -230,6 +230,10 @@ impl Leader {
         vars.retain(|&var| {
             step.state().timers().get(var).is_none() || !Rule::ArmedTimersAreRoots.kept()
         });
+        // A firing that waits for room in a deleted target drops its item, which disarms its timer.
+        let is_target =
+            |var: &&VarId| step.state().timers().of_target(**var, None).next().is_some();
+        vars.iter().filter(is_target).for_each(|target| self.scheduler.notify(target.head()));
         self.scheduler.on_deleted(&vars);
         self.participant.free(vars, since, step);
     }

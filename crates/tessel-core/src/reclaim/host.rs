@@ -17,11 +17,12 @@ use tessel_wire::reclaim::{
 };
 use tessel_wire::{ClusterMap, Content, HostId, NodeId, RequestId, Timestamp, VarId, frame};
 
+use super::blocked::TimerSnapshot;
 use super::{Outbox, Site, outcomes};
 use crate::Time;
 use crate::host::{Leader, Step, wake_dormant};
 use crate::rules::Rule;
-use crate::state::{ArmedTimers, Heap, Position, State, VarSet};
+use crate::state::{Heap, Position, State, VarSet};
 
 /// A reply takes no more descriptions once it has this many references.
 const MAX_REFS: usize = 4096;
@@ -49,7 +50,7 @@ struct Snapshot {
     collection: CollectionId,
     heap: Heap,
     exports: OrdMap<VarId, u64>,
-    timers: ArmedTimers,
+    timers: TimerSnapshot,
     expires: Time,
 }
 
@@ -173,7 +174,7 @@ impl Server {
                 collection,
                 heap,
                 exports,
-                timers: state.timers().clone(),
+                timers: TimerSnapshot::new(state.timers().clone(), leader.wall_time(step.now)),
                 expires: Time::NEVER,
             }
         })
@@ -206,13 +207,14 @@ impl Snapshot {
         used
     }
 
-    fn answer(&self, questions: &Questions) -> Examined {
+    fn answer(&mut self, questions: &Questions) -> Examined {
         let counts = questions.count.iter().map(|&var| self.counts(var)).collect();
         let mut reply = Examined { snapshot: self.id, counts, ..Examined::default() };
         let asked = questions.describe.iter().copied();
         let (count, higher) = (questions.prefetch.unsigned_abs() as usize, questions.prefetch > 0);
+        let heap = self.heap.clone();
         let neighbours = asked.clone().flat_map(|(var, _)| {
-            self.heap.neighbours(var, higher).take(count).map(|neighbour| (neighbour, 0))
+            heap.neighbours(var, higher).take(count).map(|neighbour| (neighbour, 0))
         });
         let mut refs = 0;
         for (var, first) in asked.chain(neighbours) {
@@ -226,12 +228,12 @@ impl Snapshot {
         reply
     }
 
-    fn describe(&self, var: VarId, first: u64) -> Description {
+    fn describe(&mut self, var: VarId, first: u64) -> Description {
         let (residence, born) = self.heap.birth(var);
         let (mut refs, mut next) = (Vec::new(), Some(first).filter(|_| !var.is_inborn()));
         for _ in 0..MAX_STEPS {
             let Some(from) = next.filter(|_| refs.len() < MAX_REFS) else { break };
-            next = self.heap.scan(var, from, |found| refs.extend(found));
+            next = self.timers.scan(var, from, &self.heap, &mut refs);
         }
         let (referrers, counts) =
             (self.heap.references().referrers(var).collect(), self.counts(var));
@@ -239,10 +241,10 @@ impl Snapshot {
     }
 
     fn counts(&self, var: VarId) -> Counts {
-        let counts = self.heap.references().counts(var);
-        let is_armed = self.timers.get(var).is_some() && Rule::ArmedTimersAreRoots.kept();
-        let is_root = var.is_inborn() || self.exports.contains_key(&var) || is_armed;
-        Counts { named: counts.named + u64::from(is_root), ..counts }
+        let mut counts = self.heap.references().counts(var);
+        counts.named += u64::from(var.is_inborn() || self.exports.contains_key(&var));
+        self.timers.count(var, &self.heap, &mut counts);
+        counts
     }
 }
 

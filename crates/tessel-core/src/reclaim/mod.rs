@@ -76,7 +76,8 @@
 //!    collection kept everything within the registration's horizon.
 //!
 //! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
-//! moves references within one host, and a batch stores none, so neither adds a case.
+//! moves references within one host, and a batch stores none, so neither adds a case. A timer that
+//! waits for room counts as referred to by its target instead (`blocked.rs`).
 //!
 //! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
 //! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
@@ -97,6 +98,7 @@
 //! the collection loses only the work that involves that host. Garbage that is too long for one
 //! collection, such as a list, is deleted from its head, one stretch after another.
 
+mod blocked;
 mod collection;
 mod collector;
 mod enrolling;

@@ -1,4 +1,4 @@
-//! The index of a host's armed timers, by due time.
+//! The index of a host's armed timers, by due time and by target.
 //!
 //! It is derived from the timers' cells as mutations change them, and is never logged. So it follows
 //! rollbacks, snapshots and restores with no code of its own.
@@ -6,7 +6,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use imbl::{OrdMap, OrdSet};
-use tessel_wire::{Schedule, Value, VarId, WallTime};
+use tessel_wire::{HostId, Schedule, Value, VarId, WallTime};
 
 use crate::rules::Rule;
 use crate::timing;
@@ -48,6 +48,7 @@ impl Armed {
 pub struct ArmedTimers {
     by_timer: OrdMap<VarId, Armed>,
     by_time: OrdSet<Deadline>,
+    by_target: OrdSet<(VarId, Deadline)>,
 }
 
 impl ArmedTimers {
@@ -66,14 +67,27 @@ impl ArmedTimers {
         self.by_time.range((Excluded(deadline), Unbounded)).next().copied()
     }
 
+    /// The deadlines of the timers of `target` in order, from `first` on if that is given.
+    pub fn of_target(
+        &self,
+        target: VarId,
+        first: Option<Deadline>,
+    ) -> impl Iterator<Item = Deadline> {
+        let earliest = Deadline { time: WallTime(0), timer: VarId::root(HostId(0)) };
+        let rest = self.by_target.range((target, first.unwrap_or(earliest))..);
+        rest.take_while(move |it| it.0 == target).map(|it| it.1)
+    }
+
     /// Notes what a timer's cell holds now.
     pub(super) fn update(&mut self, timer: VarId, cell: &Value) {
-        if let Some(Armed { time, .. }) = self.by_timer.remove(&timer) {
+        if let Some(Armed { time, target, .. }) = self.by_timer.remove(&timer) {
+            self.by_target.remove(&(target, Deadline { time, timer }));
             self.by_time.remove(&Deadline { time, timer });
         }
         if let Some(schedule) = Schedule::of(cell) {
-            let (time, started) = (schedule.time(), schedule.started);
-            self.by_timer.insert(timer, Armed { time, started, target: cell.refs()[0] });
+            let (time, started, target) = (schedule.time(), schedule.started, cell.refs()[0]);
+            self.by_timer.insert(timer, Armed { time, started, target });
+            self.by_target.insert((target, Deadline { time, timer }));
             self.by_time.insert(Deadline { time, timer });
         }
     }

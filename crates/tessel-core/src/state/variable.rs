@@ -66,6 +66,11 @@ impl Items {
     pub fn is_queue(&self) -> bool {
         matches!(self.shape, Shape::Queue { .. })
     }
+
+    /// Whether there is no room for another item.
+    pub fn is_full(&self) -> bool {
+        self.shape.capacity().is_some_and(|capacity| self.items.len() as i64 >= capacity)
+    }
 }
 
 impl Variable {

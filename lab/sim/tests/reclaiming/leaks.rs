@@ -136,8 +136,7 @@ fn known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to() {
 
 /// The timer waits for room, which no one can make once the queue has lost its name.
 #[test]
-#[should_panic(expected = "the garbage is still Live")]
-fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
+fn a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
     let world = &mut ready(3);
     let queue = Shape::Queue { capacity: Some(1) };
     let queue = world.create(0, [Create(A.host(), queue)]).unwrap()[0];

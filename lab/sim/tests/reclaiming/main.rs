@@ -7,6 +7,7 @@
 mod absent_nodes;
 mod adoptions;
 mod barrier;
+mod blocked_timers;
 mod late_commits;
 mod leaks;
 mod lists;

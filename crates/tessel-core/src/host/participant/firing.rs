@@ -17,6 +17,7 @@
 use std::sync::Arc;
 
 use tessel_wire::host::Proposal;
+use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::*;
 
 use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
@@ -72,7 +73,11 @@ impl Participant {
         let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
             // The proposal was made from the state as it is, so only a full target can refuse it.
-            Obstacle::Refuse(_) => Unfired::Wait(Wait::Blocked(target.head())),
+            // That target and its timer now form a cycle (`reclaim/blocked.rs`).
+            Obstacle::Refuse(_) => {
+                step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(vec![target])));
+                Unfired::Wait(Wait::Blocked(target.head()))
+            }
             _ => Unfired::Busy,
         })?;
         let timestamp = self.accept(&valid, step);
