@@ -1,15 +1,26 @@
-# A goodbye is lost when its node restarts
+# A goodbye was lost when its node restarted
 
 **How it showed.** A worker on a machine with no node exited cleanly, and its node was restarted soon
 afterwards. All older garbage on the hosts that it had used then stayed on disk for good (P5). So it did when
 a program that is its own node closed, and was started again under a new host name.
 
-**The cause.** A gateway keeps a goodbye only in memory (`Holds::end`), until each host next asks about that
-session, which may be a period later. After a restart the session is merely unknown. Only a node on the
+**The cause.** A gateway kept a goodbye only in memory (`Holds::end`), until each host next asked about that
+session, which may be a period later. After a restart the session was merely unknown. Only a node on the
 worker's machine can prove that it has gone, and until then it keeps all that it might have held.
 
-**Open.** No fix was tried. The gateway could pass a goodbye on to the session's hosts at once, and a node
-that is stopping could wait for them to log it. A crash just after a goodbye would still lose it, unless the
-worker waits too.
+**The fix.** A gateway notes where each connection enrols, and passes its goodbye on to those hosts at once
+(`reclaim/goodbyes.rs`). It tries again until they have logged it. A node that stops on SIGTERM, or because its program
+closes, waits up to a second for that.
 
-**The test.** `known_issue_a_goodbye_outlasts_a_restart_of_its_node` in `lab/sim/tests/reclaiming/leaks.rs`.
+**Why that is safe.** A host does just what it did on hearing `Status::Ended` from the same gateway, which could already
+happen at any moment after the goodbye. A session never speaks again after its goodbye.
+
+**What it cost.** Each worker's exit is a message and a log record at each host where it enrolled directly. Nodes have a
+new request. A node can take a second longer to stop, and so can `close` in a program that is a node.
+
+**Still open.** A goodbye is still lost if its node crashes within a round trip of it, or stops while one of those hosts is
+away. A worker cannot outwait an absent host, so the goodbye would have to be kept on some other disk. A program that is its
+own node also sends none if it closes while it has handles, or drops its connection without `close`.
+
+**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the three after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
+of those is `known_issue_a_goodbye_outlasts_its_node_while_a_host_is_away`.

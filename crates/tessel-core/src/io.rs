@@ -46,6 +46,8 @@ pub enum Input {
     /// The node is about to be stopped, and should hand over. See
     /// [`Node::has_retired`](crate::node::Node::has_retired).
     Retire,
+    /// The node is to stop as soon as hosts have logged the goodbyes of its workers.
+    Part,
 }
 
 /// Something for the driver to do.

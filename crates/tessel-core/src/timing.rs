@@ -227,6 +227,8 @@ pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
 /// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
 /// elsewhere.
 pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
+/// And last, on having hosts log the goodbyes of its workers.
+pub const GOODBYE_LIMIT: Duration = times(HEARTBEAT, 20);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// How much unused time workers may save up for advancing a gateway's clock.

@@ -107,13 +107,18 @@ impl Node {
         self.mailbox.post(Mail::Input(Input::Retire));
     }
 
+    /// Tells the node to stop once it has passed on its workers' goodbyes, and does not wait.
+    pub fn part(&self) {
+        self.mailbox.post(Mail::Input(Input::Part));
+    }
+
     /// Tells the node to stop at once, and does not wait.
     pub fn stop(&self) {
         self.mailbox.post(Mail::Stop(NodeError::Stopped));
     }
 
     /// Waits until the node has ended, and let go of its port and its folder. It is an error if
-    /// anything but [`Node::stop`] or [`Node::retire`] ended it.
+    /// anything but [`Node::stop`], [`Node::part`] or [`Node::retire`] ended it.
     pub fn wait(&self) -> Result<(), NodeError> {
         match self.lifecycle.ended.wait() {
             NodeError::Stopped => Ok(()),

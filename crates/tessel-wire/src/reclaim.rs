@@ -113,6 +113,8 @@ pub enum Request {
     Sessions(Vec<SessionId>, Timestamp),
     /// Asks one of these sponsors what their sessions hold of these hosts' variables.
     Sponsored(Sponsors, Vec<HostId>),
+    /// Tells a host that these sessions have said goodbye. Gets `Done` once that is durable.
+    Goodbyes(Vec<SessionId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -121,6 +121,13 @@ impl Gateway {
         let Self { sessions, transport, .. } = self;
         let Some(bytes) = sessions.receive(conn, &message, transport, now) else { return };
         let caller = Caller { conn, id: message.id };
+        if let Request::Query { queries, .. } = &message.request {
+            for (host, query) in queries {
+                if let tessel_wire::Query::Enrol(enrolment) = query {
+                    sessions.holds.note_enrolment(conn, *host, enrolment);
+                }
+            }
+        }
         match message.request {
             request @ (Request::Query { .. } | Request::Commit { .. }) => {
                 self.submit(caller, request, bytes, now)

@@ -191,6 +191,7 @@ impl Node {
                     .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
             }
             Input::Retire => self.retire(now),
+            Input::Part => self.part(now),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) if map == *self.map() => self.spread_map(),
             Input::Map(map) => self.adopt(map, now),

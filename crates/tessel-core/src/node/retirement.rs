@@ -1,9 +1,10 @@
-//! Stopping a node so that no one notices, in two stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in three stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
 //! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
+//! 3. The hosts log the goodbyes of the gateway's workers. A program's own node has only this stage.
 
 use super::Node;
 use crate::{Time, timing};
@@ -14,6 +15,7 @@ pub enum Retirement {
     NotBegun,
     HandingOver(Time),
     Closing(Time),
+    Parting(Time),
     Over,
 }
 
@@ -40,10 +42,17 @@ impl Node {
         }
     }
 
+    pub(super) fn part(&mut self, now: Time) {
+        if !self.is_retiring() {
+            self.retirement = Retirement::Parting(now + timing::GOODBYE_LIMIT);
+        }
+    }
+
     pub(super) fn poll_retirement(&mut self, now: Time) {
         while self.retirement_timer() <= now {
             self.retirement = match self.retirement {
                 Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
+                Retirement::Closing(_) => Retirement::Parting(now + timing::GOODBYE_LIMIT),
                 _ => Retirement::Over,
             };
         }
@@ -56,6 +65,7 @@ impl Node {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
             Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
+            Retirement::Parting(limit) => (self.reclaimer.has_told_goodbyes(&self.gateway), limit),
         };
         if is_done { Time(0) } else { limit }
     }

@@ -31,6 +31,8 @@ struct Held {
     vars: VarSet,
     holder: Option<Holder>,
     is_sponsored: bool,
+    /// The hosts that the connection has asked to enrol it directly, while it is open.
+    hosts: BTreeSet<HostId>,
     /// Once the connection has closed: when it was last heard, and when a host last asked about it.
     heard: Time,
     asked: Time,
@@ -52,6 +54,8 @@ pub struct Holds {
     /// The largest number of variables that any one connection has held.
     most: usize,
     pub(super) unsent: Unsent,
+    /// The new goodbyes, each with a host that is to be told.
+    goodbyes: Vec<(HostId, SessionId)>,
 }
 
 /// The operations that workers' requests cause.
@@ -86,8 +90,16 @@ impl Holds {
     ) {
         if let Some(Held { holder: Some(holder), is_sponsored, .. }) = self.open.get_mut(&conn) {
             *is_sponsored |= sponsors.is_some();
-            self.unsent
-                .add(host, Enrolment { holder: holder.clone(), adopted, sponsors, is_firm: false });
+            let enrolment = Enrolment { holder: holder.clone(), adopted, sponsors, is_firm: false };
+            self.note_enrolment(conn, host, &enrolment);
+            self.unsent.add(host, enrolment);
+        }
+    }
+
+    /// Notes that `host` may have to be told of the connection's goodbye.
+    pub fn note_enrolment(&mut self, conn: ConnId, host: HostId, enrolment: &Enrolment) {
+        if let Some(held) = self.open.get_mut(&conn).filter(|_| enrolment.is_direct_at(host)) {
+            held.hosts.insert(host);
         }
     }
 
@@ -98,9 +110,18 @@ impl Holds {
     }
 
     pub fn goodbye(&mut self, conn: ConnId) {
-        if let Some(holder) = self.detach(conn).and_then(|held| held.holder) {
+        if let Some(Held { holder: Some(holder), hosts, .. }) = self.detach(conn) {
             self.end(holder.session);
+            self.goodbyes.extend(hosts.into_iter().map(|host| (host, holder.session)));
         }
+    }
+
+    pub(super) fn has_goodbyes(&self) -> bool {
+        !self.goodbyes.is_empty()
+    }
+
+    pub(super) fn take_goodbyes(&mut self) -> Vec<(HostId, SessionId)> {
+        std::mem::take(&mut self.goodbyes)
     }
 
     pub fn close(&mut self, conn: ConnId, heard: Time) {

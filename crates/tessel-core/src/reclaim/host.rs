@@ -113,6 +113,12 @@ impl Server {
                 }
                 sponsored.map(Reply::Sponsored)
             }
+            Request::Goodbyes(sessions) => {
+                leader.participant().retire(&sessions, step);
+                // A deposed leader may not know of an enrolment, and would then have nothing to log.
+                leader.participant().log_time(step);
+                Some(Reply::Done)
+            }
             Request::Roots(..) => None,
         };
         match reply {

@@ -103,6 +103,7 @@ mod collection;
 mod collector;
 mod enrolling;
 mod exchange;
+mod goodbyes;
 mod graph;
 mod holds;
 mod host;
@@ -120,6 +121,7 @@ use tessel_wire::{HostId, NodeId, RequestId, Term};
 use self::collector::Collector;
 use self::enrolling::Enrolling;
 use self::exchange::Exchange;
+use self::goodbyes::Goodbyes;
 pub(crate) use self::holds::Holds;
 use self::host::{Caller, Server};
 pub use self::outcomes::Retention;
@@ -255,6 +257,7 @@ pub(crate) struct Reclaimer {
     pub machine: String,
     led: BTreeMap<HostId, Led>,
     enrolling: Enrolling,
+    goodbyes: Goodbyes,
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
@@ -266,10 +269,20 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `seed` must be drawn afresh at every start.
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (retention, machine, led, ended, inbox) = Default::default();
+        let (retention, machine, led, goodbyes, ended, inbox) = Default::default();
         let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
-        Self { retention, machine, led, enrolling, ended, inbox, yielded_at: Time::NEVER, out }
+        Self {
+            retention,
+            machine,
+            led,
+            enrolling,
+            goodbyes,
+            ended,
+            inbox,
+            yielded_at: Time::NEVER,
+            out,
+        }
     }
 
     /// Forwards to every node an operator's declaration that a machine is gone.
@@ -309,6 +322,7 @@ impl Reclaimer {
                 }
             }
             self.enrolling.poll(site, &mut self.out);
+            self.goodbyes.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -325,7 +339,13 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        led.fold(self.enrolling.next_timer().min(self.yielded_at), Time::min)
+        let others = [self.enrolling.next_timer(), self.goodbyes.next_timer()];
+        led.chain(others).fold(self.yielded_at, Time::min)
+    }
+
+    /// Whether the hosts have logged the goodbyes that the gateway has had, as far as they can.
+    pub fn has_told_goodbyes(&self, gateway: &Gateway) -> bool {
+        !gateway.holds().has_goodbyes() && self.goodbyes.are_told()
     }
 
     /// `None` until every host that is led here has finished a collection.
@@ -343,7 +363,7 @@ impl Reclaimer {
         self.led
             .values_mut()
             .map(|led| &mut led.collector.exchange)
-            .chain([&mut self.enrolling.exchange])
+            .chain([&mut self.enrolling.exchange, &mut self.goodbyes.exchange])
     }
 
     /// A transfer of the lead may fail, so a host's collector lasts until its term ends.

@@ -67,8 +67,7 @@ fn a_cycle_is_deleted_though_its_first_deletion_is_taken_back() {
 
 /// The worker's machine has no node, so its goodbye is the only proof that it has gone.
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
+fn a_goodbye_outlasts_a_restart_of_its_node() {
     let world = &mut ready(4);
     let garbage = make(world, 2, 2).unwrap();
     let worker = world.start_worker_on("app".into(), ONE);
@@ -77,6 +76,48 @@ fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
     world.run_for(ms(20));
     restart(world, ONE);
     assert_goes_with(world, 2, garbage);
+}
+
+/// With two nodes, host 2 is away whenever node 2 is. A worker that has used it exits meanwhile.
+fn say_goodbye_to_an_absent_host() -> (World, VarId) {
+    let mut world = ready(2);
+    let garbage = make(&mut world, 1, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(&mut world, worker, 2).unwrap();
+    world.run_for(MINUTE);
+    world.inflict(Fault::Kill(TWO));
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    (world, garbage)
+}
+
+#[test]
+fn a_goodbye_is_repeated_until_its_host_is_back() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(1000));
+    world.inflict(Fault::Kill(ONE));
+    world.inflict(Fault::Restart(ONE, Comeback::Intact));
+    assert_goes_with(world, 1, *garbage);
+}
+
+#[test]
+fn a_node_that_is_stopping_waits_for_a_goodbye_to_be_logged() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    world.inflict(Fault::Retire(ONE));
+    world.run_for(ms(300));
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    restart(world, ONE);
+    assert_goes_with(world, 1, *garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_goodbye_outlasts_its_node_while_a_host_is_away() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    restart(world, ONE);
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    assert_goes_with(world, 1, *garbage);
 }
 
 /// Leaves worker 0, which has used host 2, paused and unknown to its node.
