@@ -83,6 +83,8 @@ pub enum Body {
     Reply(Option<Box<Reply>>),
     /// An operator has declared this machine gone for good. It gets no reply.
     Condemned(String),
+    /// The sender runs on this machine, for which the map has another name. It gets no reply.
+    RunsOn(String),
 }
 
 /// Whom a request is for.
@@ -115,6 +117,8 @@ pub enum Request {
     Sponsored(Sponsors, Vec<HostId>),
     /// Tells a host that these sessions have said goodbye. Gets `Done` once that is durable.
     Goodbyes(Vec<SessionId>),
+    /// Asks a node which nodes have told it that they run on this machine.
+    NodesOn(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,6 +168,7 @@ pub enum Reply {
     /// With the epoch of the map, if the host is the directory.
     Sessions(Vec<SessionId>, u64),
     Sponsored(Sponsored),
+    NodesOn(Vec<NodeId>),
 }
 
 /// A sponsor's account of its sessions. It answers for those that are connected to its leader's node.

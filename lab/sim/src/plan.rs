@@ -60,6 +60,7 @@ impl Plan {
             retention: Retention(dice.pick(&[0, 0, 1, 10])),
             direct_enrolments: None,
             firm_after: None,
+            renames_machines: false,
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -107,6 +107,7 @@ mod goodbyes;
 mod graph;
 mod holds;
 mod host;
+mod machines;
 mod outcomes;
 mod roots;
 mod why;
@@ -124,6 +125,7 @@ use self::exchange::Exchange;
 use self::goodbyes::Goodbyes;
 pub(crate) use self::holds::Holds;
 use self::host::{Caller, Server};
+use self::machines::Machines;
 pub use self::outcomes::Retention;
 use crate::disk::{DiskJob, Litter};
 use crate::gateway::Gateway;
@@ -258,6 +260,7 @@ pub(crate) struct Reclaimer {
     led: BTreeMap<HostId, Led>,
     enrolling: Enrolling,
     goodbyes: Goodbyes,
+    machines: Machines,
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
@@ -269,7 +272,7 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `seed` must be drawn afresh at every start.
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (retention, machine, led, goodbyes, ended, inbox) = Default::default();
+        let (retention, machine, led, goodbyes, machines, ended, inbox) = Default::default();
         let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
         Self {
@@ -278,6 +281,7 @@ impl Reclaimer {
             led,
             enrolling,
             goodbyes,
+            machines,
             ended,
             inbox,
             yielded_at: Time::NEVER,
@@ -303,6 +307,7 @@ impl Reclaimer {
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
         site.gateway.holds_mut().expire(site.now);
+        self.machines.poll(&self.machine, site, &mut self.out);
         let mut asked_about = 0;
         loop {
             while let Some((from, message)) =
@@ -339,7 +344,8 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        let others = [self.enrolling.next_timer(), self.goodbyes.next_timer()];
+        let others =
+            [self.enrolling.next_timer(), self.goodbyes.next_timer(), self.machines.next_timer()];
         led.chain(others).fold(self.yielded_at, Time::min)
     }
 
@@ -422,6 +428,7 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
+            Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(machine) => {
                 site.gateway.condemn(&machine, site.now);
                 self.led.values_mut().for_each(|led| led.collector.condemn(&machine));
@@ -433,6 +440,9 @@ impl Reclaimer {
     /// and on this machine, the driver is asked to look for its process, so a later answer may
     /// report that its session has ended.
     fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
+        if let Request::NodesOn(machine) = &request {
+            return Some(Reply::NodesOn(self.machines.nodes_on(machine)));
+        }
         let Request::Roots(holders, hosts) = request else { return None };
         let roots = site.gateway.roots(&holders, &hosts, site.now);
         for (holder, status) in holders.into_iter().zip(&roots.statuses) {

@@ -17,11 +17,12 @@ use tessel_wire::reclaim::{
 use tessel_wire::{Block, ClusterMap, HostId, NodeId, SessionId, Timestamp, VarId};
 
 use super::exchange::{Exchange, Response};
+use super::machines::registrars;
 use crate::rules::Rule;
 use crate::state::VarSet;
 
 /// How many nodes are asked whether an unheard connection's process is gone.
-const INSPECTORS: usize = 3;
+pub const INSPECTORS: usize = 3;
 /// The most connections that one request asks about. A node answers about this many in one turn of
 /// its event loop.
 pub const HOLDERS_AT_ONCE: usize = 4096;
@@ -77,6 +78,8 @@ pub struct RootSet {
     hosts: Vec<HostId>,
     statuses: BTreeMap<(SessionId, u32), Status>,
     ended: BTreeSet<SessionId>,
+    /// The unheard connections of each machine whose registrar has yet to answer.
+    unplaced: BTreeMap<String, Vec<Holder>>,
     pub suspects: VarSet,
     map: Arc<ClusterMap>,
     turn: Turn,
@@ -135,6 +138,18 @@ impl RootSet {
                 let roots = if let Some(Reply::Roots(it)) = reply { it } else { Roots::default() };
                 self.add(node, &roots);
                 self.note_statuses(node, holders, roots.statuses, exchange);
+            }
+            (_, Request::NodesOn(machine), reply) => {
+                let holders = self.unplaced.remove(&machine).unwrap_or_default();
+                let nodes = if let Some(Reply::NodesOn(it)) = reply { it } else { Vec::new() };
+                for node in self.take_turn(nodes) {
+                    // A gateway has looked for its own workers already.
+                    let others =
+                        Vec::from_iter(holders.iter().filter(|it| it.node != node).cloned());
+                    for list in others.chunks(HOLDERS_AT_ONCE) {
+                        exchange.ask(Party::Gateway(node), Request::Roots(list.into(), Vec::new()));
+                    }
+                }
             }
             (_, Request::Sponsored(sponsors, _), Some(Reply::Sponsored(mut sponsored))) => {
                 self.add(sponsored.node, &std::mem::take(&mut sponsored.roots));
@@ -232,6 +247,20 @@ impl RootSet {
                 exchange
                     .ask(Party::Gateway(inspector), Request::Roots(holders.clone(), Vec::new()));
             }
+            self.ask_registrar(machine, holders, exchange);
+        }
+    }
+
+    /// Asks which other nodes are on the machine of these unheard connections.
+    fn ask_registrar(&mut self, machine: String, holders: Vec<Holder>, exchange: &mut Exchange) {
+        if let Some(waiting) = self.unplaced.get_mut(&machine) {
+            return waiting.extend(holders);
+        }
+        let all = registrars(&machine, &self.map);
+        let turn = self.turn.host.0 as usize + self.turn.period;
+        if let Some(&registrar) = all.get(turn % all.len().max(1)) {
+            exchange.ask(Party::Gateway(registrar), Request::NodesOn(machine.clone()));
+            self.unplaced.insert(machine, holders);
         }
     }
 
@@ -247,7 +276,11 @@ impl RootSet {
     fn inspectors(&self, machine: &str, gateway: NodeId) -> Vec<NodeId> {
         let is_named = self.map.members.values().any(|member| member.machine == machine);
         let nodes = self.map.members.iter().filter(|(_, it)| it.machine == machine || !is_named);
-        let mut nodes: Vec<_> = nodes.map(|(&node, _)| node).filter(|&it| it != gateway).collect();
+        self.take_turn(nodes.map(|(&node, _)| node).filter(|&it| it != gateway).collect())
+    }
+
+    /// Those of `nodes` whose turn it is to look for a process.
+    fn take_turn(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
         // A node looks for the process only after it has been asked, and reports the result in its
         // next answer. So the same nodes are asked in two periods running.
         let first =
@@ -255,28 +288,5 @@ impl RootSet {
         nodes.rotate_left(first);
         nodes.truncate(INSPECTORS);
         nodes
-    }
-}
-
-/// Every node has been given a name with `--machine`. Five minutes are 15 periods.
-#[test]
-#[should_panic(expected = "was not asked")]
-fn known_issue_the_node_on_a_killed_workers_machine_is_asked_in_time_whatever_its_name() {
-    let member = |n| tessel_wire::Member {
-        address: format!("box{n}:7400"),
-        machine: format!("rack{n}"),
-        zone: String::new(),
-        permanent: true,
-        token: n,
-    };
-    let members = (1..=40).map(member).collect();
-    let map = Arc::new(crate::placement::found(tessel_wire::ClusterId(1), members));
-    for node in (2..=40).map(NodeId) {
-        let is_asked = (1..=15).any(|period| {
-            let turn = Turn { host: HostId(1), period };
-            let roots = RootSet::new(Vec::new(), VarSet::default(), map.clone(), turn);
-            roots.inspectors(&format!("box{}", node.0), NodeId(1)).contains(&node)
-        });
-        assert!(is_asked, "node {node} was not asked within 15 periods");
     }
 }

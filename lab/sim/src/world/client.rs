@@ -103,7 +103,12 @@ impl Client {
 impl World {
     /// Starts a worker process, on the machine of `node`, which it dials first. Returns its number.
     pub fn start_worker(&mut self, node: NodeId) -> usize {
-        self.start_worker_on(self.map.members[&node].machine.clone(), node)
+        self.start_worker_beside(node, node)
+    }
+
+    /// The same, on the machine of `neighbour`.
+    pub fn start_worker_beside(&mut self, neighbour: NodeId, node: NodeId) -> usize {
+        self.start_worker_on(self.real_name(&self.map.members[&neighbour].machine), node)
     }
 
     /// The same on any machine, which need not have a node.

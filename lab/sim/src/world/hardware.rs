@@ -39,6 +39,8 @@ pub struct Hardware {
     pub direct_enrolments: Option<usize>,
     /// After how many refusals a call takes firm registrations, if sooner than as shipped.
     pub firm_after: Option<u32>,
+    /// Whether the map has other names for the machines than their own, as with `--machine`.
+    pub renames_machines: bool,
 }
 
 impl Hardware {
@@ -58,6 +60,7 @@ impl Hardware {
             retention: Retention::default(),
             direct_enrolments: None,
             firm_after: None,
+            renames_machines: false,
         }
     }
 }

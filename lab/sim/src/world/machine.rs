@@ -99,6 +99,11 @@ impl World {
         self.machine(node).process.as_mut()
     }
 
+    /// The name that the processes on a machine report, given the map's name for it.
+    pub(super) fn real_name(&self, machine: &str) -> String {
+        if self.hardware.renames_machines { format!("real-{machine}") } else { machine.into() }
+    }
+
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, map, seed) =
             (self.now(), self.machine(id).disk.durable_state.map.clone(), self.dice.seed());
@@ -106,7 +111,7 @@ impl World {
             return;
         }
         let clock = LocalClock::start(now, &mut self.dice);
-        let (pace, name) = (self.pace(), map.members[&id].machine.clone());
+        let (pace, name) = (self.pace(), self.real_name(&map.members[&id].machine));
         let retention = self.hardware.retention;
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;

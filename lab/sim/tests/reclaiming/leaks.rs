@@ -120,6 +120,24 @@ fn known_issue_a_goodbye_outlasts_its_node_while_a_host_is_away() {
     assert_goes_with(world, 1, *garbage);
 }
 
+/// Every node has been given a name with `--machine`. A worker on each other machine uses node 1.
+#[test]
+fn the_node_on_a_killed_workers_machine_is_asked_in_time_whatever_its_name() {
+    let hardware = Hardware { renames_machines: true, ..Hardware::plain(40, 1) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let leave_garbage = |node| {
+        let worker = world.start_worker_beside(NodeId(node), ONE);
+        let garbage = make(world, worker, 1).unwrap();
+        world.inflict(Fault::KillWorker(worker));
+        (node, garbage)
+    };
+    let all = Vec::from_iter((2..=40).map(leave_garbage));
+    world.run_for(PROMISED);
+    for (node, garbage) in all {
+        assert_eq!(world.residence(garbage), Residence::Gone, "node {node} was not asked in time");
+    }
+}
+
 /// Leaves worker 0, which has used host 2, paused and unknown to its node.
 fn silence_a_worker(world: &mut World) {
     make(world, 0, 2).unwrap();
