@@ -276,6 +276,8 @@ rules! {
     SilentKeepsHorizon,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
+    /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
+    ContactWithdrawsHorizon,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
     /// A full bag or queue counts as referring to the due timers that wait for room in it.

@@ -67,6 +67,9 @@ pub enum Mutation {
     /// Sets or drops the host's clock when a worker adopted a variable that did not exist. If the
     /// variable is ever created, its `Birth` is no later than that.
     Unborn(VarId, Option<Timestamp>),
+    /// Sets or withdraws the horizon of a session that may be silent. While it is set, the session
+    /// has obtained no reference here to a variable that was born later.
+    Horizon(SessionId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

@@ -378,7 +378,7 @@ impl Leader {
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
         if let Query::Confirm { conditions, .. } = query {
-            self.participant.record_reads(priority.session, conditions);
+            self.participant.record_reads(priority.session, conditions, step);
         }
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);

@@ -216,6 +216,7 @@ impl Collector {
                 let (roots, condemned) = (std::mem::take(roots), std::mem::take(condemned));
                 let ended = self.note_holders(&roots, &condemned, step.speculative.state());
                 leader.participant().retire(&ended, &mut step);
+                leader.participant().log_horizons(self.unheard.keys().copied(), &mut step);
                 let heap = step.speculative.state().heap().clone();
                 let RootSet { live, holding_gateways, suspects, .. } = *roots;
                 self.holding_gateways = holding_gateways;

@@ -35,7 +35,8 @@
 //! - **Horizon.** A connection's *horizon* at a host is that host's clock at the connection's
 //!   latest acceptance there. So the connection has obtained no reference there to a variable that
 //!   was born (created) after its horizon. A variable that is adopted before it has been created
-//!   counts as born at that adoption.
+//!   counts as born at that adoption. A horizon outlasts a failover only if it is logged, and an
+//!   acceptance durably withdraws any that is.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that an
 //!   acceptance names. The record starts with the variables of the commits that are undecided at
 //!   the snapshot. This is a garbage collector's write barrier, and has nothing to do with the
@@ -112,7 +113,7 @@ mod outcomes;
 mod roots;
 mod why;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
@@ -250,6 +251,8 @@ struct Led {
     term: Term,
     server: Server,
     collector: Collector,
+    /// The nodes whose links have just broken, so that their workers may now be silent.
+    cut_off: BTreeSet<NodeId>,
 }
 
 /// One node's part of garbage collection.
@@ -302,10 +305,12 @@ impl Reclaimer {
 
     pub fn handle_broken_link(&mut self, peer: NodeId) {
         self.exchanges().for_each(|exchange| exchange.handle_broken_link(peer));
+        self.led.values_mut().for_each(|led| _ = led.cut_off.insert(peer));
     }
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
+        self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
         self.machines.poll(&self.machine, site, &mut self.out);
         let mut asked_about = 0;
@@ -388,9 +393,25 @@ impl Reclaimer {
         for (&host, hosted) in site.replicas.iter() {
             if let Some(term) = term_of(hosted) {
                 let collector = || Collector::new(host, self.retention, site.pace(), site.now);
-                let new = || Led { term, server: Server::default(), collector: collector() };
+                let new = || Led {
+                    term,
+                    server: Server::default(),
+                    collector: collector(),
+                    cut_off: BTreeSet::new(),
+                };
                 self.led.entry(host).or_insert_with(new);
             }
+        }
+    }
+
+    /// Logs the horizons of the workers whose gateways have been cut off, before a failover can lose them.
+    fn log_horizons(&mut self, site: &mut Site) {
+        for (&host, led) in self.led.iter_mut().filter(|(_, led)| !led.cut_off.is_empty()) {
+            let Some((leader, step)) = &mut site.leader(host) else { continue };
+            let nodes = std::mem::take(&mut led.cut_off);
+            let holders = step.speculative.state().holders().clone();
+            let cut_off = holders.values().filter(|holder| nodes.contains(&holder.node));
+            leader.participant().log_horizons(cut_off.map(|holder| holder.session), step);
         }
     }
 

@@ -33,6 +33,7 @@ impl State {
             enrolled_at,
             sponsored,
             sponsors,
+            horizons,
             exports,
             pins,
             unborn,
@@ -58,6 +59,7 @@ impl State {
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
         let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(horizons.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
@@ -150,6 +152,7 @@ mod tests {
             Mutation::Export(var(1), Some(9)),
             Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
             Mutation::Unborn(var(5), Some(Timestamp(4))),
+            Mutation::Horizon(SessionId(1), Some(Timestamp(4))),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

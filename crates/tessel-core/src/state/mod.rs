@@ -63,6 +63,7 @@ pub struct State {
     enrolled_at: OrdMap<SessionId, Timestamp>,
     sponsored: OrdMap<SessionId, Sponsors>,
     sponsors: OrdSet<Sponsors>,
+    horizons: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
     unborn: Unborn,
@@ -196,6 +197,11 @@ impl State {
         &self.sponsors
     }
 
+    /// See [`Mutation::Horizon`].
+    pub fn horizons(&self) -> &OrdMap<SessionId, Timestamp> {
+        &self.horizons
+    }
+
     /// See [`Mutation::Export`].
     pub fn exports(&self) -> &OrdMap<VarId, u64> {
         &self.exports
@@ -276,6 +282,7 @@ impl State {
         .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
+        .chain(self.horizons.into_iter().map(|(id, at)| Mutation::Horizon(id, Some(at))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
         .chain(self.unborn.into_entries().map(|(var, at)| Mutation::Unborn(var, Some(at))))
@@ -356,6 +363,10 @@ impl State {
             Mutation::Sponsors(old, false) => {
                 Some(Mutation::Sponsors(old, self.sponsors.remove(&old).is_some()))
             }
+            Mutation::Horizon(id, Some(new)) => {
+                Some(Mutation::Horizon(id, self.horizons.insert(id, new)))
+            }
+            Mutation::Horizon(id, None) => Some(Mutation::Horizon(id, self.horizons.remove(&id))),
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }

@@ -146,13 +146,44 @@ fn silence_a_worker(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_silent_worker_keeps_no_later_garbage_after_a_failover() {
+fn a_silent_worker_keeps_no_later_garbage_after_a_failover() {
     let world = &mut ready(4);
     silence_a_worker(world);
     let garbage = make(world, 2, 2).unwrap();
     restart(world, TWO);
     assert_goes_with(world, 2, garbage);
+}
+
+/// The worker's node also led the host, so no leader sees its link break.
+#[test]
+fn a_silent_worker_keeps_no_later_garbage_after_two_failovers() {
+    let world = &mut ready(4);
+    make(world, 1, 2).unwrap();
+    world.inflict(Fault::PauseWorker(1));
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(1000));
+    let garbage = make(world, 0, 2).unwrap();
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(5000));
+    restart(world, TWO);
+    assert_goes_with(world, 0, garbage);
+}
+
+#[test]
+fn a_silent_sponsored_worker_keeps_no_later_garbage_after_a_failover() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    make(world, 1, 1).unwrap();
+    world.send_handles(1, 2);
+    world.run_for(MINUTE);
+    world.inflict(Fault::PauseWorker(2));
+    restart(world, THREE);
+    world.inflict(Fault::ExitWorker(1));
+    world.run_for(MINUTE);
+    let maker = world.start_worker(TWO);
+    let garbage = make(world, maker, 1).unwrap();
+    restart(world, ONE);
+    assert_goes_with(world, maker, garbage);
 }
 
 #[test]

@@ -81,6 +81,24 @@ fn contact_moves_horizon() {
     });
 }
 
+/// Node 4 answers no collector, so host 1 logs its worker's horizon. The worker then reads a later
+/// reference there, and the host's leader dies at once.
+#[test]
+fn contact_withdraws_horizon() {
+    needs_on(Rule::ContactWithdrawsHorizon, &Hardware::plain(4, 4), |world| {
+        make(world, 3, 1)?;
+        world.hold(|packet| is_request(packet, Party::Gateway(NodeId(4)), |_| true));
+        world.run_for(2 * MINUTE);
+        plant(world, 1, 1, A)?;
+        world.complete(3, [Grab(A)])?;
+        world.inflict(Fault::PauseWorker(3));
+        world.inflict(Fault::Kill(ONE));
+        transact(world, 1, [Set(A)])?;
+        world.run_for(PROMISED);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant() {
     holds(2, |world| {

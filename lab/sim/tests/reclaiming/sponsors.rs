@@ -142,6 +142,21 @@ fn a_silent_sponsored_worker_keeps_what_it_held_but_no_later_garbage() {
     });
 }
 
+/// A worker that has been found silent gets a second reference at host 1, whose leader then dies.
+#[test]
+fn contact_withdraws_horizon() {
+    needs_on(Rule::ContactWithdrawsHorizon, &hardware(), |world| {
+        world.hold(|it| asks_sponsor(it, 3) || is_request(it, Party::Gateway(THREE), |_| true));
+        hand_over(world, 2)?;
+        world.run_for(PROMISED);
+        hand_over(world, 2)?;
+        world.inflict(Fault::Kill(ONE));
+        world.inflict(Fault::Restart(ONE, Comeback::Intact));
+        world.run_for(PROMISED);
+        Ok(())
+    });
+}
+
 /// Node 3 answers no collector, but its worker goes on getting references at host 1.
 #[test]
 fn contact_moves_the_horizon_of_a_silent_sponsored_worker() {

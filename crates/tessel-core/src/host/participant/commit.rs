@@ -48,7 +48,7 @@ impl Participant {
         debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
         self.clock.raise(timestamp, step);
-        self.record_commit(valid.proposal);
+        self.record_commit(valid.proposal, step);
         timestamp
     }
 

@@ -10,6 +10,9 @@
 //! - A *firm* registration stays valid even if a collection did not hear from the gateway. That
 //!   collection instead keeps everything that the commit could store. A commit takes a firm
 //!   registration after it has been refused twice, so it gets through however slow it is.
+//! - The horizon of a session that may be silent is logged, so that a later leader need not raise it
+//!   to the start of its own term. The session's next acceptance withdraws that record, and is not
+//!   answered until the withdrawal is durable.
 //! - A body may send another process a handle on a variable that it has yet to commit. The host logs
 //!   the adoption of such an *unborn* variable, and dates the variable's birth back to it.
 
@@ -28,6 +31,8 @@ use crate::rules::Rule;
 /// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
 /// ordinary registration can.
 const MAX_FIRM: usize = 256;
+/// The most horizons that are logged at once. Leaving one out only keeps more garbage.
+const HORIZONS_AT_ONCE: usize = 4096;
 /// How many unborn variables a host remembers. Most of those that stay were made by attempts that
 /// never committed, or have been deleted already, so the oldest make way.
 const MAX_UNBORN: usize = 1 << 18;
@@ -70,7 +75,7 @@ impl Participant {
             self.barrier.record(adopted.iter().copied());
         }
         let clock = self.clock.show(step);
-        self.note_contact(holder.session);
+        self.note_contact(holder.session, step);
         adopted.iter().for_each(|&var| self.note_if_unborn(var, step));
         // An old connection's enrolment may arrive after a later one's. It then has no effect.
         let stands =
@@ -108,7 +113,7 @@ impl Participant {
         // An ordinary registration is a reading of the clock. The second step moves the clock past
         // this one, so that no ordinary registration can be mistaken for it.
         let [registration, _] = [(); 2].map(|()| self.next_registration(step));
-        self.note_contact(session);
+        self.note_contact(session, step);
         let (all, snapshots_before) = self.enrolments.firm.entry(session).or_default();
         all.drain(..all.len().saturating_sub(MAX_FIRM - 1));
         all.push_back(registration);
@@ -153,6 +158,7 @@ impl Participant {
         for &session in sessions {
             self.enrolments.direct.remove(&session);
             self.enrolments.firm.remove(&session);
+            withdraw_horizon(session, step);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
                 step.speculative.mutation(Mutation::EnrolledAt(session, None));
@@ -182,10 +188,18 @@ impl Participant {
     ) -> Timestamp {
         let opened = self.barrier.taken_at(snapshot);
         let unknown = self.revoke_unreported(opened, &missing.silent, step);
-        let Enrolments { sponsors, silent, .. } = &mut self.enrolments;
+        let Enrolments { direct, sponsors, silent, .. } = &mut self.enrolments;
         if let Some(sessions) = &missing.silent_sponsored {
-            let horizon = |session| silent.get(session).copied().unwrap_or(self.clock.last());
-            *silent = sessions.iter().map(|session| (*session, horizon(session))).collect();
+            let horizon = |session| {
+                let known = silent.get(session).or(step.state().horizons().get(session));
+                known.copied().unwrap_or(self.clock.last())
+            };
+            let new = sessions.iter().map(|session| (*session, horizon(session))).collect();
+            for session in std::mem::replace(silent, new).into_keys() {
+                if !silent.contains_key(&session) && !direct.contains_key(&session) {
+                    withdraw_horizon(session, step);
+                }
+            }
         }
         for vacant in &missing.vacant {
             if sponsors.get(vacant).is_none_or(|&at| at < opened) || !Rule::SponsorsInUseStay.kept()
@@ -194,7 +208,23 @@ impl Participant {
                 step.speculative.mutation(Mutation::Sponsors(*vacant, false));
             }
         }
+        let sponsored = missing.silent_sponsored.iter().flatten();
+        self.log_horizons(missing.silent.iter().chain(sponsored).copied(), step);
         unknown
+    }
+
+    /// Logs the horizons of these sessions, which may be silent. It is safe for any session.
+    pub fn log_horizons(&self, sessions: impl IntoIterator<Item = SessionId>, step: &mut Step) {
+        let Enrolments { direct, silent, .. } = &self.enrolments;
+        let record = |session| {
+            let horizon =
+                direct.get(&session).map(|it| it.horizon).or(silent.get(&session).copied());
+            Some(Mutation::Horizon(session, Some(horizon?)))
+        };
+        let unlogged = sessions.into_iter().filter(|it| !step.state().horizons().contains_key(it));
+        for mutation in Vec::from_iter(unlogged.filter_map(record).take(HORIZONS_AT_ONCE)) {
+            step.speculative.mutation(mutation);
+        }
     }
 
     /// Revokes the registrations of the connections whose commits in flight a collection cannot know
@@ -239,7 +269,10 @@ impl Participant {
     }
 
     /// Moves a session's horizon up to the clock, since it may be getting references.
-    pub(super) fn note_contact(&mut self, session: SessionId) {
+    pub(super) fn note_contact(&mut self, session: SessionId, step: &mut Step) {
+        if Rule::ContactWithdrawsHorizon.kept() {
+            withdraw_horizon(session, step);
+        }
         if Rule::ContactMovesHorizon.kept() {
             let Enrolments { direct, silent, .. } = &mut self.enrolments;
             let horizons =
@@ -249,14 +282,28 @@ impl Participant {
     }
 
     /// Takes over the enrolments that earlier leaders logged.
-    pub(super) fn inherit_enrolments(&mut self, step: &Step) {
-        let sessions = step.state().holders().keys();
-        self.enrolments.direct = sessions.map(|&session| (session, self.direct(session))).collect();
+    pub(super) fn inherit_enrolments(&mut self, step: &mut Step) {
+        let holders = step.state().holders().clone();
+        self.enrolments.direct = holders.keys().map(|&it| (it, self.direct(it))).collect();
+        for (&session, &horizon) in step.state().horizons() {
+            match self.enrolments.direct.get_mut(&session) {
+                Some(direct) => direct.horizon = horizon,
+                None => _ = self.enrolments.silent.insert(session, horizon),
+            }
+        }
+        // The last leader's node may have been the gateway of any of them.
+        self.log_horizons(holders.keys().copied(), step);
     }
 
     fn direct(&self, session: SessionId) -> Direct {
         let first = self.clock.first();
         let inherited = Direct { snapshots_before: 0, since: first, horizon: first };
         self.enrolments.direct.get(&session).copied().unwrap_or(inherited)
+    }
+}
+
+fn withdraw_horizon(session: SessionId, step: &mut Step) {
+    if step.state().horizons().contains_key(&session) {
+        step.speculative.mutation(Mutation::Horizon(session, None));
     }
 }

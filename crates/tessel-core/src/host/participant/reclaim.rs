@@ -86,20 +86,25 @@ impl Participant {
     }
 
     /// Records a proposal that has just been accepted.
-    pub(super) fn record_commit(&mut self, proposal: &Proposal) {
+    pub(super) fn record_commit(&mut self, proposal: &Proposal, step: &mut Step) {
         if Rule::BarrierRecordsCommits.kept() {
             self.barrier.record(proposal.part.used());
         }
-        self.note_contact(proposal.id.session);
-        proposal.members.iter().for_each(|member| self.note_contact(member.id.session));
+        self.note_contact(proposal.id.session, step);
+        proposal.members.iter().for_each(|member| self.note_contact(member.id.session, step));
     }
 
     /// Records that a session's reads are about to be confirmed.
-    pub fn record_reads(&mut self, session: SessionId, conditions: &[ReadCondition]) {
+    pub fn record_reads(
+        &mut self,
+        session: SessionId,
+        conditions: &[ReadCondition],
+        step: &mut Step,
+    ) {
         if Rule::BarrierRecordsReads.kept() {
             self.barrier.record(conditions.iter().map(|condition| condition.key().var));
         }
-        self.note_contact(session);
+        self.note_contact(session, step);
     }
 
     pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
