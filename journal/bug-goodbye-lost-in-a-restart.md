@@ -10,7 +10,7 @@ worker's machine can prove that it has gone, and until then it keeps all that it
 
 **The fix.** A gateway notes where each connection enrols, and passes its goodbye on to those hosts at once
 (`reclaim/goodbyes.rs`). It tries again until they have logged it. A node that stops on SIGTERM, or because its program
-closes, waits up to a second for that.
+closes, waits up to a second for that. Any goodbyes that are left go in its [deposit](bug-paused-worker-keeps-others-garbage.md).
 
 **Why that is safe.** A host does just what it did on hearing `Status::Ended` from the same gateway, which could already
 happen at any moment after the goodbye. A session never speaks again after its goodbye.
@@ -18,9 +18,9 @@ happen at any moment after the goodbye. A session never speaks again after its g
 **What it cost.** Each worker's exit is a message and a log record at each host where it enrolled directly. Nodes have a
 new request. A node can take a second longer to stop, and so can `close` in a program that is a node.
 
-**Still open.** A goodbye is still lost if its node crashes within a round trip of it, or stops while one of those hosts is
-away. A worker cannot outwait an absent host, so the goodbye would have to be kept on some other disk. A program that is its
+**Still open.** A goodbye is still lost if its node crashes within a round trip of it, or while one of those hosts is
+away. A worker cannot outwait an absent host, so it would have to wait for the goodbye to reach some other disk. A program that is its
 own node also sends none if it closes while it has handles, or drops its connection without `close`.
 
-**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the three after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
-of those is `known_issue_a_goodbye_outlasts_its_node_while_a_host_is_away`.
+**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the four after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
+of those is `known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away`.

@@ -158,9 +158,9 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
 - [Deleting a large collection deposes its leader](bug-large-deletion-in-one-turn.md). **Open.**
 - [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md).
-- [A goodbye was lost when its node restarted](bug-goodbye-lost-in-a-restart.md), and still is if a host is away too. **Open.**
+- [A goodbye was lost when its node restarted](bug-goodbye-lost-in-a-restart.md), and still is in a crash. **Open.**
 - [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md).
-- [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md). **Open.**
+- [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md), now only after a crash. **Open.**
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**

@@ -272,6 +272,10 @@ rules! {
     HostConfirmsImport,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
+    /// A node that is stopping ends its workers' connections before it deposits their holds.
+    DepositEndsConnections,
+    /// A node deposits no holds while a commit of its own that stores a reference is undecided.
+    DepositWaitsForCommits,
     /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.

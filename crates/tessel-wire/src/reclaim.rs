@@ -119,6 +119,17 @@ pub enum Request {
     Goodbyes(Vec<SessionId>),
     /// Asks a node which nodes have told it that they run on this machine.
     NodesOn(String),
+    /// Gives a node's deposit to another to keep, or returns it to that node. Gets `Done` at once.
+    Deposit(NodeId, Deposit),
+}
+
+/// What a gateway knew of its workers when it stopped. None of it can ever become false.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Connections that have ended, each with all its holds.
+    pub closed: Vec<(Holder, Bitmaps)>,
+    /// Sessions that have said goodbye, which some host has yet to log.
+    pub ended: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

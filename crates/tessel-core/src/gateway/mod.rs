@@ -52,6 +52,7 @@ use self::transport::{CutOffCheck, Purpose, Transport};
 use crate::detector::Detector;
 use crate::io::ConnId;
 use crate::reclaim::Holds;
+use crate::rules::Rule;
 use crate::{Clock, Time};
 
 /// See the [module](self).
@@ -368,6 +369,21 @@ impl Gateway {
         for conn in self.holds().quiet_on(machine, |conn| self.sessions.last_heard(conn, now), now)
         {
             self.handle_left(conn, now);
+        }
+    }
+
+    /// Ends every connection that has holds, and returns them for a deposit if that is safe.
+    pub(crate) fn final_holds(
+        &mut self,
+        now: Time,
+    ) -> Vec<(Holder, tessel_wire::reclaim::Bitmaps)> {
+        if Rule::DepositEndsConnections.kept() {
+            self.holds().attached().into_iter().for_each(|conn| self.handle_left(conn, now));
+        }
+        let is_undecided = self.coordinator.undecided_refs().next().is_some();
+        match is_undecided && Rule::DepositWaitsForCommits.kept() {
+            true => Vec::new(),
+            false => self.holds().to_deposit(),
         }
     }
 

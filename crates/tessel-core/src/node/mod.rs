@@ -171,6 +171,7 @@ impl Node {
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer);
+                self.reclaimer.handle_link(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
             Input::Peer(from, message)

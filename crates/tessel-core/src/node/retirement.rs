@@ -1,10 +1,11 @@
-//! Stopping a node so that no one notices, in three stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in four stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
 //! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
-//! 3. The hosts log the goodbyes of the gateway's workers. A program's own node has only this stage.
+//! 3. The hosts log the goodbyes of the gateway's workers. A program's own node starts here.
+//! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
 
 use super::Node;
 use crate::{Time, timing};
@@ -16,6 +17,7 @@ pub enum Retirement {
     HandingOver(Time),
     Closing(Time),
     Parting(Time),
+    Depositing(Time),
     Over,
 }
 
@@ -53,6 +55,10 @@ impl Node {
             self.retirement = match self.retirement {
                 Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
                 Retirement::Closing(_) => Retirement::Parting(now + timing::GOODBYE_LIMIT),
+                Retirement::Parting(_) => {
+                    self.reclaimer.deposit(&mut self.gateway, now);
+                    Retirement::Depositing(now + timing::CLOSE_LIMIT)
+                }
                 _ => Retirement::Over,
             };
         }
@@ -66,6 +72,7 @@ impl Node {
             Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
             Retirement::Parting(limit) => (self.reclaimer.has_told_goodbyes(&self.gateway), limit),
+            Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),
         };
         if is_done { Time(0) } else { limit }
     }

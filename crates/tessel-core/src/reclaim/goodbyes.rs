@@ -3,7 +3,7 @@
 //! A goodbye may be the only proof that a worker has gone, and a gateway keeps it only in memory. So
 //! it does not wait for the hosts to ask. A host that is told ends the enrolment just as if it had asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessel_wire::reclaim::{Party, Request};
@@ -40,6 +40,12 @@ impl Goodbyes {
     /// Whether every goodbye has been logged, except at hosts that have been failing for a while.
     pub fn are_told(&self) -> bool {
         self.untold.values().all(|it| it.pause > timing::GOODBYE_LIMIT)
+    }
+
+    /// Some of the sessions whose goodbyes a host has yet to log.
+    pub fn untold(&self) -> Vec<SessionId> {
+        let all = BTreeSet::from_iter(self.untold.values().flat_map(|it| &it.sessions));
+        all.into_iter().take(MAX_UNTOLD).copied().collect()
     }
 
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {

@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessel_wire::reclaim::{Enrolment, Holder, Presence, Roots, Sponsors, Status};
+use tessel_wire::reclaim::{
+    Bitmaps, Deposit, Enrolment, Holder, Presence, Roots, Sponsors, Status,
+};
 use tessel_wire::{Block, HostId, SessionId, VarId, limits};
 
 use super::enrolling::Unsent;
@@ -25,6 +27,9 @@ use crate::state::VarSet;
 const MAX_ENDED: usize = 1 << 16;
 /// The most blocks in one answer, which keeps it within a frame.
 const MAX_BLOCKS: usize = limits::FRAME_BYTES / 32;
+/// The most blocks in a deposit, and how many each connection counts as besides its own.
+const DEPOSIT_BLOCKS: usize = 1 << 16;
+const HOLDER_BLOCKS: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 struct Held {
@@ -142,6 +147,37 @@ impl Holds {
         }
         if self.ended.len() > MAX_ENDED {
             self.ended_in_order.pop_front().map(|oldest| self.ended.remove(&oldest));
+        }
+    }
+}
+
+/// The operations that [deposits](super::deposits) use.
+impl Holds {
+    pub fn attached(&self) -> Vec<ConnId> {
+        self.attached.values().copied().collect()
+    }
+
+    /// As many connections as fit in a deposit, each with all its holds. The quietest come first.
+    pub fn to_deposit(&self) -> Vec<(Holder, Bitmaps)> {
+        let mut all = Vec::from_iter(self.closed.values().chain(self.open.values()));
+        all.sort_by_key(|held| held.heard);
+        let mut room = DEPOSIT_BLOCKS;
+        let if_it_fits = |held: &Held| {
+            let holder = held.holder.clone()?;
+            let blocks = Vec::from_iter(held.vars.blocks(..).take(room));
+            room = room.checked_sub(HOLDER_BLOCKS + blocks.len())?;
+            Some((holder, blocks))
+        };
+        all.into_iter().filter_map(if_it_fits).collect()
+    }
+
+    pub(super) fn restore(&mut self, Deposit { closed, ended }: Deposit, now: Time) {
+        ended.into_iter().for_each(|session| self.end(session));
+        for (holder, blocks) in closed.into_iter().filter(|it| !self.ended.contains(&it.0.session))
+        {
+            let held = self.closed.entry(key(&holder)).or_default();
+            (held.holder, held.heard, held.asked) = (Some(holder), now, now);
+            blocks.into_iter().for_each(|block| held.vars.insert_block(block));
         }
     }
 }

@@ -119,7 +119,7 @@ impl Server {
                 leader.participant().log_time(step);
                 Some(Reply::Done)
             }
-            Request::Roots(..) | Request::NodesOn(_) => None,
+            Request::Roots(..) | Request::NodesOn(_) | Request::Deposit(..) => None,
         };
         match reply {
             Some(reply) => self.replies.push((step.speculative.head(), caller, reply)),

@@ -83,6 +83,7 @@
 //! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
 //! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.
+//! A clean restart carries some of that over (`deposits.rs`).
 //! Time decides when a variable leaves memory, but never whether it may be deleted.
 //!
 //! # Why garbage is deleted
@@ -102,6 +103,7 @@
 mod blocked;
 mod collection;
 mod collector;
+mod deposits;
 mod enrolling;
 mod exchange;
 mod goodbyes;
@@ -117,10 +119,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Status};
+use tessel_wire::reclaim::{Body, Holder, Message, Party, Progress, Reply, Request, Status};
 use tessel_wire::{HostId, NodeId, RequestId, Term};
 
 use self::collector::Collector;
+use self::deposits::Deposits;
 use self::enrolling::Enrolling;
 use self::exchange::Exchange;
 use self::goodbyes::Goodbyes;
@@ -264,6 +267,7 @@ pub(crate) struct Reclaimer {
     enrolling: Enrolling,
     goodbyes: Goodbyes,
     machines: Machines,
+    deposits: Deposits,
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
@@ -275,7 +279,8 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `seed` must be drawn afresh at every start.
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (retention, machine, led, goodbyes, machines, ended, inbox) = Default::default();
+        let (retention, machine, led, goodbyes, machines, deposits, ended, inbox) =
+            Default::default();
         let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
         Self {
@@ -285,6 +290,7 @@ impl Reclaimer {
             enrolling,
             goodbyes,
             machines,
+            deposits,
             ended,
             inbox,
             yielded_at: Time::NEVER,
@@ -301,6 +307,10 @@ impl Reclaimer {
 
     pub fn handle(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back((from, message));
+    }
+
+    pub fn handle_link(&mut self, peer: NodeId, now: Time) {
+        self.deposits.handle_link(peer, now);
     }
 
     pub fn handle_broken_link(&mut self, peer: NodeId) {
@@ -333,6 +343,7 @@ impl Reclaimer {
             }
             self.enrolling.poll(site, &mut self.out);
             self.goodbyes.poll(site, &mut self.out);
+            self.deposits.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -349,14 +360,27 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        let others =
-            [self.enrolling.next_timer(), self.goodbyes.next_timer(), self.machines.next_timer()];
+        let others = [
+            self.enrolling.next_timer(),
+            self.goodbyes.next_timer(),
+            self.machines.next_timer(),
+            self.deposits.next_timer(),
+        ];
         led.chain(others).fold(self.yielded_at, Time::min)
     }
 
     /// Whether the hosts have logged the goodbyes that the gateway has had, as far as they can.
     pub fn has_told_goodbyes(&self, gateway: &Gateway) -> bool {
         !gateway.holds().has_goodbyes() && self.goodbyes.are_told()
+    }
+
+    /// Leaves what the gateway knows with other nodes, since this one is about to stop.
+    pub fn deposit(&mut self, gateway: &mut Gateway, now: Time) {
+        self.deposits.make(self.out.me, self.goodbyes.untold(), gateway, now);
+    }
+
+    pub fn has_deposited(&self) -> bool {
+        self.deposits.is_made()
     }
 
     /// `None` until every host that is led here has finished a collection.
@@ -371,10 +395,11 @@ impl Reclaimer {
     }
 
     fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
-        self.led
-            .values_mut()
-            .map(|led| &mut led.collector.exchange)
-            .chain([&mut self.enrolling.exchange, &mut self.goodbyes.exchange])
+        self.led.values_mut().map(|led| &mut led.collector.exchange).chain([
+            &mut self.enrolling.exchange,
+            &mut self.goodbyes.exchange,
+            &mut self.deposits.exchange,
+        ])
     }
 
     /// A transfer of the lead may fail, so a host's collector lasts until its term ends.
@@ -423,7 +448,14 @@ impl Reclaimer {
                 server.handle(host, caller, *request, site, &mut self.out);
             }
             Body::Request(Party::Gateway(node), request) if node == me => {
-                let reply = self.answer_for_gateway(*request, site);
+                let reply = match *request {
+                    Request::Roots(holders, hosts) => Some(self.report_roots(holders, hosts, site)),
+                    Request::NodesOn(machine) => {
+                        Some(Reply::NodesOn(self.machines.nodes_on(&machine)))
+                    }
+                    Request::Deposit(owner, it) => self.deposits.accept(me, owner, it, site),
+                    _ => None,
+                };
                 self.out.reply(caller, reply);
             }
             Body::Request(party, _) => {
@@ -460,11 +492,7 @@ impl Reclaimer {
     /// Answers a collection's question about what some connections hold. If one of them is unheard
     /// and on this machine, the driver is asked to look for its process, so a later answer may
     /// report that its session has ended.
-    fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
-        if let Request::NodesOn(machine) = &request {
-            return Some(Reply::NodesOn(self.machines.nodes_on(machine)));
-        }
-        let Request::Roots(holders, hosts) = request else { return None };
+    fn report_roots(&mut self, holders: Vec<Holder>, hosts: Vec<HostId>, site: &mut Site) -> Reply {
         let roots = site.gateway.roots(&holders, &hosts, site.now);
         for (holder, status) in holders.into_iter().zip(&roots.statuses) {
             let is_unheard = matches!(status, Status::Unheard | Status::Unknown);
@@ -472,6 +500,6 @@ impl Reclaimer {
                 self.out.effects.push(Effect::Suspect(holder));
             }
         }
-        Some(Reply::Roots(roots))
+        Reply::Roots(roots)
     }
 }

@@ -13,10 +13,9 @@ fn ready(nodes: usize) -> World {
     World::ready(nodes, nodes, 0).unwrap()
 }
 
-/// Stops a node cleanly, and starts it again.
-fn restart(world: &mut World, node: NodeId) {
-    world.inflict(Fault::Retire(node));
-    world.run_until("the node to stop", |world| world.node(node).is_none()).unwrap();
+/// Kills a node, and starts it again.
+fn crash(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Kill(node));
     world.inflict(Fault::Restart(node, Comeback::Intact));
     world.run_for(ms(5000));
 }
@@ -112,10 +111,25 @@ fn a_node_that_is_stopping_waits_for_a_goodbye_to_be_logged() {
 }
 
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_goodbye_outlasts_its_node_while_a_host_is_away() {
-    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+fn a_goodbye_outlasts_a_restart_while_a_host_is_away() {
+    let (world, away) = (&mut ready(6), [FOUR, NodeId(5)]);
+    let garbage = make(world, 2, 4).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 4).unwrap();
+    world.run_for(MINUTE);
+    away.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
     restart(world, ONE);
+    away.into_iter().for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+    assert_goes_with(world, 2, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    crash(world, ONE);
     world.inflict(Fault::Restart(TWO, Comeback::Intact));
     assert_goes_with(world, 1, *garbage);
 }
@@ -138,20 +152,22 @@ fn the_node_on_a_killed_workers_machine_is_asked_in_time_whatever_its_name() {
     }
 }
 
-/// Leaves worker 0, which has used host 2, paused and unknown to its node.
-fn silence_a_worker(world: &mut World) {
+/// Leaves worker 0, which has used host 2, paused while its node goes through `ordeal`.
+fn silence_a_worker(world: &mut World, ordeal: fn(&mut World, NodeId)) {
     make(world, 0, 2).unwrap();
     world.inflict(Fault::PauseWorker(0));
-    restart(world, ONE);
+    ordeal(world, ONE);
 }
 
 #[test]
 fn a_silent_worker_keeps_no_later_garbage_after_a_failover() {
-    let world = &mut ready(4);
-    silence_a_worker(world);
-    let garbage = make(world, 2, 2).unwrap();
-    restart(world, TWO);
-    assert_goes_with(world, 2, garbage);
+    for ordeal in [restart, crash] {
+        let world = &mut ready(4);
+        silence_a_worker(world, ordeal);
+        let garbage = make(world, 2, 2).unwrap();
+        ordeal(world, TWO);
+        assert_goes_with(world, 2, garbage);
+    }
 }
 
 /// The worker's node also led the host, so no leader sees its link break.
@@ -177,7 +193,7 @@ fn a_silent_sponsored_worker_keeps_no_later_garbage_after_a_failover() {
     world.send_handles(1, 2);
     world.run_for(MINUTE);
     world.inflict(Fault::PauseWorker(2));
-    restart(world, THREE);
+    crash(world, THREE);
     world.inflict(Fault::ExitWorker(1));
     world.run_for(MINUTE);
     let maker = world.start_worker(TWO);
@@ -187,18 +203,25 @@ fn a_silent_sponsored_worker_keeps_no_later_garbage_after_a_failover() {
 }
 
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
+fn a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
     let world = &mut ready(4);
     let garbage = make(world, 2, 2).unwrap();
-    silence_a_worker(world);
+    silence_a_worker(world, restart);
+    assert_goes_with(world, 2, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_paused_worker_whose_node_crashes_keeps_only_what_it_held() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    silence_a_worker(world, crash);
     assert_goes_with(world, 2, garbage);
 }
 
 /// The paused worker has never used host 1, but another with the same sponsors has.
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
+fn a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
     let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
     let world = &mut World::ready_on(hardware, 0).unwrap();
     let (garbage, neighbour) = (make(world, 0, 1).unwrap(), world.start_worker(THREE));

@@ -8,6 +8,7 @@ mod absent_nodes;
 mod adoptions;
 mod barrier;
 mod blocked_timers;
+mod deposits;
 mod late_commits;
 mod leaks;
 mod lists;
@@ -96,6 +97,14 @@ fn litter(world: &mut World, worker: usize, hosts: [u32; 2]) -> Verdict<[VarId; 
     let cycle = [make(world, worker, hosts[0])?, make(world, worker, hosts[1])?];
     transact(world, worker, [Tie(0, 1), Tie(1, 0), Discard(0), Discard(1)])?;
     Ok(cycle)
+}
+
+/// Stops a node cleanly, and starts it again.
+fn restart(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Retire(node));
+    world.run_until("the node to stop", |world| world.node(node).is_none()).unwrap();
+    world.inflict(Fault::Restart(node, Comeback::Intact));
+    world.run_for(ms(5000));
 }
 
 /// Whether it is a collector's request to `party`, of a kind that `is_kind` picks.
