@@ -11,5 +11,10 @@ collection that cannot ask a listed host must keep the variable.
 where to look for the workers that read the reference there and still hold it. Those would first have to enrol
 at the variable's own host. Unlisting must also be ordered with the commits that store the reference again.
 
+A design was sketched, and not built, since a mistake in it would delete a variable that is in use. A collection would
+have to examine even the suspects that workers hold, and learn which connection holds each, where gateways now report only a
+union. It would validate the listed host first, and then unlist it at the variable's own host, if that host's barrier is still
+open and has not recorded the variable.
+
 **The test.** `known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to` in
 `lab/sim/tests/reclaiming/leaks.rs`.

@@ -163,6 +163,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md), now only after a crash. **Open.**
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
+- [A release is lost if its host is away and its node dies](bug-release-lost-while-a-host-is-away.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md). **Open.**
 
 ### Checks and suspicions

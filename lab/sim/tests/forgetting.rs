@@ -256,3 +256,23 @@ fn nothing_is_forgotten_during_a_backup() {
         assert_eq!(Rule::BackupKeepsRecords.broken_in(|| is_kept(seed)), Ok(false), "seed {seed}");
     }
 }
+
+/// Host 2 is away when the worker releases a commit. The worker goes on using host 1, and so stops
+/// repeating that release. Its node is the only one that still knows of it.
+#[test]
+#[should_panic(expected = "the record of a released commit is kept")]
+fn known_issue_a_release_outlasts_its_node_while_its_host_is_away() {
+    let world = &mut World::ready(2, 3, 0).unwrap();
+    world.complete(0, [Append(B)]).unwrap();
+    let id = last_commit(world);
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(4000));
+    world.complete(0, [Append(A)]).unwrap();
+    world.inflict(Fault::Kill(NodeId(1)));
+    for node in [NodeId(1), TWO] {
+        world.inflict(Fault::Restart(node, tessel_sim::Comeback::Intact));
+    }
+    world.complete(0, [Append(B)]).unwrap();
+    world.run_for(PROMISED);
+    assert!(!is_remembered(world, 2, id), "the record of a released commit is kept");
+}
