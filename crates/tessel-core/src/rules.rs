@@ -278,6 +278,10 @@ rules! {
     DepositWaitsForCommits,
     /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
+    /// A collection reads every page of a host's enrolments.
+    EveryEnrolmentIsRead,
+    /// A host takes a collection's snapshot only while its counts of references are exact.
+    SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
     /// A session's commit or confirmation withdraws the horizon that the host has logged for it.

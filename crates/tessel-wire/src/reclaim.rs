@@ -113,8 +113,9 @@ pub enum Request {
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
     /// The host first moves its clock past the timestamp, by which their commits were born.
     Sessions(Vec<SessionId>, Timestamp),
-    /// Asks one of these sponsors what their sessions hold of these hosts' variables.
-    Sponsored(Sponsors, Vec<HostId>),
+    /// Asks one of these sponsors what their sessions hold of these hosts' variables. It answers
+    /// for one page of sessions, from this one on.
+    Sponsored(Sponsors, Vec<HostId>, SessionId),
     /// Tells a host that these sessions have said goodbye. Gets `Done` once that is durable.
     Goodbyes(Vec<SessionId>),
     /// Asks a node which nodes have told it that they run on this machine.
@@ -134,8 +135,8 @@ pub struct Deposit {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Questions {
-    /// Whether the collection has had no reply from this host yet.
-    pub is_first: bool,
+    /// Asks for a page of the host's enrolments, from this session on.
+    pub enrolled_from: Option<SessionId>,
     /// Variables of this host, each with the offset to continue from.
     pub describe: Vec<(VarId, u64)>,
     /// How many neighbours of each to describe as well: those with higher ids, or lower if negative.
@@ -182,7 +183,8 @@ pub enum Reply {
     NodesOn(Vec<NodeId>),
 }
 
-/// A sponsor's account of its sessions. It answers for those that are connected to its leader's node.
+/// A sponsor's account of a page of its sessions. It answers for those that are connected to its
+/// leader's node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sponsored {
     /// How many sessions there are.
@@ -192,6 +194,8 @@ pub struct Sponsored {
     pub roots: Roots,
     /// The connections that this gateway does not account for.
     pub others: Vec<Holder>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<SessionId>,
 }
 
 /// The connections that may have obtained references at a host.
@@ -209,8 +213,9 @@ pub struct Enrolled {
 pub struct Examined {
     /// The snapshot, named by the request that took it.
     pub snapshot: RequestId,
-    /// Only in reply to the first questions.
-    pub enrolled: Option<Enrolled>,
+    /// The page that was asked for, and where the next one starts if there is one. Only the first
+    /// page has the host's sponsors.
+    pub enrolled: Option<(Enrolled, Option<SessionId>)>,
     /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
     pub descriptions: Vec<Description>,
     /// One for each of [`Questions::count`].

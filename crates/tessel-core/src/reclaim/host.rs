@@ -5,6 +5,7 @@
 //!   *barrier*.
 //! - A validation is answered only once a mutation logged with it is durable. That proves that the
 //!   snapshot is committed, and that no other leader has accepted anything that the barrier missed.
+//! - No snapshot is taken during a recount, when the counts of references may be too low.
 //! - Each request is a bounded amount of work, since commits wait meanwhile.
 
 use std::collections::BTreeMap;
@@ -12,10 +13,12 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::{
-    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Residence,
-    Sponsored, Sponsors, Status, Sweep, Validated,
+    CollectionId, Counts, Description, Examined, Holder, Missing, Questions, Reply, Request,
+    Residence, Sponsored, Sponsors, Status, Sweep, Validated,
 };
-use tessel_wire::{ClusterMap, Content, HostId, NodeId, RequestId, Timestamp, VarId, frame};
+use tessel_wire::{
+    ClusterMap, Content, HostId, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
+};
 
 use super::blocked::TimerSnapshot;
 use super::{Outbox, Site, outcomes};
@@ -43,6 +46,8 @@ pub struct Server {
     snapshots: BTreeMap<HostId, Snapshot>,
     /// The replies that wait for the log, in its order.
     replies: Vec<(Position, Caller, Reply)>,
+    /// The requests for a snapshot that wait for a recount to end.
+    postponed: Vec<(Caller, Request)>,
 }
 
 struct Snapshot {
@@ -65,17 +70,21 @@ impl Server {
     ) {
         let expires = site.now + site.pace().expiry();
         let sponsored = match &request {
-            Request::Sponsored(sponsors, hosts) => {
-                account_for(*sponsors, host, hosts, out.me, site)
+            Request::Sponsored(sponsors, hosts, first) => {
+                account_for((*sponsors, *first), host, hosts, out.me, site)
             }
             _ => None,
         };
         let Some((leader, step)) = &mut site.leader(host) else { return out.reply(caller, None) };
         let reply = match request {
+            Request::Examine(collection, _) if self.must_postpone(collection, step) => {
+                return self.postponed.push((caller, request));
+            }
             Request::Examine(collection, questions) => {
                 let snapshot = self.snapshot(collection, caller.id, leader, step, out);
                 snapshot.expires = expires;
-                let enrolled = questions.is_first.then(|| leader.participant().enrolled(step));
+                let enrolled =
+                    questions.enrolled_from.map(|it| leader.participant().enrolled(it, step));
                 let examined = Examined { enrolled, ..snapshot.answer(&questions) };
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }
@@ -128,6 +137,9 @@ impl Server {
     }
 
     pub fn poll(&mut self, host: HostId, site: &mut Site, out: &mut Outbox) {
+        for (caller, request) in std::mem::take(&mut self.postponed) {
+            self.handle(host, caller, request, site, out);
+        }
         let now = site.now;
         if self.replies.is_empty() && now < self.next_timer() {
             return;
@@ -157,6 +169,13 @@ impl Server {
 
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         self.replies.drain(..).for_each(|(_, caller, _)| out.reply(caller, None));
+        self.postponed.drain(..).for_each(|(caller, _)| out.reply(caller, None));
+    }
+
+    fn must_postpone(&self, collection: CollectionId, step: &Step) -> bool {
+        step.speculative.state().heap().is_recounting()
+            && self.snapshots.get(&collection.0).is_none_or(|it| it.collection != collection)
+            && Rule::SnapshotsWaitForRecounts.kept()
     }
 
     /// The collection's snapshot, which is taken now and named `id` if there is none.
@@ -254,9 +273,9 @@ impl Snapshot {
     }
 }
 
-/// What the sessions of `sponsors` hold of the variables of `hosts`, if `host` is led here.
+/// What a page of the sessions of `sponsors` hold of the variables of `hosts`, if `host` is led here.
 fn account_for(
-    sponsors: Sponsors,
+    (sponsors, first): (Sponsors, SessionId),
     host: HostId,
     hosts: &[HostId],
     node: NodeId,
@@ -264,8 +283,9 @@ fn account_for(
 ) -> Option<Sponsored> {
     let (_, step) = site.leader(host)?;
     let state = step.speculative.state();
-    let sessions = state.sponsored().iter().filter(|(_, by)| **by == sponsors);
-    let holders = sessions.filter_map(|(session, _)| state.holders().get(session).cloned());
+    let (holders, next) = state.holders_from(first);
+    let is_theirs = |holder: &&Holder| state.sponsored().get(&holder.session) == Some(&sponsors);
+    let holders = holders.into_iter().filter(is_theirs).cloned();
     let (local, mut others): (Vec<_>, Vec<_>) = holders.partition(|holder| holder.node == node);
     let sessions = (local.len() + others.len()) as u64;
     let mut roots = site.gateway.roots(&local, hosts, site.now);
@@ -273,7 +293,7 @@ fn account_for(
     others.extend(
         local.into_iter().zip(statuses).filter(|it| it.1 == Status::Unknown).map(|it| it.0),
     );
-    Some(Sponsored { sessions, node, roots, others })
+    Some(Sponsored { sessions, node, roots, others, next })
 }
 
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {

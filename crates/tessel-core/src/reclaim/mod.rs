@@ -120,7 +120,7 @@ use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Holder, Message, Party, Progress, Reply, Request, Status};
-use tessel_wire::{HostId, NodeId, RequestId, Term};
+use tessel_wire::{HostId, NodeId, RequestId, SessionId, Term};
 
 use self::collector::Collector;
 use self::deposits::Deposits;
@@ -137,6 +137,7 @@ use crate::host::{Leader, Step};
 use crate::io::Effect;
 use crate::node::HostedReplica;
 use crate::replica::Lead;
+use crate::state::HOLDERS_AT_ONCE;
 use crate::{Time, placement, timing};
 
 /// The time from one of a host's collections to the next. Every other interval follows from it.
@@ -256,6 +257,8 @@ struct Led {
     collector: Collector,
     /// The nodes whose links have just broken, so that their workers may now be silent.
     cut_off: BTreeSet<NodeId>,
+    /// Those whose workers' horizons are being logged, and the session where that goes on.
+    logging: Option<(BTreeSet<NodeId>, SessionId)>,
 }
 
 /// One node's part of garbage collection.
@@ -271,7 +274,7 @@ pub(crate) struct Reclaimer {
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
-    /// When a poll left some of the inbox for the next turn, or else never.
+    /// When a poll left some of its work for the next turn, or else never.
     yielded_at: Time,
     out: Outbox,
 }
@@ -320,13 +323,13 @@ impl Reclaimer {
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
-        self.log_horizons(site);
+        let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
         self.machines.poll(&self.machine, site, &mut self.out);
         let mut asked_about = 0;
         loop {
             while let Some((from, message)) =
-                self.inbox.pop_front_if(|_| asked_about < roots::HOLDERS_AT_ONCE)
+                self.inbox.pop_front_if(|_| asked_about < HOLDERS_AT_ONCE)
             {
                 if let Body::Request(_, request) = &message.body
                     && let Request::Roots(holders, _) = &**request
@@ -351,8 +354,9 @@ impl Reclaimer {
                     false => effects.push(Effect::Peer(to, PeerMessage::Reclaim(message))),
                 }
             }
-            if self.inbox.is_empty() || asked_about >= roots::HOLDERS_AT_ONCE {
-                self.yielded_at = if self.inbox.is_empty() { Time::NEVER } else { site.now };
+            if self.inbox.is_empty() || asked_about >= HOLDERS_AT_ONCE {
+                let has_more = is_logging || !self.inbox.is_empty();
+                self.yielded_at = if has_more { site.now } else { Time::NEVER };
                 return;
             }
         }
@@ -423,21 +427,31 @@ impl Reclaimer {
                     server: Server::default(),
                     collector: collector(),
                     cut_off: BTreeSet::new(),
+                    logging: None,
                 };
                 self.led.entry(host).or_insert_with(new);
             }
         }
     }
 
-    /// Logs the horizons of the workers whose gateways have been cut off, before a failover can lose them.
-    fn log_horizons(&mut self, site: &mut Site) {
-        for (&host, led) in self.led.iter_mut().filter(|(_, led)| !led.cut_off.is_empty()) {
+    /// Logs the horizons of the workers whose gateways have been cut off, before a failover can lose
+    /// them. Looks at one page of each host's enrolments, and returns whether there are more.
+    fn log_horizons(&mut self, site: &mut Site) -> bool {
+        let mut has_more = false;
+        for (&host, Led { cut_off, logging, .. }) in &mut self.led {
+            if logging.is_none() && cut_off.is_empty() {
+                continue;
+            }
             let Some((leader, step)) = &mut site.leader(host) else { continue };
-            let nodes = std::mem::take(&mut led.cut_off);
-            let holders = step.speculative.state().holders().clone();
-            let cut_off = holders.values().filter(|holder| nodes.contains(&holder.node));
-            leader.participant().log_horizons(cut_off.map(|holder| holder.session), step);
+            let (nodes, first) =
+                logging.take().unwrap_or_else(|| (std::mem::take(cut_off), SessionId(0)));
+            let (holders, next) = step.speculative.state().holders_from(first);
+            let theirs = holders.into_iter().filter(|holder| nodes.contains(&holder.node));
+            leader.participant().log_horizons(Vec::from_iter(theirs.map(|it| it.session)), step);
+            *logging = next.map(|next| (nodes, next));
+            has_more |= logging.is_some() || !cut_off.is_empty();
         }
+        has_more
     }
 
     fn deliver(&mut self, via: NodeId, Message { origin, id, body }: Message, site: &mut Site) {

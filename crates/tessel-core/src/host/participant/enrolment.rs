@@ -27,12 +27,11 @@ use tessel_wire::{Answer, RequestId, SessionId, Timestamp, VarId};
 use super::Participant;
 use crate::host::Step;
 use crate::rules::Rule;
+use crate::state::HOLDERS_AT_ONCE;
 
 /// How many firm registrations a connection can have. Beyond that, its oldest can be revoked as an
 /// ordinary registration can.
 const MAX_FIRM: usize = 256;
-/// The most horizons that are logged at once. Leaving one out only keeps more garbage.
-const HORIZONS_AT_ONCE: usize = 4096;
 /// How many unborn variables a host remembers. Most of those that stay were made by attempts that
 /// never committed, or have been deleted already, so the oldest make way.
 const MAX_UNBORN: usize = 1 << 18;
@@ -169,13 +168,17 @@ impl Participant {
         }
     }
 
-    pub fn enrolled(&self, step: &Step) -> Enrolled {
-        let holders = step.state().holders().values();
-        Enrolled {
-            holders: holders.map(|it| (it.clone(), self.direct(it.session).horizon)).collect(),
-            sponsors: step.state().sponsors().iter().copied().collect(),
-            horizons: self.enrolments.silent.iter().map(|(&session, &at)| (session, at)).collect(),
+    /// A page of the enrolments, and where the next one starts. They may change between pages. But a
+    /// session that was enrolled before the first page is on one of them, unless it has ended.
+    pub fn enrolled(&self, first: SessionId, step: &Step) -> (Enrolled, Option<SessionId>) {
+        let (holders, next) = step.state().holders_from(first);
+        let holders = holders.into_iter().map(|it| (it.clone(), self.direct(it.session).horizon));
+        let mut page = Enrolled { holders: holders.collect(), ..Enrolled::default() };
+        if first == SessionId(0) {
+            page.sponsors.extend(step.state().sponsors());
+            page.horizons.extend(self.enrolments.silent.iter().map(|(&it, &at)| (it, at)));
         }
+        (page, next)
     }
 
     /// Acts on what the collection with this snapshot has learnt from gateways and sponsors. Returns
@@ -213,7 +216,8 @@ impl Participant {
         unknown
     }
 
-    /// Logs the horizons of these sessions, which may be silent. It is safe for any session.
+    /// Logs the horizons of these sessions, which may be silent. It is safe for any session. It looks
+    /// at one page of them, since leaving one out only keeps more garbage.
     pub fn log_horizons(&self, sessions: impl IntoIterator<Item = SessionId>, step: &mut Step) {
         let Enrolments { direct, silent, .. } = &self.enrolments;
         let record = |session| {
@@ -221,8 +225,9 @@ impl Participant {
                 direct.get(&session).map(|it| it.horizon).or(silent.get(&session).copied());
             Some(Mutation::Horizon(session, Some(horizon?)))
         };
-        let unlogged = sessions.into_iter().filter(|it| !step.state().horizons().contains_key(it));
-        for mutation in Vec::from_iter(unlogged.filter_map(record).take(HORIZONS_AT_ONCE)) {
+        let page = sessions.into_iter().take(HOLDERS_AT_ONCE);
+        let unlogged = page.filter(|it| !step.state().horizons().contains_key(it));
+        for mutation in Vec::from_iter(unlogged.filter_map(record)) {
             step.speculative.mutation(mutation);
         }
     }

@@ -1,0 +1,223 @@
+//! Reclaiming does a bounded amount of work in each turn of a node's event loop.
+
+use std::sync::Arc;
+
+use tessel_core::state::{HOLDERS_AT_ONCE, State};
+use tessel_core::worker::Items;
+use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::{Holder, Process, Sponsors};
+use tessel_wire::{SessionId, Shape};
+
+use crate::*;
+
+const CROWD: u64 = 130_000;
+const MACHINE: &str = "a machine with no node";
+
+/// Host 1's state at its home.
+fn state(world: &World) -> &State {
+    world.node(ONE).and_then(|node| node.state(HostId(1))).unwrap().state()
+}
+
+/// Enrols workers at host 1, which has one replica, that its gateway has never heard of. They share
+/// the process that is returned, so its reference count shows how many copies of them there are.
+fn enrol_unheard(world: &mut World, count: u64, sponsors: Option<Sponsors>) -> Arc<Process> {
+    let process = Arc::new(Process { machine: MACHINE.into(), ..Process::default() });
+    world.inflict(Fault::Kill(ONE));
+    for session in (1..=count).map(SessionId) {
+        let holder = Holder { session, connection: 1, node: ONE, process: process.clone() };
+        world.tamper(ONE, HostId(1), Mutation::Holder(session, Some(holder)));
+        world.tamper(ONE, HostId(1), Mutation::Sponsored(session, sponsors));
+    }
+    sponsors.inspect(|&it| world.tamper(ONE, HostId(1), Mutation::Sponsors(it, true)));
+    world.inflict(Fault::Restart(ONE, Comeback::Intact));
+    world.run_for(ms(1000));
+    process
+}
+
+/// Has host 1 collect some garbage, and checks how many copies of the workers each turn makes.
+fn collect_beside(world: &mut World, process: &Arc<Process>) {
+    let var = make(world, 1, 1).unwrap();
+    world.inflict(Fault::ExitWorker(1));
+    let (mut copies, limit) = (Arc::strong_count(process), world.now() + MINUTE);
+    while world.step(limit) {
+        let before = std::mem::replace(&mut copies, Arc::strong_count(process));
+        let made = copies.saturating_sub(before) as u64;
+        assert!(made < CROWD / 3, "one turn copied {made} enrolled workers");
+    }
+    assert_ne!(world.residence(var), Residence::Live);
+}
+
+#[test]
+fn a_collection_lists_only_so_many_workers_in_one_turn() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    let process = enrol_unheard(world, CROWD, None);
+    collect_beside(world, &process);
+
+    world.condemn(MACHINE);
+    let (mut left, limit) = (state(world).holders().len(), world.now() + PROMISED);
+    while left > 1 {
+        assert!(world.step(limit), "the workers stayed enrolled");
+        let retired = std::mem::replace(&mut left, state(world).holders().len()).abs_diff(left);
+        assert!(retired <= 2 * HOLDERS_AT_ONCE, "one turn retired {retired} workers");
+    }
+}
+
+#[test]
+fn a_sponsor_lists_only_so_many_workers_in_one_turn() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    let process = enrol_unheard(world, CROWD, Some(Sponsors([HostId(1), HostId(2)])));
+    collect_beside(world, &process);
+}
+
+/// Host 2's garbage is listed for host 1, which goes through the validation's lists in one turn.
+#[test]
+#[should_panic(expected = "one validation named")]
+fn known_issue_a_validation_names_only_so_many_workers() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    enrol_unheard(world, 3 * HOLDERS_AT_ONCE as u64, None);
+    make(world, 1, 2).unwrap();
+    transact(world, 1, [Pass(0, A)]).unwrap();
+    transact(world, 1, [Set(A), Discard(0)]).unwrap();
+    let named = |packet: &Packet| match packet.collecting() {
+        Some(reclaim::Request::Validate(_, missing)) if packet.to == ONE => missing.silent.len(),
+        _ => 0,
+    };
+    hold_next(world, move |packet| named(packet) > 0);
+    let named = named(&world.held()[0]);
+    assert!(named <= HOLDERS_AT_ONCE, "one validation named {named} workers");
+}
+
+/// A worker is paused while its node restarts. Its enrolment is not on the host's first page.
+#[test]
+fn every_enrolment_is_read() {
+    let story = || {
+        let world = &mut World::ready(2, 2, 0).unwrap();
+        enrol_unheard(world, 3 * HOLDERS_AT_ONCE as u64, None);
+        let var = make(world, 1, 1).unwrap();
+        world.inflict(Fault::PauseWorker(1));
+        world.inflict(Fault::Kill(TWO));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        world.run_for(PROMISED);
+        world.residence(var)
+    };
+    assert_eq!(story(), Residence::Dormant);
+    assert_eq!(Rule::EveryEnrolmentIsRead.broken_in(story), Residence::Gone);
+}
+
+const ITEMS: u64 = 40_000;
+
+/// Leaves worker 0 paused, with the only handle on a large bag of host 1. All its items refer to one
+/// variable, but for the last, which refers to another on host 2. Returns the bag and those two.
+fn abandon_large_bag(world: &mut World) -> [VarId; 3] {
+    let [common, last] = [1, 2].map(|host| make(world, 0, host).unwrap());
+    let bag = world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+    for _ in 0..ITEMS / 1000 {
+        transact(world, 0, vec![Post(0, Items::Bag(bag)); 1000]).unwrap();
+    }
+    transact(world, 0, [Post(1, Items::Bag(bag)), Discard(0), Discard(1)]).unwrap();
+    let name = VarId::root(HostId(1)).at(VarId::ROOT_LEN - 3);
+    transact(world, 0, [Grab(name), Set(name)]).unwrap();
+    report_drops(world, 0);
+    world.inflict(Fault::PauseWorker(0));
+    [bag, common, last]
+}
+
+#[test]
+fn a_large_bag_goes_dormant_and_wakes_in_slices() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    let [_, common, _] = abandon_large_bag(world);
+    let counts = |world: &World| {
+        let counts = state(world).heap().references().counts(common);
+        [counts.in_memory, counts.spilled]
+    };
+    let watch_until = |world: &mut World, end: [u64; 2]| {
+        let limit = world.now() + PROMISED;
+        while counts(world) != end {
+            let before = counts(world);
+            assert!(world.step(limit), "the counts stayed at {before:?}");
+            let moved: u64 = counts(world).iter().zip(before).map(|(a, b)| a.abs_diff(b)).sum();
+            assert!(moved <= ITEMS / 2, "the leader counted {moved} references in one turn");
+        }
+    };
+    watch_until(world, [0, ITEMS]);
+    world.inflict(Fault::ResumeWorker(0));
+    watch_until(world, [ITEMS, 0]);
+}
+
+/// Host 2 asks for host 1's count of a variable that has left the dormant bag's references, and has
+/// yet to join the live bag's.
+#[test]
+fn snapshots_wait_for_recounts() {
+    let story = || {
+        let world = &mut World::ready(2, 2, 0).unwrap();
+        let [bag, _, last] = abandon_large_bag(world);
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(bag), Residence::Dormant);
+        hold_next(world, |packet| {
+            let is_examine = |it: &_| matches!(it, reclaim::Request::Examine(..));
+            is_request(packet, Party::Host(HostId(1)), is_examine)
+        });
+        world.inflict(Fault::ResumeWorker(0));
+        world.call(0, [Len(Items::Bag(bag))]);
+        let limit = world.now() + ms(1000);
+        while state(world).heap().references().counts(last) != Default::default() {
+            assert!(world.step(limit), "the count never lagged");
+        }
+        world.release();
+        world.run_for(MINUTE);
+        world.residence(last)
+    };
+    assert_eq!(story(), Residence::Live);
+    assert_eq!(Rule::SnapshotsWaitForRecounts.broken_in(story), Residence::Gone);
+}
+
+/// Only its sponsors know the worker with the last handle, and it is not on their first page.
+#[test]
+fn every_page_of_a_sponsor_is_read() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let process = Arc::<Process>::default();
+    world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    for host in [3, 6].map(HostId) {
+        for node in world.map().hosts[&host].clone() {
+            for session in (1..=HOLDERS_AT_ONCE as u64).map(SessionId) {
+                let holder = Holder { session, connection: 1, node: ONE, process: process.clone() };
+                world.tamper(node, host, Mutation::Holder(session, Some(holder)));
+            }
+        }
+    }
+    (1..=6).for_each(|node| world.inflict(Fault::Restart(NodeId(node), Comeback::Intact)));
+    world.run_for(ms(5000));
+    let [maker, keeper] = [ONE, THREE].map(|node| world.start_worker(node));
+    let var = make(world, maker, 1).unwrap();
+    world.send_handles(maker, keeper);
+    world.run_for(ms(5000));
+    world.inflict(Fault::ExitWorker(maker));
+    world.run_for(MINUTE);
+    assert!(!state(world).sponsors().is_empty());
+    assert_eq!(world.residence(var), Residence::Live);
+    world.inflict(Fault::ExitWorker(keeper));
+    world.run_for(2 * MINUTE);
+    assert_eq!(world.residence(var), Residence::Gone);
+}
+
+#[test]
+fn a_replica_that_is_sent_a_large_dormant_bag_counts_it_in_slices() {
+    let hardware = Hardware { log_limit: 20, ..Hardware::plain(3, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let [bag, common, _] = abandon_large_bag(world);
+    world.run_for(2 * MINUTE);
+    assert_eq!(world.residence(bag), Residence::Dormant);
+    world.inflict(Fault::Kill(THREE));
+    world.inflict(Fault::Restart(THREE, Comeback::Empty));
+    let spilled = |world: &World| {
+        let state = world.node(THREE).and_then(|node| node.state(HostId(1)));
+        state.map_or(0, |it| it.state().heap().references().counts(common).spilled)
+    };
+    let (mut counted, limit) = (0, world.now() + MINUTE);
+    while counted < ITEMS {
+        assert!(world.step(limit), "the replica was not rebuilt");
+        let added = std::mem::replace(&mut counted, spilled(world)).abs_diff(counted);
+        assert!(added <= ITEMS / 2, "the replica counted {added} references in one turn");
+    }
+}
