@@ -30,7 +30,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [An old folder of a whole `--nodes` machine served old data](bug-old-folder-of-a-whole-machine.md).
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
 - [The directory waited for a node that had been removed](bug-directory-waits-for-a-removed-node.md).
-- [A node can be superseded by its own dead run](bug-superseded-by-a-dead-run.md). **Open.**
+- [A node was superseded by its own dead run](bug-superseded-by-a-dead-run.md).
 
 ### Handles
 
@@ -45,7 +45,9 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A folder that moved between containers could prove a live worker gone](bug-moved-folder-proves-a-worker-gone.md).
 - [Closing a Python connection beside a timed call panicked](bug-close-beside-a-timed-call.md).
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed in Python. **Open.**
-- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md). Beyond 262,144 at once, it is **open**.
+- [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [A read of a missing array did not conflict with the array's creation](bug-read-of-a-missing-array.md). **(safety)**
+- [A call was applied twice after `tessel gone`](bug-call-applied-twice-after-gone.md). **(safety)**
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).
 
 ### Transactions in the clients
@@ -106,6 +108,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 ### Starting, joining and removing nodes
 
 - [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
+- [`tessel remove` waited for ever for a move to a lost node](bug-move-to-a-lost-node.md).
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
@@ -147,7 +150,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reruns a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
-- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md). **Open.**
+- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). **Open.**
 
