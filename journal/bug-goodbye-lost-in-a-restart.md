@@ -12,6 +12,9 @@ worker's machine can prove that it has gone, and until then it keeps all that it
 (`reclaim/goodbyes.rs`). It tries again until they have logged it. A node that stops on SIGTERM, or because its program
 closes, waits up to a second for that. Any goodbyes that are left go in its [deposit](bug-paused-worker-keeps-others-garbage.md).
 
+That wait first came after the gateway had stopped taking commits. If a host was away, every other worker of the node then waited
+a second too, which broke P4. So the node now waits while it still serves (`a_node_that_waits_for_a_goodbye_to_be_logged_goes_on_serving`).
+
 **Why that is safe.** A host does just what it did on hearing `Status::Ended` from the same gateway, which could already
 happen at any moment after the goodbye. A session never speaks again after its goodbye.
 
@@ -22,5 +25,5 @@ new request. A node can take a second longer to stop, and so can `close` in a pr
 away. A worker cannot outwait an absent host, so it would have to wait for the goodbye to reach some other disk. A program that is its
 own node also sends none if it closes while it has handles, or drops its connection without `close`.
 
-**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the four after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
+**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the five after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
 of those is `known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away`.

@@ -224,11 +224,11 @@ pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
 /// The longest that a stopping node spends on handing over its leads.
 pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
+/// And then on having hosts log the goodbyes of its workers.
+pub const GOODBYE_LIMIT: Duration = times(HEARTBEAT, 20);
 /// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
 /// elsewhere. It is also how long the node waits for another to take its deposit.
 pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
-/// And then on having hosts log the goodbyes of its workers.
-pub const GOODBYE_LIMIT: Duration = times(HEARTBEAT, 20);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
 /// How much unused time workers may save up for advancing a gateway's clock.

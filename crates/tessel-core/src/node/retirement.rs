@@ -2,9 +2,10 @@
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
-//! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
+//! 2. The hosts log the goodbyes of the gateway's workers. The gateway still serves its other
+//!    workers, since a host may be away. A program's own node starts here.
+//! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
-//! 3. The hosts log the goodbyes of the gateway's workers. A program's own node starts here.
 //! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
 
 use super::Node;
@@ -15,8 +16,8 @@ use crate::{Time, timing};
 pub enum Retirement {
     NotBegun,
     HandingOver(Time),
-    Closing(Time),
     Parting(Time),
+    Closing(Time),
     Depositing(Time),
     Over,
 }
@@ -34,7 +35,10 @@ impl Node {
 
     /// Whether it is leaving its workers' new commits unanswered.
     pub(super) fn is_closed(&self) -> bool {
-        !matches!(self.retirement, Retirement::NotBegun | Retirement::HandingOver(_))
+        matches!(
+            self.retirement,
+            Retirement::Closing(_) | Retirement::Depositing(_) | Retirement::Over
+        )
     }
 
     pub(super) fn retire(&mut self, now: Time) {
@@ -53,9 +57,9 @@ impl Node {
     pub(super) fn poll_retirement(&mut self, now: Time) {
         while self.retirement_timer() <= now {
             self.retirement = match self.retirement {
-                Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
-                Retirement::Closing(_) => Retirement::Parting(now + timing::GOODBYE_LIMIT),
-                Retirement::Parting(_) => {
+                Retirement::HandingOver(_) => Retirement::Parting(now + timing::GOODBYE_LIMIT),
+                Retirement::Parting(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
+                Retirement::Closing(_) => {
                     self.reclaimer.deposit(&mut self.gateway, now);
                     Retirement::Depositing(now + timing::CLOSE_LIMIT)
                 }
@@ -67,11 +71,12 @@ impl Node {
     /// When the current stage ends. That is in the past if its work is done.
     pub(super) fn retirement_timer(&self) -> Time {
         let mut replicas = self.replicas.values().map(|hosted| &hosted.replica);
+        let has_told = || self.reclaimer.has_told_goodbyes(&self.gateway);
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
             Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
-            Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
-            Retirement::Parting(limit) => (self.reclaimer.has_told_goodbyes(&self.gateway), limit),
+            Retirement::Parting(limit) => (has_told(), limit),
+            Retirement::Closing(limit) => (self.gateway.is_quiet() && has_told(), limit),
             Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),
         };
         if is_done { Time(0) } else { limit }

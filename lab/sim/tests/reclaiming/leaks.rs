@@ -125,6 +125,25 @@ fn a_goodbye_outlasts_a_restart_while_a_host_is_away() {
     assert_goes_with(world, 2, garbage);
 }
 
+/// Node 1 waits in vain for host 4 to log a goodbye. Its other worker uses only host 2.
+#[test]
+fn a_node_that_waits_for_a_goodbye_to_be_logged_goes_on_serving() {
+    let world = &mut ready(7);
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 5).unwrap();
+    [5, 6].into_iter().for_each(|node| world.inflict(Fault::Kill(NodeId(node))));
+    transact(world, 0, [Append(B)]).unwrap();
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    world.inflict(Fault::Retire(ONE));
+    while world.node(ONE).is_some() {
+        let began = world.now();
+        transact(world, 0, [Append(B)]).unwrap();
+        let took = world.now() - began;
+        assert!(took < ms(750), "a call took {took:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the garbage is still Dormant")]
 fn known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away() {
