@@ -8,7 +8,8 @@ room, which no one could make, and it refers to its target.
 
 **The fix.** In a collection's snapshot, a timer is *blocked* if it is due and its target is full or dormant. A blocked
 timer is no root. Its target counts as referring to it instead (`reclaim/blocked.rs`). Since the two then form a cycle, a
-firing that finds its target full makes the target a cycle suspect.
+firing that finds its target full makes the target a cycle suspect. So does a timer that comes due behind such a firing. That
+timer is not tried, so at first a queue with two timers, due minutes apart, still stayed for good.
 
 **Why that is safe.** The timer and its target refer to each other, so a collection keeps both or neither. If it keeps
 neither, no program can reach the target, or ever will, so none could receive the item. Room can only be made by a commit

@@ -28,7 +28,7 @@ mod watch;
 use std::sync::Arc;
 
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
-use tessel_wire::log::{Arrival, Outcome};
+use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -430,6 +430,11 @@ impl Leader {
         }
         let priority = self.participant.draw_priority(now);
         let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        // A timer that waits for room has stopped being a root, though it has not been tried.
+        let targets = self.timers.take_lengthened();
+        if !targets.is_empty() {
+            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(targets)));
+        }
         while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
             self.submit(asker, Work::Fire(firing), step);
         }

@@ -47,6 +47,8 @@ pub struct Timers {
     runnable: VecDeque<VarId>,
     /// The targets whose last firing found the host busy, and when to go on with each.
     postponed: VecDeque<(Time, VarId)>,
+    /// The targets whose stalled backlogs have gained a timer, which may not be tried for a long time.
+    lengthened: BTreeSet<VarId>,
     /// Where each slice that is not yet durable ends.
     unflushed: VecDeque<Position>,
     /// How many firings are waiting in the scheduler.
@@ -204,6 +206,11 @@ impl Timers {
         void
     }
 
+    /// Takes the targets for which a timer has come due behind a firing that was already waiting.
+    pub fn take_lengthened(&mut self) -> Vec<VarId> {
+        Vec::from_iter(std::mem::take(&mut self.lengthened))
+    }
+
     /// Notes how much of the log is durable.
     pub fn settle(&mut self, durable: Position) {
         while self.unflushed.pop_front_if(|end| *end <= durable).is_some() {}
@@ -242,6 +249,7 @@ impl Timers {
         let asker = Asker { node: Asker::LEADER, id: asker };
         self.due.insert(timer, DueTimer { deadline, firing, asker, wait: None });
         self.update(target, |backlog| _ = backlog.untried.insert(deadline));
+        self.lengthened.extend((self.backlogs[&target].stalled > 0).then_some(target));
     }
 
     /// Notes where a firing is waiting now.

@@ -71,3 +71,29 @@ fn blocked_timers_go_with_their_target_and_no_sooner() {
         assert_eq!(state(world).timers().first(), None);
     }
 }
+
+/// The second timer is a root until it comes due, and is then never tried, since the first still waits.
+#[test]
+fn a_full_queue_is_deleted_though_its_timers_come_due_one_after_another() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let [queue, _] = block(world, 1);
+    let (schedule, item) = (Due::After(PROMISED).into(), Value::default());
+    let timer = Shape::Timer(Delivery { schedule, target: queue, item }.to_cell());
+    transact(world, 0, [Create(A.host(), timer), Set(NAME)]).unwrap();
+    world.inflict(Fault::ExitWorker(0));
+    world.run_for(2 * PROMISED);
+    assert_eq!((world.residence(queue), state(world).timers().first()), (Residence::Gone, None));
+}
+
+#[test]
+fn a_timer_that_stays_blocked_logs_nothing_more() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let [queue, _] = block(world, 1);
+    transact(world, 0, [Pass(0, A), Discard(0)]).unwrap();
+    world.run_for(PROMISED);
+    assert_eq!(state(world).timers().of_target(queue, None).count(), 1);
+    let head = |world: &World| world.node(ONE).unwrap().state(A.host()).unwrap().head();
+    let before = head(world);
+    world.run_for(PROMISED);
+    assert_eq!(head(world), before);
+}
