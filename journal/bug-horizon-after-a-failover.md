@@ -15,12 +15,17 @@ logged horizons. The session's next acceptance withdraws the record (the rule `C
 **Why that is safe.** A horizon is true when it is logged, and only an acceptance at that host can make it false. Every
 acceptance already passes through `note_contact`, which logs the withdrawal. No acceptance is answered until all that was
 logged before it is durable, and a confirmation also proves the lead. So any later leader whose log has the horizon but not
-its withdrawal knows that no program got a reference in between. An override that loses the end of a log can lose a
-withdrawal, as it can an enrolment.
+its withdrawal knows that no program got a reference in between.
+
+**Overrides.** One with intact folders loses nothing. One that loses the end of a log can lose a withdrawal, and at first a
+variable that a silent worker held was then deleted. So the node that is given the order tells the host's other replicas, and each
+voids the logged horizons when it next leads (the rule `OverridesVoidHorizons`). A silent worker then keeps the garbage that was made
+up to that moment. The notice is sent once, ahead of any vote. If a link breaks just then, the horizon can be wrong, as an enrolment can be lost.
 
 **What it cost.** The log has a new record. After a failover or a broken link there are two for each session that was
 affected, and that session's first confirmation waits for a flush. At most 4,096 are logged in one turn, and any others
 once a collector finds them silent. A sponsored session has no horizon until a collection finds it silent, as before.
 
 **The tests.** `a_silent_worker_keeps_no_later_garbage_after_a_failover` and the two after it in
-`lab/sim/tests/reclaiming/leaks.rs`, and `contact_withdraws_horizon` in `silent_workers.rs` and `sponsors.rs`.
+`lab/sim/tests/reclaiming/leaks.rs`, and `contact_withdraws_horizon` in `silent_workers.rs` and `sponsors.rs`, and
+`overrides_void_horizons` in the first of those.

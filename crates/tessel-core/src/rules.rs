@@ -288,6 +288,8 @@ rules! {
     ContactMovesHorizon,
     /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
     ContactWithdrawsHorizon,
+    /// After an operator's override, a host's next leader does not trust the logged horizons.
+    OverridesVoidHorizons,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
     /// A full bag or queue counts as referring to the due timers that wait for room in it.

@@ -85,6 +85,8 @@ pub enum Body {
     Condemned(String),
     /// The sender runs on this machine, for which the map has another name. It gets no reply.
     RunsOn(String),
+    /// An operator has overridden the wait of the sender's replica of this host. It gets no reply.
+    Overridden(HostId),
 }
 
 /// Whom a request is for.

@@ -391,12 +391,16 @@ impl Node {
                 self.status_response(now)
             }
             Request::Override { host, gone } => {
+                self.reclaimer.note_override(host, &self.gateway);
                 self.replicas
                     .entry(host)
                     .and_modify(|hosted| hosted.replica.override_wait(gone, now));
                 self.status_response(now)
             }
             Request::OverrideSeed(address) => {
+                self.replicas
+                    .keys()
+                    .for_each(|&it| self.reclaimer.note_override(it, &self.gateway));
                 self.stop_waiting_for_seed(&address, now);
                 self.status_response(now)
             }

@@ -36,7 +36,7 @@
 //!   latest acceptance there. So the connection has obtained no reference there to a variable that
 //!   was born (created) after its horizon. A variable that is adopted before it has been created
 //!   counts as born at that adoption. A horizon outlasts a failover only if it is logged, and an
-//!   acceptance durably withdraws any that is.
+//!   acceptance durably withdraws any that is. An override may lose that withdrawal, so it voids them all.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that an
 //!   acceptance names. The record starts with the variables of the commits that are undecided at
 //!   the snapshot. This is a garbage collector's write barrier, and has nothing to do with the
@@ -137,6 +137,7 @@ use crate::host::{Leader, Step};
 use crate::io::Effect;
 use crate::node::HostedReplica;
 use crate::replica::Lead;
+use crate::rules::Rule;
 use crate::state::HOLDERS_AT_ONCE;
 use crate::{Time, placement, timing};
 
@@ -259,6 +260,8 @@ struct Led {
     cut_off: BTreeSet<NodeId>,
     /// Those whose workers' horizons are being logged, and the session where that goes on.
     logging: Option<(BTreeSet<NodeId>, SessionId)>,
+    /// Whether the horizons that this leader inherited have yet to be voided, after an override.
+    is_overridden: bool,
 }
 
 /// One node's part of garbage collection.
@@ -267,6 +270,8 @@ pub(crate) struct Reclaimer {
     /// The machine whose processes the driver can look for.
     pub machine: String,
     led: BTreeMap<HostId, Led>,
+    /// The hosts that have had an override since this node last became their leader.
+    overridden: BTreeSet<HostId>,
     enrolling: Enrolling,
     goodbyes: Goodbyes,
     machines: Machines,
@@ -290,6 +295,7 @@ impl Reclaimer {
             retention,
             machine,
             led,
+            overridden: BTreeSet::new(),
             enrolling,
             goodbyes,
             machines,
@@ -308,6 +314,17 @@ impl Reclaimer {
         }
     }
 
+    /// Tells all of a host's replicas of an override, since any of them may be elected.
+    pub fn note_override(&mut self, host: HostId, gateway: &Gateway) {
+        if gateway.map().hosts.contains_key(&host) && Rule::OverridesVoidHorizons.kept() {
+            self.overridden.insert(host);
+            let me = self.out.me;
+            for node in gateway.map().holders(host).filter(|&node| node != me) {
+                self.out.send(node, RequestId::default(), Body::Overridden(host));
+            }
+        }
+    }
+
     pub fn handle(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back((from, message));
     }
@@ -323,6 +340,7 @@ impl Reclaimer {
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
+        self.void_horizons(site);
         let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
         self.machines.poll(&self.machine, site, &mut self.out);
@@ -428,9 +446,19 @@ impl Reclaimer {
                     collector: collector(),
                     cut_off: BTreeSet::new(),
                     logging: None,
+                    is_overridden: self.overridden.remove(&host),
                 };
                 self.led.entry(host).or_insert_with(new);
             }
+        }
+    }
+
+    /// Has each leader that follows an override void its horizons, before any collection reads them.
+    fn void_horizons(&mut self, site: &mut Site) {
+        for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
+            let Some((leader, step)) = &mut site.leader(host) else { continue };
+            leader.participant().void_horizons(step);
+            led.is_overridden = false;
         }
     }
 
@@ -495,6 +523,7 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
+            Body::Overridden(host) => _ = self.overridden.insert(host),
             Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(machine) => {
                 site.gateway.condemn(&machine, site.now);

@@ -219,12 +219,15 @@ impl World {
 
     /// Gives every node an operator's request.
     pub fn tell_nodes(&mut self, request: &Request) {
-        for node in self.nodes() {
-            let message = FromWorker { id: RequestId::default(), request: request.clone() };
-            self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));
-            self.feed(node, Input::Worker(OPERATOR, message));
-            self.feed(node, Input::WorkerLeft(OPERATOR));
-        }
+        self.nodes().into_iter().for_each(|node| self.tell_node(node, request));
+    }
+
+    /// Gives one node an operator's request.
+    pub fn tell_node(&mut self, node: NodeId, request: &Request) {
+        let message = FromWorker { id: RequestId::default(), request: request.clone() };
+        self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));
+        self.feed(node, Input::Worker(OPERATOR, message));
+        self.feed(node, Input::WorkerLeft(OPERATOR));
     }
 
     /// The voters of each host that is moving, by the log of each of its replicas.

@@ -36,6 +36,49 @@ fn enrol_in_each_term() {
     assert_eq!(Rule::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
 }
 
+fn hands_over(packet: &Packet) -> bool {
+    use tessel_wire::replica::{Body, Message};
+    matches!(packet.message, PeerMessage::Replica(_, Message::Linked { body: Body::TakeOver, .. }))
+}
+
+/// An override loses the end of host 1's log, where a silent worker's horizon was withdrawn. Only node 1
+/// is given the order. If its disk is older than node 2's, then node 2 is elected, and stays.
+#[test]
+fn overrides_void_horizons() {
+    let story = |is_older| {
+        let world = &mut World::ready(5, 5, 0)?;
+        make(world, 3, 1)?;
+        world.hold(|it| is_request(it, Party::Gateway(NodeId(4)), |_| true) || hands_over(it));
+        world.run_for(2 * MINUTE);
+        let var = plant(world, 4, 1, A)?;
+        world.inflict(Fault::BackUp(ONE));
+        if is_older {
+            transact(world, 4, [Append(A.var.at(1))])?;
+            world.run_for(ms(1000));
+        }
+        world.inflict(Fault::Isolate(TWO));
+        transact(world, 3, [Grab(A)])?;
+        world.inflict(Fault::PauseWorker(3));
+        [THREE, ONE].into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+        world.inflict(Fault::Restart(ONE, Comeback::OldAnyway));
+        world.inflict(Fault::Heal);
+        world.run_for(ms(2000));
+        for host in (0..=5).map(HostId) {
+            world.tell_node(ONE, &tessel_wire::worker::Request::Override { host, gone: THREE });
+        }
+        world.run_for(ms(5000));
+        assert!(!is_older || world.leader(A.host()) == Some(TWO));
+        transact(world, 4, [Set(A)])?;
+        world.run_for(2 * MINUTE);
+        Verdict::Ok(world.residence(var))
+    };
+    for is_older in [false, true] {
+        assert_eq!(story(is_older).unwrap(), Residence::Dormant);
+        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(is_older));
+        assert_eq!(broken.unwrap(), Residence::Gone);
+    }
+}
+
 /// A worker is paused while its node restarts, so nothing but a log can say that it exists.
 fn outlive_node(world: &mut World) -> Verdict {
     let var = make(world, 1, 1)?;

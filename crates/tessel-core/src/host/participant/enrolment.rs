@@ -235,6 +235,12 @@ impl Participant {
         }
     }
 
+    /// Raises and withdraws every logged horizon, because the log may have lost their withdrawals.
+    pub fn void_horizons(&mut self, step: &mut Step) {
+        let logged = step.state().horizons().clone();
+        logged.keys().for_each(|&session| self.note_contact(session, step));
+    }
+
     /// Revokes the registrations of the connections whose commits in flight a collection cannot know
     /// of: those that enrolled after its snapshot, and those of the `silent` sessions. Returns their
     /// latest firm registration since the snapshot. The horizons in the snapshot cover earlier ones.
