@@ -19,7 +19,8 @@ a second too, which broke P4. So the node now waits while it still serves (`a_no
 happen at any moment after the goodbye. A session never speaks again after its goodbye.
 
 **What it cost.** Each worker's exit is a message and a log record at each host where it enrolled directly. Nodes have a
-new request. A node can take a second longer to stop, and so can `close` in a program that is a node.
+new request. A node can take a second longer to stop. In a program that is a node, `close` can take 1.5 seconds if
+other nodes are down.
 
 **Still open.** A goodbye is still lost if its node crashes within a round trip of it, or while one of those hosts is
 away. A worker cannot outwait an absent host, so it would have to wait for the goodbye to reach some other disk. A program that is its
