@@ -157,6 +157,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reran a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
+- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md).
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
@@ -168,12 +169,13 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Collections walked the empty pages of sparse arrays](bug-sparse-arrays-in-collections.md).
 - [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
 - [Deleting a large collection deposed its leader](bug-large-deletion-in-one-turn.md).
-- [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md). **Open.**
-- [A goodbye is lost when its node restarts](bug-goodbye-lost-in-a-restart.md). **Open.**
-- [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md). **Open.**
-- [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md). **Open.**
-- [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md). **Open.**
+- [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md).
+- [A goodbye was lost when its node restarted](bug-goodbye-lost-in-a-restart.md), and still is in a crash. **Open.**
+- [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md).
+- [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md), now only after a crash. **Open.**
+- [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
+- [A release is lost if its host is away and its node dies](bug-release-lost-while-a-host-is-away.md). **Open.**
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md), by torture's limit and not by the promise's.
 
 ### Checks and suspicions

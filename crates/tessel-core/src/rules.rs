@@ -288,6 +288,10 @@ rules! {
     HostConfirmsImport,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
+    /// A node that is stopping ends its workers' connections before it deposits their holds.
+    DepositEndsConnections,
+    /// A node deposits no holds while a commit of its own that stores a reference is undecided.
+    DepositWaitsForCommits,
     /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
     /// A collection reads every page of a host's enrolments.
@@ -296,8 +300,14 @@ rules! {
     SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
+    /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
+    ContactWithdrawsHorizon,
+    /// After an operator's override, a host's next leader does not trust the logged horizons.
+    OverridesVoidHorizons,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
+    /// A full bag or queue counts as referring to the due timers that wait for room in it.
+    TargetsKeepBlockedTimers,
 
     // Dropping the outcomes of sessions that are gone.
 

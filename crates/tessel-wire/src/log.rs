@@ -67,6 +67,9 @@ pub enum Mutation {
     /// Sets or drops the record that workers have adopted variables which did not exist, from this
     /// id on. If one of those variables is ever created, its `Birth` is no later than the adoption.
     Unborn(VarId, Option<EarlyAdoption>),
+    /// Sets or withdraws the horizon of a session that may be silent. While it is set, the session
+    /// has obtained no reference here to a variable that was born later.
+    Horizon(SessionId, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

@@ -83,6 +83,10 @@ pub enum Body {
     Reply(Option<Box<Reply>>),
     /// An operator has declared this machine gone for good. It gets no reply.
     Condemned(String),
+    /// The sender runs on this machine, for which the map has another name. It gets no reply.
+    RunsOn(String),
+    /// An operator has overridden the wait of the sender's replica of this host. It gets no reply.
+    Overridden(HostId),
 }
 
 /// Whom a request is for.
@@ -114,6 +118,21 @@ pub enum Request {
     /// Asks one of these sponsors what their sessions hold of these hosts' variables. It answers
     /// for one page of sessions, from this one on.
     Sponsored(Sponsors, Vec<HostId>, SessionId),
+    /// Tells a host that these sessions have said goodbye. Gets `Done` once that is durable.
+    Goodbyes(Vec<SessionId>),
+    /// Asks a node which nodes have told it that they run on this machine.
+    NodesOn(String),
+    /// Gives a node's deposit to another to keep, or returns it to that node. Gets `Done` at once.
+    Deposit(NodeId, Deposit),
+}
+
+/// What a gateway knew of its workers when it stopped. None of it can ever become false.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Connections that have ended, each with all its holds.
+    pub closed: Vec<(Holder, Bitmaps)>,
+    /// Sessions that have said goodbye, which some host has yet to log.
+    pub ended: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -163,6 +182,7 @@ pub enum Reply {
     /// With the epoch of the map, if the host is the directory.
     Sessions(Vec<SessionId>, u64),
     Sponsored(Sponsored),
+    NodesOn(Vec<NodeId>),
 }
 
 /// A sponsor's account of a page of its sessions. It answers for those that are connected to its
@@ -225,7 +245,7 @@ pub struct Description {
 /// How many references one host has to a variable, by where they are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// In names and exports, and one if it is an armed timer.
+    /// In names and exports, and one if it is an armed timer that is not waiting for room.
     pub named: u64,
     pub in_memory: u64,
     pub spilled: u64,

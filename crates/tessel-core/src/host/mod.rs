@@ -28,7 +28,7 @@ mod watch;
 use std::sync::Arc;
 
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
-use tessel_wire::log::{Arrival, Outcome};
+use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -231,6 +231,10 @@ impl Leader {
         vars.retain(|&var| {
             step.state().timers().get(var).is_none() || !Rule::ArmedTimersAreRoots.kept()
         });
+        // A firing that waits for room in a deleted target drops its item, which disarms its timer.
+        let is_target =
+            |var: &&VarId| step.state().timers().of_target(**var, None).next().is_some();
+        vars.iter().filter(is_target).for_each(|target| self.scheduler.notify(target.head()));
         self.scheduler.on_deleted(&vars);
         self.participant.free(vars, since, step);
     }
@@ -375,7 +379,7 @@ impl Leader {
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
         if let Query::Confirm { conditions, .. } = query {
-            self.participant.record_reads(priority.session, conditions);
+            self.participant.record_reads(priority.session, conditions, step);
         }
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);
@@ -427,6 +431,11 @@ impl Leader {
         }
         let priority = self.participant.draw_priority(now);
         let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        // A timer that waits for room has stopped being a root, though it has not been tried.
+        let targets = self.timers.take_lengthened();
+        if !targets.is_empty() {
+            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(targets)));
+        }
         while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
             self.submit(asker, Work::Fire(firing), step);
         }

@@ -178,6 +178,7 @@ impl Node {
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer, now);
+                self.reclaimer.handle_link(peer, now);
                 self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
             }
             Input::Peer(from, message)
@@ -198,6 +199,7 @@ impl Node {
                     .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
             }
             Input::Retire => self.retire(now),
+            Input::Part => self.part(now),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) if map == *self.map() => self.spread_map(),
             Input::Map(map) => self.adopt(map, now),
@@ -389,12 +391,16 @@ impl Node {
                 self.status_response(now)
             }
             Request::Override { host, gone } => {
+                self.reclaimer.note_override(host, &self.gateway);
                 self.replicas
                     .entry(host)
                     .and_modify(|hosted| hosted.replica.override_wait(gone, now));
                 self.status_response(now)
             }
             Request::OverrideSeed(address) => {
+                self.replicas
+                    .keys()
+                    .for_each(|&it| self.reclaimer.note_override(it, &self.gateway));
                 self.stop_waiting_for_seed(&address, now);
                 self.status_response(now)
             }

@@ -1,9 +1,12 @@
-//! Stopping a node so that no one notices, in two stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in four stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
 //! 1. The replicas hand their leads over.
-//! 2. The gateway finishes its commits and takes no new ones. Workers bring those to their next
+//! 2. The hosts log the goodbyes of the gateway's workers. The gateway still serves its other
+//!    workers, since a host may be away. A program's own node starts here.
+//! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
+//! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
 
 use super::Node;
 use crate::{Time, timing};
@@ -13,7 +16,9 @@ use crate::{Time, timing};
 pub enum Retirement {
     NotBegun,
     HandingOver(Time),
+    Parting(Time),
     Closing(Time),
+    Depositing(Time),
     Over,
 }
 
@@ -30,7 +35,10 @@ impl Node {
 
     /// Whether it is leaving its workers' new commits unanswered.
     pub(super) fn is_closed(&self) -> bool {
-        !matches!(self.retirement, Retirement::NotBegun | Retirement::HandingOver(_))
+        matches!(
+            self.retirement,
+            Retirement::Closing(_) | Retirement::Depositing(_) | Retirement::Over
+        )
     }
 
     pub(super) fn retire(&mut self, now: Time) {
@@ -40,10 +48,21 @@ impl Node {
         }
     }
 
+    pub(super) fn part(&mut self, now: Time) {
+        if !self.is_retiring() {
+            self.retirement = Retirement::Parting(now + timing::GOODBYE_LIMIT);
+        }
+    }
+
     pub(super) fn poll_retirement(&mut self, now: Time) {
         while self.retirement_timer() <= now {
             self.retirement = match self.retirement {
-                Retirement::HandingOver(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
+                Retirement::HandingOver(_) => Retirement::Parting(now + timing::GOODBYE_LIMIT),
+                Retirement::Parting(_) => Retirement::Closing(now + timing::CLOSE_LIMIT),
+                Retirement::Closing(_) => {
+                    self.reclaimer.deposit(&mut self.gateway, now);
+                    Retirement::Depositing(now + timing::CLOSE_LIMIT)
+                }
                 _ => Retirement::Over,
             };
         }
@@ -52,10 +71,13 @@ impl Node {
     /// When the current stage ends. That is in the past if its work is done.
     pub(super) fn retirement_timer(&self) -> Time {
         let mut replicas = self.replicas.values().map(|hosted| &hosted.replica);
+        let has_told = || self.reclaimer.has_told_goodbyes(&self.gateway);
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
             Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
-            Retirement::Closing(limit) => (self.gateway.is_quiet(), limit),
+            Retirement::Parting(limit) => (has_told(), limit),
+            Retirement::Closing(limit) => (self.gateway.is_quiet() && has_told(), limit),
+            Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),
         };
         if is_done { Time(0) } else { limit }
     }

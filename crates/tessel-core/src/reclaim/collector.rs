@@ -260,6 +260,8 @@ impl Collector {
                 let (holders, next) = self.next_page(first, step.speculative.state());
                 let ended = self.note_holders(&holders);
                 leader.participant().retire(&ended, &mut step);
+                let unheard = self.survey.unheard.range(first..).map(|(&session, _)| session);
+                leader.participant().log_horizons(unheard, &mut step);
                 if let Some(next) = next {
                     self.stage = Stage::NotingHolders(next);
                     return true;

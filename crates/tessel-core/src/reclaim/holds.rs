@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessel_wire::reclaim::{Enrolment, Holder, Presence, Roots, Sponsors, Status};
+use tessel_wire::reclaim::{
+    Bitmaps, Deposit, Enrolment, Holder, Presence, Roots, Sponsors, Status,
+};
 use tessel_wire::{Block, HostId, SessionId, VarId, limits};
 
 use super::enrolling::Unsent;
@@ -25,12 +27,17 @@ use crate::state::VarSet;
 const MAX_ENDED: usize = 1 << 16;
 /// The most blocks in one answer, which keeps it within a frame.
 const MAX_BLOCKS: usize = limits::FRAME_BYTES / 32;
+/// The most blocks in a deposit, and how many each connection counts as besides its own.
+const DEPOSIT_BLOCKS: usize = 1 << 16;
+const HOLDER_BLOCKS: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 struct Held {
     vars: VarSet,
     holder: Option<Holder>,
     is_sponsored: bool,
+    /// The hosts that the connection has asked to enrol it directly, while it is open.
+    hosts: BTreeSet<HostId>,
     /// Once the connection has closed: when it was last heard, and when a host last asked about it.
     heard: Time,
     asked: Time,
@@ -52,6 +59,8 @@ pub struct Holds {
     /// The largest number of variables that any one connection has held.
     most: usize,
     pub(super) unsent: Unsent,
+    /// The new goodbyes, each with a host that is to be told.
+    goodbyes: Vec<(HostId, SessionId)>,
 }
 
 /// The operations that workers' requests cause.
@@ -86,8 +95,16 @@ impl Holds {
     ) {
         if let Some(Held { holder: Some(holder), is_sponsored, .. }) = self.open.get_mut(&conn) {
             *is_sponsored |= sponsors.is_some();
-            self.unsent
-                .add(host, Enrolment { holder: holder.clone(), adopted, sponsors, is_firm: false });
+            let enrolment = Enrolment { holder: holder.clone(), adopted, sponsors, is_firm: false };
+            self.note_enrolment(conn, host, &enrolment);
+            self.unsent.add(host, enrolment);
+        }
+    }
+
+    /// Notes that `host` may have to be told of the connection's goodbye.
+    pub fn note_enrolment(&mut self, conn: ConnId, host: HostId, enrolment: &Enrolment) {
+        if let Some(held) = self.open.get_mut(&conn).filter(|_| enrolment.is_direct_at(host)) {
+            held.hosts.insert(host);
         }
     }
 
@@ -98,9 +115,18 @@ impl Holds {
     }
 
     pub fn goodbye(&mut self, conn: ConnId) {
-        if let Some(holder) = self.detach(conn).and_then(|held| held.holder) {
+        if let Some(Held { holder: Some(holder), hosts, .. }) = self.detach(conn) {
             self.end(holder.session);
+            self.goodbyes.extend(hosts.into_iter().map(|host| (host, holder.session)));
         }
+    }
+
+    pub(super) fn has_goodbyes(&self) -> bool {
+        !self.goodbyes.is_empty()
+    }
+
+    pub(super) fn take_goodbyes(&mut self) -> Vec<(HostId, SessionId)> {
+        std::mem::take(&mut self.goodbyes)
     }
 
     pub fn close(&mut self, conn: ConnId, heard: Time) {
@@ -121,6 +147,37 @@ impl Holds {
         }
         if self.ended.len() > MAX_ENDED {
             self.ended_in_order.pop_front().map(|oldest| self.ended.remove(&oldest));
+        }
+    }
+}
+
+/// The operations that [deposits](super::deposits) use.
+impl Holds {
+    pub fn attached(&self) -> Vec<ConnId> {
+        self.attached.values().copied().collect()
+    }
+
+    /// As many connections as fit in a deposit, each with all its holds. The quietest come first.
+    pub fn to_deposit(&self) -> Vec<(Holder, Bitmaps)> {
+        let mut all = Vec::from_iter(self.closed.values().chain(self.open.values()));
+        all.sort_by_key(|held| held.heard);
+        let mut room = DEPOSIT_BLOCKS;
+        let if_it_fits = |held: &Held| {
+            let holder = held.holder.clone()?;
+            let blocks = Vec::from_iter(held.vars.blocks(..).take(room));
+            room = room.checked_sub(HOLDER_BLOCKS + blocks.len())?;
+            Some((holder, blocks))
+        };
+        all.into_iter().filter_map(if_it_fits).collect()
+    }
+
+    pub(super) fn restore(&mut self, Deposit { closed, ended }: Deposit, now: Time) {
+        ended.into_iter().for_each(|session| self.end(session));
+        for (holder, blocks) in closed.into_iter().filter(|it| !self.ended.contains(&it.0.session))
+        {
+            let held = self.closed.entry(key(&holder)).or_default();
+            (held.holder, held.heard, held.asked) = (Some(holder), now, now);
+            blocks.into_iter().for_each(|block| held.vars.insert_block(block));
         }
     }
 }
