@@ -54,7 +54,7 @@ class Attempt(Variables):
         #: For each thread that was given this `tx`, a function that says if its work has ended.
         self._threads: list[Callable[[], bool]] = []
         #: The variables whose record was read with unknown fields, and the class it was read as.
-        self._read_with_unknown: dict[Handle, type] = {}
+        self._read_with_unknown: dict[Handle | type, type] = {}  # And such pydantic models.
 
     @property
     def reason(self) -> Literal["first", "conflict", "woken"]:
