@@ -160,7 +160,6 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A failover just after a commit reran a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
-- [`/ready` passes before a replica has caught up](bug-ready-before-caught-up.md).
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
