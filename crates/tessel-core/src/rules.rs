@@ -24,6 +24,8 @@ rules! {
     ReadWaitsForIntents,
     /// A confirmation or an extension waits for the undecided commits that have voted.
     ConfirmWaitsForIntents,
+    /// A read of a missing variable's element conflicts with the variable's creation.
+    MissingReadsTheHead,
     /// A read of a bag's or queue's item waits for an undecided take, whatever the scheduler chose.
     ItemReadWaitsForIntents,
     /// A confirmation raises the host's clock.
@@ -51,6 +53,20 @@ rules! {
     DurableVersionsGoAhead,
     /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
     DecisionsGoAhead,
+    /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
+    InheritedChangesAreAwaited,
+    /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
+    InheritedDecisionsAreTold,
+    /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
+    InheritedCountsAreAwaitedBriefly,
+    /// A gateway checks on the leaders of the hosts that its workers are parked on.
+    ParkedHostsAreProbed,
+    /// A gateway tells its workers when a host that they may need is out of its reach.
+    CutOffWorkersAreTold,
+    /// A node that suspects a peer looks for a relay to it.
+    BrokenLinksAreGoneRound,
+    /// A change of the path between two nodes counts as a broken link, at both ends.
+    TurnIsABrokenLink,
     /// A large entry is not sent to a follower again because an empty append has overtaken it.
     ProbeIsSentOnce,
     /// The election timeout doubles while elections keep throwing large entries away.
@@ -272,12 +288,26 @@ rules! {
     HostConfirmsImport,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
+    /// A node that is stopping ends its workers' connections before it deposits their holds.
+    DepositEndsConnections,
+    /// A node deposits no holds while a commit of its own that stores a reference is undecided.
+    DepositWaitsForCommits,
     /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
+    /// A collection reads every page of a host's enrolments.
+    EveryEnrolmentIsRead,
+    /// A host takes a collection's snapshot only while its counts of references are exact.
+    SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
+    /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
+    ContactWithdrawsHorizon,
+    /// After an operator's override, a host's next leader does not trust the logged horizons.
+    OverridesVoidHorizons,
     /// A host that is absent keeps every variable that lists it.
     AbsentReferrerKeeps,
+    /// A full bag or queue counts as referring to the due timers that wait for room in it.
+    TargetsKeepBlockedTimers,
 
     // Dropping the outcomes of sessions that are gone.
 
@@ -291,6 +321,8 @@ rules! {
     ForgettingNeedsEveryHost,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,
+    /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.
+    ForgottenIsNotRerun,
     /// An enrolment shows that a record was not dropped only for the commits that began after the
     /// enrolment.
     LateEnrolmentProvesNothing,

@@ -97,8 +97,25 @@ pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
 pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
 /// How long a node stays a subscriber with nothing watched.
 pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
-/// How often a node that may be cut off probes the hosts that its workers are parked on.
-pub const CUT_OFF_CHECK_INTERVAL: Duration = times(LOST_AFTER, 2);
+/// For how long a new leader lets the watchers of a count wait for a transaction that it has inherited.
+pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
+/// How often a gateway checks on the leaders of the hosts that its workers are parked on.
+pub const PARKED_HOST_CHECK_INTERVAL: Duration = LOST_AFTER;
+/// How often it does so while its node may be cut off.
+pub const CUT_OFF_CHECK_INTERVAL: Duration = times(HEARTBEAT, ELECTION_TICKS);
+
+// Moving a worker away from a node that cannot reach a host.
+
+/// A host that has had no leader for this long is out of reach, even if its replicas answer.
+pub const OUT_OF_REACH_AFTER: Duration = part(UNREACHABLE_AFTER, 1, 2);
+/// For how long a worker that is told of such a host looks for a node that reaches it.
+pub const MOVE_SEARCH_TIMEOUT: Duration = times(WAKE_DEADLINE, 2);
+/// Once it has found one, how long it gives its own node to reach the host too.
+pub const MOVE_GRACE: Duration = times(MIN_TIMEOUT, 2);
+/// The shortest pause before a gateway tells its workers of such a host again.
+pub const MIN_MOVE_HINT_PAUSE: Duration = WAKE_DEADLINE;
+/// The pause is this long for each worker that it has told.
+pub const MOVE_HINT_PAUSE_EACH: Duration = SWEEP_INTERVAL;
 
 // Locks and priorities.
 
@@ -117,6 +134,7 @@ pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 /// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
 /// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
+/// It is also the longest that a leader holds back a delay which its wall clock has cut short.
 pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
 /// How often a leader looks for emptied elements of tables that are old enough to purge.
 pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
@@ -224,8 +242,10 @@ pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
 /// The longest that a stopping node spends on handing over its leads.
 pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
+/// And then on having hosts log the goodbyes of its workers.
+pub const GOODBYE_LIMIT: Duration = times(HEARTBEAT, 20);
 /// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
-/// elsewhere.
+/// elsewhere. It is also how long the node waits for another to take its deposit.
 pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
@@ -253,6 +273,9 @@ pub const CONNECT_LAST_CHANCE: Duration = part(LAST_CHANCE, 1, 2);
 pub const TIMER_SLACK: Duration = part(RELEASE_LINGER, 7, 10);
 /// A large read that is out for this long no longer holds up those that were deferred behind it.
 pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
+/// query sent again as often.
+pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 
@@ -270,12 +293,17 @@ pub const PING_TICKS: u32 = 5;
 pub const CANDIDATE_TICKS: usize = ELECTION_TICKS as usize / 2;
 /// A replica keeps a longer election timeout for this long after a term last wasted a large entry.
 pub const PATIENCE_TICKS: usize = 600;
+/// A host that has been led for this long between two such terms is not stuck on one entry. Leaders that
+/// are paused more often than this are taken for stuck, so it is kept short.
+pub const UNSTUCK_TICKS: usize = 40;
 /// A replica whose disk has finished nothing for this long answers no poll.
 pub const DISK_STALL_TICKS: usize = 2;
 /// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
 pub const STUCK_DISK_TICKS: usize = 20;
 /// A leader tells a follower that it is behind, once it has acknowledged nothing for this long.
 pub const LAGGARD_TICKS: usize = 20;
+/// A follower is not ready while it may lack an entry that was committed this long ago.
+pub const LAG_TICKS: u64 = 40;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
 /// How long a successor must have kept up before the first try at transferring the lead to it.
@@ -299,7 +327,10 @@ const _: () = {
     // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);
     assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));
-    assert!(fits(&[election], CUT_OFF_CHECK_INTERVAL));
+    // A wakeup is in time though the worker's node is cut off, and takes three timeouts to be sure.
+    assert!(fits(&[election, times(MIN_TIMEOUT, 3), MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
+    // A worker has moved before its call fails.
+    assert!(fits(&[OUT_OF_REACH_AFTER, MOVE_SEARCH_TIMEOUT, MOVE_GRACE], UNREACHABLE_AFTER));
     // A wakeup is in time though the commit's gateway dies, or the worker's own.
     assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
     assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));

@@ -139,6 +139,8 @@ pub enum Vote {
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
     Absent,
+    /// As `Absent`, but the host may have dropped the record, if the commit's session is gone.
+    PerhapsForgotten,
 }
 
 /// The keys whose watches have fired or whose items are offered. A new leader announces itself with
@@ -147,6 +149,16 @@ pub enum Vote {
 pub struct News {
     pub number: u64,
     pub changes: Vec<Change>,
+}
+
+/// How a key's version depends on a transaction that an earlier leader left undecided. That leader may have
+/// shown the transaction's write already, under a version that is now lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Inherited {
+    /// The transaction would change the key. The watch fires when it is decided, either way.
+    Undecided,
+    /// The transaction made this version, straight from the version `before`. The digest is of what it wrote.
+    Committed { before: Timestamp, digest: u64 },
 }
 
 /// A key's durable version.
@@ -161,6 +173,7 @@ pub struct Change {
     /// Whether the key is an empty value of a table that has forgotten when it was last emptied, if it
     /// ever was. `version` is then the latest that this may have been.
     pub is_purged: bool,
+    pub inherited: Option<Inherited>,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
     /// How many of the node's parked consumers could get an item.

@@ -83,6 +83,10 @@ pub enum Body {
     Reply(Option<Box<Reply>>),
     /// An operator has declared this machine gone for good. It gets no reply.
     Condemned(String),
+    /// The sender runs on this machine, for which the map has another name. It gets no reply.
+    RunsOn(String),
+    /// An operator has overridden the wait of the sender's replica of this host. It gets no reply.
+    Overridden(HostId),
 }
 
 /// Whom a request is for.
@@ -111,14 +115,30 @@ pub enum Request {
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
     /// The host first moves its clock past the timestamp, by which their commits were born.
     Sessions(Vec<SessionId>, Timestamp),
-    /// Asks one of these sponsors what their sessions hold of these hosts' variables.
-    Sponsored(Sponsors, Vec<HostId>),
+    /// Asks one of these sponsors what their sessions hold of these hosts' variables. It answers
+    /// for one page of sessions, from this one on.
+    Sponsored(Sponsors, Vec<HostId>, SessionId),
+    /// Tells a host that these sessions have said goodbye. Gets `Done` once that is durable.
+    Goodbyes(Vec<SessionId>),
+    /// Asks a node which nodes have told it that they run on this machine.
+    NodesOn(String),
+    /// Gives a node's deposit to another to keep, or returns it to that node. Gets `Done` at once.
+    Deposit(NodeId, Deposit),
+}
+
+/// What a gateway knew of its workers when it stopped. None of it can ever become false.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Connections that have ended, each with all its holds.
+    pub closed: Vec<(Holder, Bitmaps)>,
+    /// Sessions that have said goodbye, which some host has yet to log.
+    pub ended: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Questions {
-    /// Whether the collection has had no reply from this host yet.
-    pub is_first: bool,
+    /// Asks for a page of the host's enrolments, from this session on.
+    pub enrolled_from: Option<SessionId>,
     /// Variables of this host, each with the offset to continue from.
     pub describe: Vec<(VarId, u64)>,
     /// How many neighbours of each to describe as well: those with higher ids, or lower if negative.
@@ -162,9 +182,11 @@ pub enum Reply {
     /// With the epoch of the map, if the host is the directory.
     Sessions(Vec<SessionId>, u64),
     Sponsored(Sponsored),
+    NodesOn(Vec<NodeId>),
 }
 
-/// A sponsor's account of its sessions. It answers for those that are connected to its leader's node.
+/// A sponsor's account of a page of its sessions. It answers for those that are connected to its
+/// leader's node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sponsored {
     /// How many sessions there are.
@@ -174,6 +196,8 @@ pub struct Sponsored {
     pub roots: Roots,
     /// The connections that this gateway does not account for.
     pub others: Vec<Holder>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<SessionId>,
 }
 
 /// The connections that may have obtained references at a host.
@@ -191,8 +215,9 @@ pub struct Enrolled {
 pub struct Examined {
     /// The snapshot, named by the request that took it.
     pub snapshot: RequestId,
-    /// Only in reply to the first questions.
-    pub enrolled: Option<Enrolled>,
+    /// The page that was asked for, and where the next one starts if there is one. Only the first
+    /// page has the host's sponsors.
+    pub enrolled: Option<(Enrolled, Option<SessionId>)>,
     /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
     pub descriptions: Vec<Description>,
     /// One for each of [`Questions::count`].
@@ -220,7 +245,7 @@ pub struct Description {
 /// How many references one host has to a variable, by where they are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// In names and exports, and one if it is an armed timer.
+    /// In names and exports, and one if it is an armed timer that is not waiting for room.
     pub named: u64,
     pub in_memory: u64,
     pub spilled: u64,

@@ -25,7 +25,7 @@ pub struct FromWorker {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Reads from one or more hosts, with at most one query for each. The response is `Answers`,
-    /// `Again`, `Later` or `Unreachable`. `attempt` counts the call's attempts, from 1.
+    /// `Again`, `Later`, `Stuck` or `Unreachable`. `attempt` counts the call's attempts, from 1.
     Query { priority: Priority, attempt: u32, queries: Vec<(HostId, Query)> },
     /// Commits a transaction. The response is `Committed` or `Refused`. It may be `Unreachable` or
     /// `Invalid` only if nothing was sent to any host. Success releases the call's locks, and a
@@ -113,6 +113,8 @@ pub struct Parked {
     pub version: Timestamp,
     /// The term in which the key was read, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
+    /// A digest of the key's content, if the version is unsure and the content was read exactly.
+    pub digest: Option<u64>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
     /// Whether the key held a value of no bytes.
@@ -158,9 +160,8 @@ pub enum Response {
     Again,
     Committed(Timestamp),
     Refused(Refusal),
-    /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
-    /// requests are open. It is also sent unprompted, with no id, to a worker that is parked on the
-    /// host.
+    /// The gateway cannot reach this host. This is also sent unprompted, with no id, to a worker that is
+    /// parked on the host or has other requests open, so that it looks for a better node.
     Unreachable(HostId),
     /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
     /// slow.
@@ -184,6 +185,9 @@ pub enum Response {
     /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
     /// address.
     Fallbacks(Vec<String>),
+    /// The query waits for an outage to end, as many older requests of this connection do. Its call
+    /// has lost its locks. The worker should send it again after a pause.
+    Stuck,
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use serde::Serialize;
-use tessel::NodeId;
 
 use crate::chain::Action;
 use crate::clock::Nanos;
+use crate::evictions::Stays;
 use crate::flood::FloodRecord;
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
 use crate::reclaim_wait::ReclaimWait;
@@ -19,12 +19,11 @@ pub struct Record {
     pub calls: Vec<Call>,
     /// Every answer that `resolve` gave for each doubt: when, and whether it had committed.
     pub resolutions: HashMap<String, Vec<(Nanos, bool)>>,
-    /// When each process moved to each node, in order.
-    pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
     /// The times at which a process stopped while it held the hot variable's lock.
     pub halts: Vec<Nanos>,
     pub actions: Vec<ChainRecord>,
     pub reclaim_waits: Vec<ReclaimWait>,
+    pub stays: Stays,
     /// `None` if the faults came from outside, in which case no time limit is checked.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,
@@ -88,10 +87,11 @@ pub struct Trouble {
 pub enum Scope {
     /// Some host may have had no majority, or messages were being lost.
     Cluster,
-    /// This node was paused or cut off, and with it the workers that were attached to it.
-    Node(NodeId),
     /// This worker was paused, cut off or dead.
     Process(usize),
+    /// Slow links were carrying a transaction of the largest size. That excuses no late wakeup, but
+    /// a call may wait for those bytes.
+    SlowLinks,
     /// The cluster had not settled. That alone excuses neither a late wakeup nor a slow call.
     Failover,
 }
@@ -110,9 +110,7 @@ impl Record {
                 Event::Resolved { doubt, at, committed } => {
                     self.resolutions.entry(doubt).or_default().push((at, committed));
                 }
-                Event::Attached { at, node } => {
-                    self.attachments.entry(process).or_default().push((at, node));
-                }
+                Event::Attached { .. } => {}
                 Event::WithoutCore(span) => {
                     self.without_core.entry(process).or_default().push(span)
                 }

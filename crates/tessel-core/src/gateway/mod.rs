@@ -52,6 +52,7 @@ use self::transport::{CutOffCheck, Purpose, Transport};
 use crate::detector::Detector;
 use crate::io::ConnId;
 use crate::reclaim::Holds;
+use crate::rules::Rule;
 use crate::{Clock, Time};
 
 /// See the [module](self).
@@ -121,6 +122,13 @@ impl Gateway {
         let Self { sessions, transport, .. } = self;
         let Some(bytes) = sessions.receive(conn, &message, transport, now) else { return };
         let caller = Caller { conn, id: message.id };
+        if let Request::Query { queries, .. } = &message.request {
+            for (host, query) in queries {
+                if let tessel_wire::Query::Enrol(enrolment) = query {
+                    sessions.holds.note_enrolment(conn, *host, enrolment);
+                }
+            }
+        }
         match message.request {
             request @ (Request::Query { .. } | Request::Commit { .. }) => {
                 self.submit(caller, request, bytes, now)
@@ -138,7 +146,7 @@ impl Gateway {
             Request::Release(Receipt { id, hosts, timestamp, .. }) => {
                 self.release(id, hosts, timestamp, now)
             }
-            Request::Ping => self.answer_ping(caller, now),
+            Request::Ping => self.respond(conn, caller.id, Response::Pong, now),
             Request::Map => self.respond(conn, caller.id, Response::Map(self.map().clone()), now),
             Request::Holds { taken, dropped } => {
                 sessions.change_holds(conn, taken, dropped, transport)
@@ -364,6 +372,21 @@ impl Gateway {
         }
     }
 
+    /// Ends every connection that has holds, and returns them for a deposit if that is safe.
+    pub(crate) fn final_holds(
+        &mut self,
+        now: Time,
+    ) -> Vec<(Holder, tessel_wire::reclaim::Bitmaps)> {
+        if Rule::DepositEndsConnections.kept() {
+            self.holds().attached().into_iter().for_each(|conn| self.handle_left(conn, now));
+        }
+        let is_undecided = self.coordinator.undecided_refs().next().is_some();
+        match is_undecided && Rule::DepositWaitsForCommits.kept() {
+            true => Vec::new(),
+            false => self.holds().to_deposit(),
+        }
+    }
+
     /// The workers here that hold `var`, and those that are parked on it.
     pub(crate) fn why(&self, var: VarId, now: Time) -> Why {
         Why {
@@ -437,7 +460,7 @@ impl Gateway {
         let Self { sessions, transport, coordinator, scheduler, combiner, parking, .. } = self;
         let Commit { caller, id, call: priority, ref parts } = commit;
         sessions.open(caller, Open::Commit { priority, id, since: now });
-        scheduler.on_commit(priority, parts, transport);
+        scheduler.on_commit(priority, parts, transport, now);
         parking.on_commit(priority, parts);
         if coordinator.has_round(id) {
             // The commit was delayed, and its worker has already resolved it on another connection.
@@ -465,14 +488,6 @@ impl Gateway {
         let id = self.parking.park(caller, park, now);
         self.sessions.open(caller, Open::Park(id));
         self.drain_parking(now);
-    }
-
-    /// Answers a worker's ping, and names any host that is unreachable from here. A commit that has
-    /// been sent cannot fail, so without this hint its worker would never move to a better node.
-    fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
-        let is_kept_waiting = id == RequestId::default() && self.sessions.is_waiting(conn);
-        let lost = is_kept_waiting.then(|| self.transport.any_unreachable(now)).flatten();
-        self.respond(conn, id, lost.map_or(Response::Pong, Response::Unreachable), now);
     }
 
     /// Sends a request's response, unless the request has been answered or cancelled already.
@@ -570,7 +585,7 @@ impl Gateway {
                 transport::Event::Stuck(id, host) => {
                     for (caller, priority) in self.reads.waiting_for(id) {
                         self.scheduler.on_stuck(priority, host, &mut self.transport, now);
-                        self.scheduler.admission.on_stuck(caller);
+                        self.scheduler.admission.on_stuck(caller, now);
                     }
                 }
             }
@@ -581,9 +596,14 @@ impl Gateway {
     }
 
     fn on_reply(&mut self, purpose: Purpose, host: HostId, term: Term, reply: Reply, now: Time) {
-        let Self { transport, coordinator, reads, combiner, parking, .. } = self;
+        let Self { transport, coordinator, reads, scheduler, combiner, parking, .. } = self;
         match (purpose, reply) {
-            (Purpose::Query(id), Reply::Answer(it)) => reads.on_answer(id, Ok(it), transport),
+            (Purpose::Query(id), Reply::Answer(it)) => {
+                for (_, priority) in reads.waiting_for(id) {
+                    scheduler.on_granted(priority, host, transport, now);
+                }
+                reads.on_answer(id, Ok(it), transport)
+            }
             (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
             (Purpose::Vote(id), Reply::Vote(vote)) => coordinator.on_vote(id, vote, transport, now),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
@@ -732,16 +752,26 @@ impl Gateway {
         {
             self.start(caller, request, now);
         }
+        while let Some((caller, response)) =
+            self.scheduler.admission.next_to_hand_back(&self.transport, now)
+        {
+            let open = self.sessions.get(caller);
+            self.answer_early(caller, response, now);
+            if let Some(Open::Query { priority, .. }) = open {
+                self.revoke_locks(priority);
+            }
+        }
         for conn in self.scheduler.admission.take_short_sessions() {
             self.sessions.notify(conn, Response::Credits, &self.transport, now);
         }
     }
 
     fn poll_cut_off(&mut self, now: Time) {
-        let parks = self.parking.summaries();
-        let parked = parks.flat_map(|park| park.keys.map(move |key| (key.host(), park.conn)));
-        for (conn, host) in self.cut_off.poll(parked, &mut self.transport, now) {
-            self.sessions.notify(conn, Response::Unreachable(host), &self.transport, now);
+        let Self { cut_off, parking, sessions, transport, .. } = self;
+        cut_off.probe(parking.hosts(), transport, now);
+        let parked_at = |host| parking.parked_at(host);
+        for (host, conn) in cut_off.hints(parked_at, sessions.waiting(), transport, now) {
+            sessions.notify(conn, Response::Unreachable(host), transport, now);
         }
     }
 }

@@ -28,7 +28,7 @@ mod watch;
 use std::sync::Arc;
 
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
-use tessel_wire::log::{Arrival, Outcome};
+use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -98,7 +98,8 @@ impl Leader {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
         let timers = Timers::new(step.state());
-        Self { participant, scheduler, watches: Watches::new(step), timers, messages: 0 }
+        let watches = Watches::new(participant.view(step).intents, step);
+        Self { participant, scheduler, watches, timers, messages: 0 }
     }
 
     /// Takes a new reading of the wall clock, by which timers fire.
@@ -230,6 +231,10 @@ impl Leader {
         vars.retain(|&var| {
             step.state().timers().get(var).is_none() || !Rule::ArmedTimersAreRoots.kept()
         });
+        // A firing that waits for room in a deleted target drops its item, which disarms its timer.
+        let is_target =
+            |var: &&VarId| step.state().timers().of_target(**var, None).next().is_some();
+        vars.iter().filter(is_target).for_each(|target| self.scheduler.notify(target.head()));
         self.scheduler.on_deleted(&vars);
         self.participant.free(vars, since, step);
     }
@@ -374,7 +379,7 @@ impl Leader {
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
         if let Query::Confirm { conditions, .. } = query {
-            self.participant.record_reads(priority.session, conditions);
+            self.participant.record_reads(priority.session, conditions, step);
         }
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);
@@ -426,6 +431,11 @@ impl Leader {
         }
         let priority = self.participant.draw_priority(now);
         let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        // A timer that waits for room has stopped being a root, though it has not been tried.
+        let targets = self.timers.take_lengthened();
+        if !targets.is_empty() {
+            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(targets)));
+        }
         while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
             self.submit(asker, Work::Fire(firing), step);
         }
@@ -454,8 +464,9 @@ impl Leader {
         if key.index != 0 {
             return;
         }
-        let (priority, now) = (self.participant.draw_priority(step.now), self.wall_time(step.now));
-        if let Some(void) = self.timers.on_changed(key, priority, now, step.state()) {
+        let (priority, clock) =
+            (self.participant.draw_priority(step.now), self.participant.wall_clock());
+        if let Some(void) = self.timers.on_changed(key, priority, clock, step.now, step.state()) {
             self.scheduler.cancel(void);
         }
     }
@@ -467,6 +478,7 @@ impl Leader {
     /// An aborted transaction keeps its locks, since its retry would only take them again.
     fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
+        self.watches.on_decided(&prepared, step);
         let Some(changed) = changed else { return };
         self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {

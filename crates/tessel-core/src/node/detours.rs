@@ -19,10 +19,10 @@
 //! - A node drops what comes by any path but its own. So if the two disagree, because a turn was
 //!   lost or one has restarted, each is silent to the other until one of them turns again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_wire::NodeId;
 use tessel_wire::peer::{Carried, Envelope, PeerMessage};
+use tessel_wire::{ClusterMap, NodeId};
 
 use super::{Effect, Node};
 use crate::rules::Rule;
@@ -31,7 +31,7 @@ use crate::{Time, timing};
 /// How many relays are tried at a time.
 const RELAYS_TRIED: usize = 3;
 /// How many of the peer's neighbours take turns at that. If every member did, one dead node would
-/// have all the others link to each other, and dial it.
+/// have all the others link to each other, and dial it. Only a node that may be cut off asks them all.
 const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
 
 /// See the [module](self). A path is named by its first node, which is the peer itself if it is direct.
@@ -39,6 +39,8 @@ const NEIGHBOURS_TRIED: usize = 3 * RELAYS_TRIED;
 pub struct Detours {
     taken: BTreeMap<NodeId, Detour>,
     searches: BTreeMap<NodeId, Search>,
+    /// When a turn to each peer was last logged, and how many there have been since.
+    logged: BTreeMap<NodeId, (Time, u32)>,
 }
 
 struct Detour {
@@ -61,6 +63,17 @@ impl Detours {
         self.taken.get(&peer).map_or(peer, |detour| detour.relay)
     }
 
+    /// Each break of the link to a relay causes a turn, so on a lossy network most go unlogged.
+    fn log_turn(&mut self, peer: NodeId, path: NodeId, now: Time) {
+        match self.logged.get_mut(&peer) {
+            Some((at, unlogged)) if now - *at < timing::DETOUR_REVIEW_INTERVAL => *unlogged += 1,
+            _ => {
+                let unlogged = self.logged.insert(peer, (now, 0)).map_or(0, |(_, count)| count);
+                tracing::info!(%peer, through = %path, unlogged, "took another path to a node");
+            }
+        }
+    }
+
     /// Whether a message that came straight from `peer` should have come through a relay.
     pub fn is_astray(&self, peer: NodeId, message: &PeerMessage) -> bool {
         use PeerMessage::{FromHost, Timing, ToHost};
@@ -72,6 +85,7 @@ impl Node {
     /// Looks for other paths to the peers that were suspected during the last poll.
     pub(super) fn seek_detours(&mut self, now: Time) {
         for peer in self.detector.take_suspects() {
+            let is_partitioned = self.is_partitioned() && !self.replicas.is_empty();
             let timeout = self.detector.timeout_for(peer, now);
             let new = || Search { since: now, call_at: now, relays_tried: 0, found: None };
             let search = self.detours.searches.entry(peer).or_insert_with(new);
@@ -82,13 +96,11 @@ impl Node {
                 Some((path, at)) if now - at >= timeout => {
                     self.turn(peer, path, Carried::Turn, now)
                 }
-                None if search.call_at <= now => {
-                    // The peer's neighbours are tried, since they are likely to have links to it.
-                    let map = self.gateway.map().clone();
-                    let first = map.members.range(..peer).count() + search.relays_tried;
-                    let others = map.others_from(first % map.members.len().max(1), peer);
-                    let relays = others.filter(|&it| it != self.id).take(RELAYS_TRIED);
-                    search.relays_tried = (search.relays_tried + RELAYS_TRIED) % NEIGHBOURS_TRIED;
+                None if search.call_at <= now && Rule::BrokenLinksAreGoneRound.kept() => {
+                    let all = relays_to(self.gateway.map(), peer, self.id, is_partitioned);
+                    let turn = all.iter().cycle().skip(search.relays_tried % all.len().max(1));
+                    let relays = turn.copied().take(RELAYS_TRIED.min(all.len()));
+                    search.relays_tried += RELAYS_TRIED;
                     search.call_at = timing::back_off(search.since, timeout, now);
                     for path in Vec::from_iter(relays.chain([peer])) {
                         self.signal(peer, path, Carried::Call);
@@ -123,7 +135,7 @@ impl Node {
                 }
             }
             Carried::Turn => self.turn(peer, path, Carried::Turned, now),
-            Carried::Turned if is_on_path => self.handle_broken_path(peer, false, now),
+            Carried::Turned if is_on_path => self.handle_turn(peer, now),
             // Two turns have crossed, and each node has taken the other's path. One gives way.
             Carried::Turned if peer < self.id => self.turn(peer, path, Carried::Turn, now),
             Carried::ToHost(it) if is_on_path => {
@@ -182,7 +194,7 @@ impl Node {
     /// Starts to use `path`, and tells the peer so with `signal`.
     fn turn(&mut self, peer: NodeId, path: NodeId, signal: Carried, now: Time) {
         if path != self.detours.path_to(peer) {
-            tracing::info!(%peer, through = %path, "took another path to a node");
+            self.detours.log_turn(peer, path, now);
         }
         let call_directly_at = now + timing::DETOUR_REVIEW_INTERVAL;
         match path == peer {
@@ -192,12 +204,29 @@ impl Node {
         self.detours.searches.remove(&peer);
         self.detector.measure_afresh(peer);
         self.signal(peer, path, signal);
-        self.handle_broken_path(peer, false, now);
+        self.handle_turn(peer, now);
+    }
+
+    fn handle_turn(&mut self, peer: NodeId, now: Time) {
+        if Rule::TurnIsABrokenLink.kept() {
+            self.handle_broken_path(peer, false, now);
+        }
     }
 
     fn signal(&mut self, peer: NodeId, path: NodeId, signal: Carried) {
         self.outbox.send(path, enclose(self.id, peer, signal));
     }
+}
+
+/// The nodes that `me` may ask to relay to `peer`, best first. The peer's neighbours are those that share
+/// a host with it, and then those that follow it in the map. If it hears none of the first, its replicas
+/// lose their leaders, and it searches for itself.
+fn relays_to(map: &ClusterMap, peer: NodeId, me: NodeId, ask_all: bool) -> Vec<NodeId> {
+    let sharers = map.hosts.values().filter(|replicas| replicas.contains(&peer)).flatten().copied();
+    let followers = map.others_from(map.members.range(..peer).count(), peer);
+    let mut seen = BTreeSet::from([peer, me]);
+    let relays = sharers.chain(followers).filter(|&node| seen.insert(node));
+    relays.take(if ask_all { usize::MAX } else { NEIGHBOURS_TRIED }).collect()
 }
 
 fn enclose(from: NodeId, to: NodeId, carried: Carried) -> PeerMessage {

@@ -105,7 +105,7 @@ impl<'a> Planner<'a> {
             replicas.push(node);
         }
         if replicas.len() < REPLICAS {
-            self.make_do(&mut replicas, unwanted);
+            self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len());
         }
         self.spread(&mut replicas);
@@ -120,12 +120,22 @@ impl<'a> Planner<'a> {
     }
 
     /// Fills up `replicas` when no good node is left. An unwanted node that is running is better
-    /// than one that is not.
-    fn make_do(&self, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
+    /// than one that is not, even if an unfinished order was to take its replica away.
+    fn make_do(&self, host: HostId, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
         let map = self.map;
         let (running, lost): (Vec<NodeId>, Vec<_>) =
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
         replicas.extend(running);
+        let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
+        // A replica does not stay on a machine that the order has given another.
+        let added = replicas.iter().copied().filter(|it| !map.hosts[&host].contains(it));
+        let added = Vec::from_iter(added);
+        for &node in left_out {
+            let is_apart = crowding(map, node, &added).0 == 0 || self.machines < REPLICAS;
+            if is_apart && is_there(map, node) && !replicas.contains(&node) {
+                replicas.push(node);
+            }
+        }
         for (&node, &standing) in &map.standings {
             let is_spare = standing == Standing::Drained && map.members[&node].permanent;
             let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;

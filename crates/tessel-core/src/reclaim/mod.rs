@@ -35,7 +35,8 @@
 //! - **Horizon.** A connection's *horizon* at a host is that host's clock at the connection's
 //!   latest acceptance there. So the connection has obtained no reference there to a variable that
 //!   was born (created) after its horizon. A variable that is adopted before it has been created
-//!   counts as born at that adoption.
+//!   counts as born at that adoption. A horizon outlasts a failover only if it is logged, and an
+//!   acceptance durably withdraws any that is. An override may lose that withdrawal, so it voids them all.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that an
 //!   acceptance names. The record starts with the variables of the commits that are undecided at
 //!   the snapshot. This is a garbage collector's write barrier, and has nothing to do with the
@@ -76,11 +77,13 @@
 //!    collection kept everything within the registration's horizon.
 //!
 //! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
-//! moves references within one host, and a batch stores none, so neither adds a case.
+//! moves references within one host, and a batch stores none, so neither adds a case. A timer that
+//! waits for room counts as referred to by its target instead (`blocked.rs`).
 //!
 //! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
 //! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.
+//! A clean restart carries some of that over (`deposits.rs`).
 //! Time decides when a variable leaves memory, but never whether it may be deleted.
 //!
 //! # Why garbage is deleted
@@ -97,29 +100,36 @@
 //! the collection loses only the work that involves that host. Garbage that is too long for one
 //! collection, such as a list, is deleted from its head, one stretch after another.
 
+mod blocked;
 mod collection;
 mod collector;
+mod deposits;
 mod enrolling;
 mod exchange;
+mod goodbyes;
 mod graph;
 mod holds;
 mod host;
+mod machines;
 mod outcomes;
 mod roots;
 mod why;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Status};
-use tessel_wire::{HostId, NodeId, RequestId, Term};
+use tessel_wire::reclaim::{Body, Holder, Message, Party, Progress, Reply, Request, Status};
+use tessel_wire::{HostId, NodeId, RequestId, SessionId, Term};
 
 use self::collector::Collector;
+use self::deposits::Deposits;
 use self::enrolling::Enrolling;
 use self::exchange::Exchange;
+use self::goodbyes::Goodbyes;
 pub(crate) use self::holds::Holds;
 use self::host::{Caller, Server};
+use self::machines::Machines;
 pub use self::outcomes::Retention;
 use crate::disk::{DiskJob, Litter};
 use crate::gateway::Gateway;
@@ -127,6 +137,8 @@ use crate::host::{Leader, Step};
 use crate::io::Effect;
 use crate::node::HostedReplica;
 use crate::replica::Lead;
+use crate::rules::Rule;
+use crate::state::HOLDERS_AT_ONCE;
 use crate::{Time, placement, timing};
 
 /// The time from one of a host's collections to the next. Every other interval follows from it.
@@ -244,6 +256,12 @@ struct Led {
     term: Term,
     server: Server,
     collector: Collector,
+    /// The nodes whose links have just broken, so that their workers may now be silent.
+    cut_off: BTreeSet<NodeId>,
+    /// Those whose workers' horizons are being logged, and the session where that goes on.
+    logging: Option<(BTreeSet<NodeId>, SessionId)>,
+    /// Whether the horizons that this leader inherited have yet to be voided, after an override.
+    is_overridden: bool,
 }
 
 /// One node's part of garbage collection.
@@ -252,11 +270,16 @@ pub(crate) struct Reclaimer {
     /// The machine whose processes the driver can look for.
     pub machine: String,
     led: BTreeMap<HostId, Led>,
+    /// The hosts that have had an override since this node last became their leader.
+    overridden: BTreeSet<HostId>,
     enrolling: Enrolling,
+    goodbyes: Goodbyes,
+    machines: Machines,
+    deposits: Deposits,
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
-    /// When a poll left some of the inbox for the next turn, or else never.
+    /// When a poll left some of its work for the next turn, or else never.
     yielded_at: Time,
     out: Outbox,
 }
@@ -264,10 +287,24 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `seed` must be drawn afresh at every start.
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (retention, machine, led, ended, inbox) = Default::default();
+        let (retention, machine, led, goodbyes, machines, deposits, ended, inbox) =
+            Default::default();
         let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
-        Self { retention, machine, led, enrolling, ended, inbox, yielded_at: Time::NEVER, out }
+        Self {
+            retention,
+            machine,
+            led,
+            overridden: BTreeSet::new(),
+            enrolling,
+            goodbyes,
+            machines,
+            deposits,
+            ended,
+            inbox,
+            yielded_at: Time::NEVER,
+            out,
+        }
     }
 
     /// Forwards to every node an operator's declaration that a machine is gone.
@@ -277,21 +314,40 @@ impl Reclaimer {
         }
     }
 
+    /// Tells all of a host's replicas of an override, since any of them may be elected.
+    pub fn note_override(&mut self, host: HostId, gateway: &Gateway) {
+        if gateway.map().hosts.contains_key(&host) && Rule::OverridesVoidHorizons.kept() {
+            self.overridden.insert(host);
+            let me = self.out.me;
+            for node in gateway.map().holders(host).filter(|&node| node != me) {
+                self.out.send(node, RequestId::default(), Body::Overridden(host));
+            }
+        }
+    }
+
     pub fn handle(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back((from, message));
     }
 
+    pub fn handle_link(&mut self, peer: NodeId, now: Time) {
+        self.deposits.handle_link(peer, now);
+    }
+
     pub fn handle_broken_link(&mut self, peer: NodeId) {
         self.exchanges().for_each(|exchange| exchange.handle_broken_link(peer));
+        self.led.values_mut().for_each(|led| _ = led.cut_off.insert(peer));
     }
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
+        self.void_horizons(site);
+        let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
+        self.machines.poll(&self.machine, site, &mut self.out);
         let mut asked_about = 0;
         loop {
             while let Some((from, message)) =
-                self.inbox.pop_front_if(|_| asked_about < roots::HOLDERS_AT_ONCE)
+                self.inbox.pop_front_if(|_| asked_about < HOLDERS_AT_ONCE)
             {
                 if let Body::Request(_, request) = &message.body
                     && let Request::Roots(holders, _) = &**request
@@ -307,6 +363,8 @@ impl Reclaimer {
                 }
             }
             self.enrolling.poll(site, &mut self.out);
+            self.goodbyes.poll(site, &mut self.out);
+            self.deposits.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -314,8 +372,9 @@ impl Reclaimer {
                     false => effects.push(Effect::Peer(to, PeerMessage::Reclaim(message))),
                 }
             }
-            if self.inbox.is_empty() || asked_about >= roots::HOLDERS_AT_ONCE {
-                self.yielded_at = if self.inbox.is_empty() { Time::NEVER } else { site.now };
+            if self.inbox.is_empty() || asked_about >= HOLDERS_AT_ONCE {
+                let has_more = is_logging || !self.inbox.is_empty();
+                self.yielded_at = if has_more { site.now } else { Time::NEVER };
                 return;
             }
         }
@@ -323,7 +382,27 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        led.fold(self.enrolling.next_timer().min(self.yielded_at), Time::min)
+        let others = [
+            self.enrolling.next_timer(),
+            self.goodbyes.next_timer(),
+            self.machines.next_timer(),
+            self.deposits.next_timer(),
+        ];
+        led.chain(others).fold(self.yielded_at, Time::min)
+    }
+
+    /// Whether the hosts have logged the goodbyes that the gateway has had, as far as they can.
+    pub fn has_told_goodbyes(&self, gateway: &Gateway) -> bool {
+        !gateway.holds().has_goodbyes() && self.goodbyes.are_told()
+    }
+
+    /// Leaves what the gateway knows with other nodes, since this one is about to stop.
+    pub fn deposit(&mut self, gateway: &mut Gateway, now: Time) {
+        self.deposits.make(self.out.me, self.goodbyes.untold(), gateway, now);
+    }
+
+    pub fn has_deposited(&self) -> bool {
+        self.deposits.is_made()
     }
 
     /// `None` until every host that is led here has finished a collection.
@@ -338,10 +417,11 @@ impl Reclaimer {
     }
 
     fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
-        self.led
-            .values_mut()
-            .map(|led| &mut led.collector.exchange)
-            .chain([&mut self.enrolling.exchange])
+        self.led.values_mut().map(|led| &mut led.collector.exchange).chain([
+            &mut self.enrolling.exchange,
+            &mut self.goodbyes.exchange,
+            &mut self.deposits.exchange,
+        ])
     }
 
     /// A transfer of the lead may fail, so a host's collector lasts until its term ends.
@@ -360,10 +440,46 @@ impl Reclaimer {
         for (&host, hosted) in site.replicas.iter() {
             if let Some(term) = term_of(hosted) {
                 let collector = || Collector::new(host, self.retention, site.pace(), site.now);
-                let new = || Led { term, server: Server::default(), collector: collector() };
+                let new = || Led {
+                    term,
+                    server: Server::default(),
+                    collector: collector(),
+                    cut_off: BTreeSet::new(),
+                    logging: None,
+                    is_overridden: self.overridden.remove(&host),
+                };
                 self.led.entry(host).or_insert_with(new);
             }
         }
+    }
+
+    /// Has each leader that follows an override void its horizons, before any collection reads them.
+    fn void_horizons(&mut self, site: &mut Site) {
+        for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
+            let Some((leader, step)) = &mut site.leader(host) else { continue };
+            leader.participant().void_horizons(step);
+            led.is_overridden = false;
+        }
+    }
+
+    /// Logs the horizons of the workers whose gateways have been cut off, before a failover can lose
+    /// them. Looks at one page of each host's enrolments, and returns whether there are more.
+    fn log_horizons(&mut self, site: &mut Site) -> bool {
+        let mut has_more = false;
+        for (&host, Led { cut_off, logging, .. }) in &mut self.led {
+            if logging.is_none() && cut_off.is_empty() {
+                continue;
+            }
+            let Some((leader, step)) = &mut site.leader(host) else { continue };
+            let (nodes, first) =
+                logging.take().unwrap_or_else(|| (std::mem::take(cut_off), SessionId(0)));
+            let (holders, next) = step.speculative.state().holders_from(first);
+            let theirs = holders.into_iter().filter(|holder| nodes.contains(&holder.node));
+            leader.participant().log_horizons(Vec::from_iter(theirs.map(|it| it.session)), step);
+            *logging = next.map(|next| (nodes, next));
+            has_more |= logging.is_some() || !cut_off.is_empty();
+        }
+        has_more
     }
 
     fn deliver(&mut self, via: NodeId, Message { origin, id, body }: Message, site: &mut Site) {
@@ -374,7 +490,14 @@ impl Reclaimer {
                 server.handle(host, caller, *request, site, &mut self.out);
             }
             Body::Request(Party::Gateway(node), request) if node == me => {
-                let reply = self.answer_for_gateway(*request, site);
+                let reply = match *request {
+                    Request::Roots(holders, hosts) => Some(self.report_roots(holders, hosts, site)),
+                    Request::NodesOn(machine) => {
+                        Some(Reply::NodesOn(self.machines.nodes_on(&machine)))
+                    }
+                    Request::Deposit(owner, it) => self.deposits.accept(me, owner, it, site),
+                    _ => None,
+                };
                 self.out.reply(caller, reply);
             }
             Body::Request(party, _) => {
@@ -400,6 +523,8 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
+            Body::Overridden(host) => _ = self.overridden.insert(host),
+            Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(machine) => {
                 site.gateway.condemn(&machine, site.now);
                 self.led.values_mut().for_each(|led| led.collector.condemn(&machine));
@@ -410,8 +535,7 @@ impl Reclaimer {
     /// Answers a collection's question about what some connections hold. If one of them is unheard
     /// and on this machine, the driver is asked to look for its process, so a later answer may
     /// report that its session has ended.
-    fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
-        let Request::Roots(holders, hosts) = request else { return None };
+    fn report_roots(&mut self, holders: Vec<Holder>, hosts: Vec<HostId>, site: &mut Site) -> Reply {
         let roots = site.gateway.roots(&holders, &hosts, site.now);
         for (holder, status) in holders.into_iter().zip(&roots.statuses) {
             let is_unheard = matches!(status, Status::Unheard | Status::Unknown);
@@ -419,6 +543,6 @@ impl Reclaimer {
                 self.out.effects.push(Effect::Suspect(holder));
             }
         }
-        Some(Reply::Roots(roots))
+        Reply::Roots(roots)
     }
 }

@@ -33,6 +33,7 @@ impl State {
             enrolled_at,
             sponsored,
             sponsors,
+            horizons,
             exports,
             pins,
             unborn,
@@ -58,6 +59,7 @@ impl State {
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
         let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(horizons.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
@@ -99,11 +101,16 @@ fn hash_variable(var: VarId, variable: Variable, buffer: &mut Vec<u8>) -> u64 {
     hasher.finish()
 }
 
+/// A digest of one cell's content, by which a worker and a host can tell that they have the same.
+pub fn content_digest(content: &tessel_wire::Content) -> u64 {
+    XxHash64::oneshot(0, &tessel_wire::frame::encode(content))
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use tessel_wire::log::Outcome;
+    use tessel_wire::log::{EarlyAdoption, Outcome};
     use tessel_wire::{Content, HostId, NodeId, SessionId, Timestamp, TxId, Value};
 
     use super::*;
@@ -149,7 +156,8 @@ mod tests {
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
             Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
-            Mutation::Unborn(var(5), Some(Timestamp(4))),
+            Mutation::Unborn(var(5), Some(EarlyAdoption { last: var(6), at: Timestamp(4) })),
+            Mutation::Horizon(SessionId(1), Some(Timestamp(4))),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

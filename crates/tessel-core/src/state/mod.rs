@@ -11,6 +11,7 @@ mod heap;
 mod inspect;
 mod living;
 mod pages;
+mod recount;
 mod references;
 mod set;
 mod speculative;
@@ -31,6 +32,7 @@ use tessel_wire::{
     Timestamp, TxId, Value, VarId,
 };
 
+pub(crate) use digest::content_digest;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};
@@ -45,6 +47,10 @@ pub use unborn::Unborn;
 pub use variable::{Items, Variable};
 
 use crate::rules::Rule;
+
+/// Nothing limits how many connections are enrolled at a host. So they are listed, asked about and
+/// answered for in pages of this many, with about one page in each turn of the event loop.
+pub const HOLDERS_AT_ONCE: usize = 4096;
 
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -63,6 +69,7 @@ pub struct State {
     enrolled_at: OrdMap<SessionId, Timestamp>,
     sponsored: OrdMap<SessionId, Sponsors>,
     sponsors: OrdSet<Sponsors>,
+    horizons: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
     unborn: Unborn,
@@ -186,6 +193,13 @@ impl State {
         &self.holders
     }
 
+    /// The next [`HOLDERS_AT_ONCE`] holders from a session on, and the session that follows them.
+    pub fn holders_from(&self, first: SessionId) -> (Vec<&Holder>, Option<SessionId>) {
+        let mut rest = self.holders.range(first..);
+        let page = rest.by_ref().take(HOLDERS_AT_ONCE).map(|(_, holder)| holder).collect();
+        (page, rest.next().map(|(&session, _)| session))
+    }
+
     /// See [`Mutation::Sponsored`].
     pub fn sponsored(&self) -> &OrdMap<SessionId, Sponsors> {
         &self.sponsored
@@ -194,6 +208,11 @@ impl State {
     /// See [`Mutation::Sponsors`].
     pub fn sponsors(&self) -> &OrdSet<Sponsors> {
         &self.sponsors
+    }
+
+    /// See [`Mutation::Horizon`].
+    pub fn horizons(&self) -> &OrdMap<SessionId, Timestamp> {
+        &self.horizons
     }
 
     /// See [`Mutation::Export`].
@@ -231,6 +250,12 @@ impl State {
 
     /// Applies a mutation permanently. A mutation of a key that does not exist does nothing.
     pub fn apply(&mut self, mutation: Mutation) {
+        self.apply_without_recount(mutation);
+        self.variables.recount(usize::MAX);
+    }
+
+    /// As [`Self::apply`], but it leaves any recount for later turns of the event loop.
+    pub(crate) fn apply_without_recount(&mut self, mutation: Mutation) {
         self.exchange(mutation);
     }
 
@@ -276,9 +301,10 @@ impl State {
         .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
+        .chain(self.horizons.into_iter().map(|(id, at)| Mutation::Horizon(id, Some(at))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
-        .chain(self.unborn.into_entries().map(|(var, at)| Mutation::Unborn(var, Some(at))))
+        .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
         .chain(self.variables.into_mutations())
@@ -293,7 +319,11 @@ impl State {
             Mutation::Create(var, shape, timestamp) => {
                 let live =
                     Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };
-                return Undo::Create(var, self.variables.put(var, Place::Live(live)));
+                // The size of a transaction bounds this work. If it were left for later, a stream
+                // of commits could keep collections waiting for ever.
+                let mut allowance = usize::MAX;
+                let old = self.variables.put(var, Place::Live(live), &mut allowance);
+                return Undo::Create(var, old);
             }
             Mutation::Cell(key, mut cell) => {
                 self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
@@ -356,6 +386,10 @@ impl State {
             Mutation::Sponsors(old, false) => {
                 Some(Mutation::Sponsors(old, self.sponsors.remove(&old).is_some()))
             }
+            Mutation::Horizon(id, Some(new)) => {
+                Some(Mutation::Horizon(id, self.horizons.insert(id, new)))
+            }
+            Mutation::Horizon(id, None) => Some(Mutation::Horizon(id, self.horizons.remove(&id))),
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }
@@ -413,16 +447,17 @@ impl State {
     }
 
     fn undo(&mut self, undo: Undo) {
+        let mut allowance = recount::SLICE_REFS;
         match undo {
-            Undo::Mutation(inverse) => self.apply(inverse),
-            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old)),
+            Undo::Mutation(inverse) => self.apply_without_recount(inverse),
+            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old, &mut allowance)),
             Undo::Create(var, None) => {
                 self.timers.update(var, &Value::default());
-                self.variables.take(var);
+                self.variables.take(var, &mut allowance);
             }
             Undo::Places(old, unlisted) => {
                 for (var, place) in old.into_iter().rev() {
-                    if self.variables.put(var, place).is_none() {
+                    if self.variables.put(var, place, &mut allowance).is_none() {
                         // Its deletion forgot whether the variable was suspected of being in a cycle.
                         self.variables.references.suspect_cycle(var);
                     }

@@ -13,10 +13,9 @@ fn ready(nodes: usize) -> World {
     World::ready(nodes, nodes, 0).unwrap()
 }
 
-/// Stops a node cleanly, and starts it again.
-fn restart(world: &mut World, node: NodeId) {
-    world.inflict(Fault::Retire(node));
-    world.run_until("the node to stop", |world| world.node(node).is_none()).unwrap();
+/// Kills a node, and starts it again.
+fn crash(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Kill(node));
     world.inflict(Fault::Restart(node, Comeback::Intact));
     world.run_for(ms(5000));
 }
@@ -67,8 +66,7 @@ fn a_cycle_is_deleted_though_its_first_deletion_is_taken_back() {
 
 /// The worker's machine has no node, so its goodbye is the only proof that it has gone.
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
+fn a_goodbye_outlasts_a_restart_of_its_node() {
     let world = &mut ready(4);
     let garbage = make(world, 2, 2).unwrap();
     let worker = world.start_worker_on("app".into(), ONE);
@@ -79,36 +77,170 @@ fn known_issue_a_goodbye_outlasts_a_restart_of_its_node() {
     assert_goes_with(world, 2, garbage);
 }
 
-/// Leaves worker 0, which has used host 2, paused and unknown to its node.
-fn silence_a_worker(world: &mut World) {
-    make(world, 0, 2).unwrap();
-    world.inflict(Fault::PauseWorker(0));
+/// With two nodes, host 2 is away whenever node 2 is. A worker that has used it exits meanwhile.
+fn say_goodbye_to_an_absent_host() -> (World, VarId) {
+    let mut world = ready(2);
+    let garbage = make(&mut world, 1, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(&mut world, worker, 2).unwrap();
+    world.run_for(MINUTE);
+    world.inflict(Fault::Kill(TWO));
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    (world, garbage)
+}
+
+#[test]
+fn a_goodbye_is_repeated_until_its_host_is_back() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(1000));
+    world.inflict(Fault::Kill(ONE));
+    world.inflict(Fault::Restart(ONE, Comeback::Intact));
+    assert_goes_with(world, 1, *garbage);
+}
+
+#[test]
+fn a_node_that_is_stopping_waits_for_a_goodbye_to_be_logged() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    world.inflict(Fault::Retire(ONE));
+    world.run_for(ms(300));
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
     restart(world, ONE);
+    assert_goes_with(world, 1, *garbage);
+}
+
+#[test]
+fn a_goodbye_outlasts_a_restart_while_a_host_is_away() {
+    let (world, away) = (&mut ready(6), [FOUR, NodeId(5)]);
+    let garbage = make(world, 2, 4).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 4).unwrap();
+    world.run_for(MINUTE);
+    away.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    restart(world, ONE);
+    away.into_iter().for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+    assert_goes_with(world, 2, garbage);
+}
+
+/// Node 1 waits in vain for host 4 to log a goodbye. Its other worker uses only host 2.
+#[test]
+fn a_node_that_waits_for_a_goodbye_to_be_logged_goes_on_serving() {
+    let world = &mut ready(7);
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 5).unwrap();
+    [5, 6].into_iter().for_each(|node| world.inflict(Fault::Kill(NodeId(node))));
+    transact(world, 0, [Append(B)]).unwrap();
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(20));
+    world.inflict(Fault::Retire(ONE));
+    while world.node(ONE).is_some() {
+        let began = world.now();
+        transact(world, 0, [Append(B)]).unwrap();
+        let took = world.now() - began;
+        assert!(took < ms(750), "a call took {took:?}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_silent_worker_keeps_no_later_garbage_after_a_failover() {
+fn known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away() {
+    let (world, garbage) = &mut say_goodbye_to_an_absent_host();
+    crash(world, ONE);
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    assert_goes_with(world, 1, *garbage);
+}
+
+/// Every node has been given a name with `--machine`. A worker on each other machine uses node 1.
+#[test]
+fn the_node_on_a_killed_workers_machine_is_asked_in_time_whatever_its_name() {
+    let hardware = Hardware { renames_machines: true, ..Hardware::plain(40, 1) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    let leave_garbage = |node| {
+        let worker = world.start_worker_beside(NodeId(node), ONE);
+        let garbage = make(world, worker, 1).unwrap();
+        world.inflict(Fault::KillWorker(worker));
+        (node, garbage)
+    };
+    let all = Vec::from_iter((2..=40).map(leave_garbage));
+    world.run_for(PROMISED);
+    for (node, garbage) in all {
+        assert_eq!(world.residence(garbage), Residence::Gone, "node {node} was not asked in time");
+    }
+}
+
+/// Leaves worker 0, which has used host 2, paused while its node goes through `ordeal`.
+fn silence_a_worker(world: &mut World, ordeal: fn(&mut World, NodeId)) {
+    make(world, 0, 2).unwrap();
+    world.inflict(Fault::PauseWorker(0));
+    ordeal(world, ONE);
+}
+
+#[test]
+fn a_silent_worker_keeps_no_later_garbage_after_a_failover() {
+    for ordeal in [restart, crash] {
+        let world = &mut ready(4);
+        silence_a_worker(world, ordeal);
+        let garbage = make(world, 2, 2).unwrap();
+        ordeal(world, TWO);
+        assert_goes_with(world, 2, garbage);
+    }
+}
+
+/// The worker's node also led the host, so no leader sees its link break.
+#[test]
+fn a_silent_worker_keeps_no_later_garbage_after_two_failovers() {
     let world = &mut ready(4);
-    silence_a_worker(world);
-    let garbage = make(world, 2, 2).unwrap();
+    make(world, 1, 2).unwrap();
+    world.inflict(Fault::PauseWorker(1));
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(1000));
+    let garbage = make(world, 0, 2).unwrap();
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(5000));
     restart(world, TWO);
+    assert_goes_with(world, 0, garbage);
+}
+
+#[test]
+fn a_silent_sponsored_worker_keeps_no_later_garbage_after_a_failover() {
+    let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
+    let world = &mut World::ready_on(hardware, 0).unwrap();
+    make(world, 1, 1).unwrap();
+    world.send_handles(1, 2);
+    world.run_for(MINUTE);
+    world.inflict(Fault::PauseWorker(2));
+    crash(world, THREE);
+    world.inflict(Fault::ExitWorker(1));
+    world.run_for(MINUTE);
+    let maker = world.start_worker(TWO);
+    let garbage = make(world, maker, 1).unwrap();
+    restart(world, ONE);
+    assert_goes_with(world, maker, garbage);
+}
+
+#[test]
+fn a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
+    let world = &mut ready(4);
+    let garbage = make(world, 2, 2).unwrap();
+    silence_a_worker(world, restart);
     assert_goes_with(world, 2, garbage);
 }
 
 #[test]
 #[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_paused_worker_whose_node_restarts_keeps_only_what_it_held() {
+fn known_issue_a_paused_worker_whose_node_crashes_keeps_only_what_it_held() {
     let world = &mut ready(4);
     let garbage = make(world, 2, 2).unwrap();
-    silence_a_worker(world);
+    silence_a_worker(world, crash);
     assert_goes_with(world, 2, garbage);
 }
 
 /// The paused worker has never used host 1, but another with the same sponsors has.
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
+fn a_silent_sponsored_worker_keeps_nothing_on_a_host_that_it_never_used() {
     let hardware = Hardware { direct_enrolments: Some(0), ..Hardware::plain(6, 3) };
     let world = &mut World::ready_on(hardware, 0).unwrap();
     let (garbage, neighbour) = (make(world, 0, 1).unwrap(), world.start_worker(THREE));
@@ -136,8 +268,7 @@ fn known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to() {
 
 /// The timer waits for room, which no one can make once the queue has lost its name.
 #[test]
-#[should_panic(expected = "the garbage is still Live")]
-fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
+fn a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
     let world = &mut ready(3);
     let queue = Shape::Queue { capacity: Some(1) };
     let queue = world.create(0, [Create(A.host(), queue)]).unwrap()[0];
@@ -153,8 +284,7 @@ fn known_issue_a_full_queue_is_deleted_though_a_timer_is_due_for_it() {
 
 /// A turn's length grows with the references that it removes from the host's counts.
 #[test]
-#[should_panic(expected = "references in one turn")]
-fn known_issue_a_large_bag_is_deleted_in_slices() {
+fn a_large_bag_is_deleted_in_slices() {
     const ITEMS: u64 = 40_000;
     let world = &mut ready(1);
     let target = make(world, 0, 1).unwrap();

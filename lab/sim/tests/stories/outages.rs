@@ -130,8 +130,7 @@ fn calls_that_wait_for_an_undecided_commit_use_no_credits() {
 
 /// A connection's room in bytes runs out long before its number of requests does.
 #[test]
-#[should_panic(expected = "the blocked reads kept a wide call from ending")]
-fn known_issue_wide_reads_that_are_blocked_stop_no_other_wide_call() {
+fn wide_reads_that_are_blocked_stop_no_other_wide_call() {
     during_outage(&[Set(A)], |world, Outage { workers: [worker, _], .. }| {
         let keys = |first, count| Vec::from_iter((first..first + count).map(|at| A.var.at(at)));
         assert!(ends_within(world, ms(100), worker, &[ReadMany(keys(4050, 20))]));
@@ -145,7 +144,80 @@ fn known_issue_wide_reads_that_are_blocked_stop_no_other_wide_call() {
 }
 
 #[test]
-#[should_panic(expected = "the blocked calls kept another from starting")]
-fn known_issue_more_blocked_calls_than_a_connection_has_requests_stop_no_other() {
+fn more_blocked_calls_than_a_connection_has_requests_stop_no_other() {
     another_call_starts_beside_blocked_ones(limits::OPEN_REQUESTS + 1);
+}
+
+/// The calls that wait in their worker all end once the outage has, as the judge checks.
+#[test]
+fn more_blocked_reruns_than_a_connection_has_room_for_stop_no_other_rerun() {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, other], .. }| {
+        (0..5000).for_each(|_| _ = world.call(worker, [Set(A)]));
+        world.run_for(ms(8000));
+        let call = world.call(worker, [Read(BESIDE_A), Sleep(ms(50)), Append(BESIDE_A)]);
+        world.run_for(ms(20));
+        world.complete(other, [Set(BESIDE_A)])?;
+        world.run_for(ms(1000));
+        let call = the_call(world, call);
+        assert!(call.attempts.len() == 2 && call.end.is_some(), "the rerun waited: {call:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn more_calls_for_a_lost_host_than_a_connection_has_requests_stop_no_other() {
+    for step in [Read(LOST), Set(LOST)] {
+        during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+            let calls = Vec::from_iter((0..9000).map(|_| world.call(worker, [step.clone()])));
+            world.run_for(ms(2000));
+            assert!(ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]), "{step:?}");
+            world.run_for(ms(7000));
+            // The few commits that left before the gateway knew of the outage stay in doubt.
+            let open = calls.iter().filter(|&&call| the_call(world, call).end.is_none()).count();
+            assert!(open < 100, "{open} calls of {step:?} did not fail");
+            Ok(())
+        });
+    }
+}
+
+/// A hundred reruns queue for one key. Each takes the steps of `rest` once it has the lock.
+fn another_call_gets_the_key_of_a_queue_that_goes_on_to(rest: &[Step]) {
+    during_outage(&[Set(A)], |world, Outage { workers: [worker, other], .. }| {
+        world.run_for(ms(1500));
+        let steps = [&[Append(BESIDE_A), Sleep(ms(10)), Read(B)], rest].concat();
+        (0..100).for_each(|_| _ = world.call(worker, steps.clone()));
+        world.run_for(ms(5));
+        world.complete(other, [Set(BESIDE_A), Set(B)])?;
+        for _ in 0..3 {
+            let has_ended = ends_within(world, ms(2500), other, &[Append(BESIDE_A)]);
+            assert!(has_ended, "it waited behind calls that go on to {rest:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn reruns_that_turn_to_a_lost_host_do_not_each_hold_up_a_queue() {
+    for rest in [Append(LOST), Set(LOST), ReadMany(vec![BESIDE_A.var.at(101), LOST])] {
+        another_call_gets_the_key_of_a_queue_that_goes_on_to(&[rest]);
+    }
+}
+
+#[test]
+fn reruns_that_leave_a_batch_for_an_undecided_key_do_not_each_hold_up_a_queue() {
+    another_call_gets_the_key_of_a_queue_that_goes_on_to(&[Append(A)]);
+}
+
+/// These commits rely on reads, so they are admitted at once, and then wait to be sent.
+#[test]
+#[should_panic(expected = "the unsent commits kept another call from starting")]
+fn known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
+    during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+        assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
+        (0..9000).for_each(|_| _ = world.call(worker, [Read(A), Set(LOST)]));
+        world.run_for(ms(2500));
+        let has_ended = ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]);
+        assert!(has_ended, "the unsent commits kept another call from starting");
+        Ok(())
+    });
 }

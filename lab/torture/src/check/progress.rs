@@ -4,11 +4,15 @@
 use std::mem;
 use std::ops::Range;
 
+use tessel_wire::limits::TRANSACTION_BYTES;
+
 use super::health::{Health, Limit};
 use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::faults::SLOW_MBIT_PER_SECOND;
 use crate::findings::{Findings, Promise, Violation};
 use crate::journal::Job;
 use crate::record::{Call, Record};
+use crate::world::is_bag;
 
 /// The limit from a call's start or wakeup until it returns, parks or moves up in its [`Queue`]. It
 /// allows for one failover.
@@ -17,6 +21,11 @@ const CALL: Limit =
 /// The total wait may be longer by this much for each commit ahead of the call. So a queue that
 /// moves too slowly fails, as well as one that stands still.
 const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
+/// On slow links a wait may be longer by the time that they need for the large transaction ahead of
+/// it in its host's log. That is logged twice, as it is prepared and as it is decided. A wait that
+/// has less time on slow links is allowed only that much.
+const ON_SLOW_LINKS: Nanos =
+    2 * 8 * TRANSACTION_BYTES as Nanos * 1_000 / SLOW_MBIT_PER_SECOND as Nanos;
 /// The limit from the halt of a lock's holder to the next commit of that variable. The lock expires
 /// within 100 ms. The next call in the wait queue, which may be a long transaction, must then run
 /// and commit.
@@ -59,12 +68,27 @@ impl<'a> Queue<'a> {
     fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
         let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
         let meanwhile = later.iter().take_while(|other| other.known < wait.end);
-        let ahead =
-            meanwhile.filter(|other| other.start < call.start && contend(&call.job, &other.job));
+        let ahead = meanwhile.filter(|other| is_ahead(other, call, wait.start));
         let mut start = wait.start;
         let ends = ahead.map(|other| other.known).chain([wait.end]);
         ends.map(|end| mem::replace(&mut start, end)..end).collect()
     }
+}
+
+/// Whether `other` was in the same wait queue as `call`, which has waited `since`, and was older.
+fn is_ahead(other: &Call, call: &Call, since: Nanos) -> bool {
+    let (Job::Take { containers: tried, .. }, Job::Take { containers: wanted, .. }) =
+        (&other.job, &call.job)
+    else {
+        return other.start < call.start && contend(&call.job, &other.job);
+    };
+    // A taker's age counts from its last wakeup. It stands in line only at a queue, and not at one
+    // that comes after the container from which it took.
+    let woken = other.attempts.windows(2).rfind(|pair| pair[0].saw.parked);
+    let took_from = |container: &usize| other.saw().taken.is_some_and(|it| it.0 == *container);
+    let reached = tried.split_inclusive(took_from).next().unwrap_or_default();
+    woken.map_or(other.start, |pair| pair[1].start) < since
+        && reached.iter().any(|container| !is_bag(*container) && wanted.contains(container))
 }
 
 fn contend(one: &Job, other: &Job) -> bool {
@@ -81,16 +105,19 @@ fn contend(one: &Job, other: &Job) -> bool {
 
 fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
+    let usual =
+        |wait: &Range<Nanos>| CALL.most + ON_SLOW_LINKS.min(health.slow_links.overlap(wait));
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
         let places = line.split(call, wait.clone());
         let ahead = places.len() as u64 - 1;
         if ahead > 0 {
-            let most = CALL.most + ahead * PER_COMMIT_AHEAD;
+            let most = usual(&wait) + ahead * PER_COMMIT_AHEAD;
             let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
             health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
         }
         for wait in places {
-            health.time(wait, excuses, &CALL, findings, || format!("{call} made no progress"));
+            let limit = Limit { most: usual(&wait), ..CALL };
+            health.time(wait, excuses, &limit, findings, || format!("{call} made no progress"));
         }
     };
     if call.attempts.is_empty() {

@@ -12,6 +12,10 @@
 //!   other calls go first meanwhile. The same happens to a call that waits several times that long for
 //!   keys that other calls of its connection are working with, or each of a worker's queued calls would
 //!   get the limit in turn. The two times are not added up, so a wait leaves a body its full limit.
+//! - Many connections could still each get the limit in turn. So once a call has waited behind several
+//!   that overran their full limits, it too is taken to be one of a crowd, and has only a fraction of its
+//!   limit until its next overrun. Overruns of that fraction do not count against others, or a crowd of
+//!   honest bodies would keep itself going.
 //!
 //! A call that is stuck behind an undecided transaction yields its locks at other hosts. That
 //! transaction may only be slow, so each time the call waits twice as long before it yields again.
@@ -30,6 +34,9 @@ use crate::{Time, timing};
 /// For how many hold limits a call may wait behind its own connection's calls. So a queue of a few
 /// seconds keeps its order.
 const OWN_WAIT_LIMITS: u32 = 8;
+/// A call that has waited behind this many overruns has its hold limit divided by `CROWD_DIVISOR`.
+const CROWD_OVERRUNS: usize = 8;
+const CROWD_DIVISOR: u32 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -45,6 +52,9 @@ pub struct Call {
     held: Duration,
     /// How long it has waited behind its own connection's calls, with this hold limit.
     queued: Duration,
+    /// How many calls have overrun their full hold limits on keys that it was waiting for, since its
+    /// own last overrun.
+    pub overruns_ahead: usize,
     /// How long it may be stuck before it yields its locks.
     patience: Duration,
     /// Whether a batch has had to commit without it.
@@ -65,6 +75,8 @@ pub struct Locks {
     /// The hosts that it has sent any request to.
     pub contacted: Vec<HostId>,
     pub open_requests: u32,
+    /// A host that its last request needs, and that was lost already when the request was sent.
+    pub lost_host: Option<HostId>,
     pub last_answered: Time,
     /// Whether it was given a younger priority than it claims, and has had no answer since.
     pub is_age_capped: bool,
@@ -89,6 +101,7 @@ impl Call {
             hold_limit: timing::INITIAL_HOLD_LIMIT,
             held: Duration::ZERO,
             queued: Duration::ZERO,
+            overruns_ahead: 0,
             patience: Duration::ZERO,
             is_too_slow_to_batch: false,
             locks: Locks::new(now),
@@ -143,6 +156,12 @@ impl Call {
     /// limit.
     pub fn charge(&mut self, worked: Duration) -> bool {
         self.held += worked;
+        let divisor = if self.overruns_ahead < CROWD_OVERRUNS { 1 } else { CROWD_DIVISOR };
+        self.held > self.hold_limit / divisor
+    }
+
+    /// Whether it is over its limit even if it is not one of a crowd.
+    pub fn has_used_full_limit(&self) -> bool {
         self.held > self.hold_limit
     }
 
@@ -156,7 +175,7 @@ impl Call {
     /// Gives a call that has overrun its hold limit a new `priority`, and a longer limit.
     pub fn demote(&mut self, priority: Priority) {
         (self.priority, self.hold_limit) = (priority, self.hold_limit * 4);
-        (self.held, self.queued) = (Duration::ZERO, Duration::ZERO);
+        (self.held, self.queued, self.overruns_ahead) = (Duration::ZERO, Duration::ZERO, 0);
     }
 
     pub fn summary(&self, claimed: Priority) -> CallSummary<'_> {

@@ -60,6 +60,13 @@ impl Leases {
         self.leases.get(&priority).into_iter().flat_map(|lease| &lease.locks).map(|&(key, _)| key)
     }
 
+    /// The last few queries of `priority` that have been put in wait queues. Only a hostile worker's
+    /// call has more, and it can have thousands.
+    pub fn last_queued(&self, priority: Priority) -> Vec<Asker> {
+        let queued = self.leases.get(&priority).into_iter().flat_map(|lease| &lease.queued);
+        queued.rev().take(8).copied().collect()
+    }
+
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {
         let lease = self.leases.entry(priority).or_default();
         (lease.since, lease.reminded_at) = (now, None);

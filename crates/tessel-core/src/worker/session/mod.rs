@@ -25,7 +25,7 @@ use std::task::{Poll, Waker};
 use smallvec::SmallVec;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
-use tessel_wire::{HostId, RequestId};
+use tessel_wire::{ClusterId, HostId, Refusal, RequestId};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -207,16 +207,28 @@ impl Session {
     pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
         let open = self.cancel(id)?;
         let (id, hosts) = open.left?;
-        let failed = matches!(open.stage, Stage::Ended(Err(_) | Ok(Response::Refused(_))));
-        let cluster = self.welcome.as_ref().expect("no commit leaves before a welcome").cluster;
-        (!failed).then_some(InDoubt { cluster, id, hosts })
+        let failed = match open.stage {
+            Stage::Ended(Ok(Response::Refused(refusal))) => refusal != Refusal::PerhapsForgotten,
+            ref stage => matches!(stage, Stage::Ended(Err(_))),
+        };
+        (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts })
+    }
+
+    /// The cluster that a commit has been sent to.
+    pub fn cluster(&self) -> ClusterId {
+        self.welcome.as_ref().expect("no commit leaves before a welcome").cluster
     }
 
     pub fn close(&mut self) {
         self.closed = true;
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
+        self.credits.forget_set_aside();
         self.end_calls();
+    }
+
+    pub fn has_ended_calls(&self) -> bool {
+        self.refuses_calls
     }
 
     pub fn end_calls(&mut self) {
@@ -292,6 +304,7 @@ impl Session {
         self.notices.clear();
         self.unsent.clear();
         (self.deferred, self.room) = Default::default();
+        self.credits.forget_set_aside();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
@@ -306,7 +319,7 @@ impl Session {
         if let Response::Committed(_) | Response::Answers(_) = response {
             self.releases.note_service(now);
         }
-        if id == NO_ID && matches!(response, Response::Pong | Response::Unreachable(_)) {
+        if id == NO_ID && matches!(response, Response::Pong) {
             self.health.ponged();
         }
         match (self.link, response) {
@@ -359,6 +372,11 @@ impl Session {
             Response::Later => {
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
                 self.deferred.put(id);
+                return Ok(());
+            }
+            Response::Stuck => {
+                self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
+                self.credits.set_aside(id, now);
                 return Ok(());
             }
             Response::Again => Stage::Unsent,
