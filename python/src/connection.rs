@@ -103,6 +103,11 @@ impl Connection {
     }
 
     #[getter]
+    fn cluster(&self) -> PyResult<u64> {
+        Ok(self.session()?.tessel()?.cluster().0)
+    }
+
+    #[getter]
     fn address(&self) -> PyResult<Option<String>> {
         Ok(self.session()?.tessel()?.address())
     }

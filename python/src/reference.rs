@@ -39,6 +39,11 @@ impl Reference {
         self.handle.host().0
     }
 
+    #[getter]
+    fn cluster(&self) -> u64 {
+        binding::variable(&self.handle).0.0
+    }
+
     /// See [`operations::size`].
     #[getter]
     fn size(&self) -> PyResult<Option<u64>> {

@@ -49,8 +49,11 @@ class Client(Variables):
 
     def __init__(self, routes: list[str], connection: _native.Connection | None = None) -> None:
         self._routes = routes
-        self._open = [self._adopt(connection)] if connection else []
+        self._open: list[_native.Connection] = []
+        self._cluster: int | None = None
         self._closed = False
+        if connection:
+            self._add(connection)
         _clients.add(self)
         _close_when_child_exits(self)
 
@@ -81,7 +84,7 @@ class Client(Variables):
         return self._wait(self._connection().import_(text))
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _arrive, (type(self), self._routes)
+        return _arrive, (type(self), self._routes, self._cluster)
 
     def _connection(self) -> _native.Connection:
         if self._closed:
@@ -91,9 +94,15 @@ class Client(Variables):
                 raise Misuse("another process opened this node; have it pass `listen=` to `open`")
             # Several threads may get here at once. All use the first connection, and the others
             # stay idle.
-            self._open.append(self._adopt(_native.Connection.connect(self._routes)))
+            self._add(_native.Connection.connect(self._routes))
             _close_when_child_exits(self)
         return self._open[0]
+
+    def _add(self, connection: _native.Connection) -> None:
+        self._cluster = connection.cluster
+        if self._routes:
+            _arrival.addresses[self._cluster] = self._routes
+        self._open.append(self._adopt(connection))
 
     def _close(self) -> None:
         self._closed = True
@@ -179,11 +188,12 @@ def give_up(call: _native.Call, stop: BaseException) -> None:
     raise doubt from stop
 
 
-def _arrive(kind: type[Client], routes: list[str]) -> Client:
+def _arrive(kind: type[Client], routes: list[str], cluster: int | None = None) -> Client:
     """Unpickles a connection. Unpickling the same one again gives the same object."""
     key = (kind, tuple(routes))
     if key not in _arrived or _arrived[key]._closed:
         _arrived[key] = kind(routes)
+        _arrived[key]._cluster = cluster
         _connect_soon()
     return _arrived[key]
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Generator
 
-from ._arrival import DEPARTURE, Arrival, Departure
+from . import _arrival
 from ._errors import WrongType
 from ._native import Reference
 from ._typing import Any, TypeVar
@@ -60,10 +60,14 @@ class Handle:
         return f"<{type(self).__name__} {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), (self._reference, self._types), DEPARTURE
+        routes = _arrival.addresses.get(self._reference.cluster, [])
+        return type(self), (self._reference, self._types), (routes,)
 
-    def __setstate__(self, arrival: Arrival | Departure) -> None:
-        arrival.add(self._reference)
+    def __setstate__(self, state: tuple[list[str]]) -> None:
+        _arrival.enrol(self._reference, *state)
+
+    def __copy__(self: H) -> H:
+        return self
 
     def __deepcopy__(self: H, memo: object) -> H:
         return self

@@ -11,6 +11,7 @@ def prepare_to_exit() -> None: ...
 
 class Connection:
     home: int
+    cluster: int
     address: str | None
     @staticmethod
     def use_identity(folder: str | PathLike[str]) -> None: ...
@@ -77,6 +78,7 @@ class Key:
 class Reference:
     id: str
     host: int
+    cluster: int
     size: int | None
     def element(self, index: int) -> Any: ...
     def dead_letters(self) -> Any: ...

@@ -4,8 +4,8 @@ A newer program may have added them, and an older one must not drop them when it
 back. Such a record is read as an instance of a subclass that is made for it and holds those fields.
 They live in the class because that is all that `dataclasses.replace` carries over.
 
-A pydantic model has no such place, so an attempt that has read one without some of its fields is
-not allowed to write that model.
+A pydantic model has no such place. One that was read without some of its fields is marked, and
+neither it nor a copy can be written. Nor can the attempt that read it write another of its class.
 """
 
 from __future__ import annotations
@@ -46,17 +46,31 @@ def class_of(value: Any) -> Any:
     return type(value).__base__ if layout_of(value) else type(value)
 
 
-def note_model(kind: Any, stored: dict[Any, Any]) -> None:
-    """Notes in the running attempt if reading `stored` as this pydantic model skips a field."""
-    tx = running.get()
-    if tx is None or kind.model_config.get("extra") == "allow":
+class _Partial:
+    """The mark, which is kept among a model's attributes so that its copies have it too."""
+
+    is_in_use = False
+
+    def __init__(self) -> None:
+        _Partial.is_in_use = True
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Partial, ()
+
+
+def note_model(model: Any, stored: dict[Any, Any]) -> None:
+    """Notes if a field of `stored` was skipped in making this pydantic model of it."""
+    kind = type(model)
+    if kind.model_config.get("extra") == "allow":
         return
     # A validator or serializer of the whole model sees every field, and may give them other names.
     hooks = kind.__pydantic_decorators__
     sees_all = any(it.info.mode != "after" for it in hooks.model_validators.values())
     skipped = stored.keys() - kind.model_fields.keys() - kind.model_computed_fields.keys()
     if skipped and not sees_all and not hooks.model_serializers:
-        tx._read_with_unknown[kind] = kind
+        vars(model)["_tessel_partial"] = _Partial()
+        if tx := running.get():
+            tx._read_with_unknown[kind] = kind
 
 
 class Trial:
@@ -73,11 +87,11 @@ class Trial:
 
 
 def check_models(value: Any) -> None:
-    """Fails if `value` has a model of a class that the running attempt read without a field."""
-    tx = running.get()
-    if tx is None or not tx._read_with_unknown:
+    """Fails if `value` has a marked model, or one of a class that the attempt has marked."""
+    tx = running.get() if _Partial.is_in_use else None
+    if tx is None:
         return
-    if type(value) in tx._read_with_unknown:
+    if type(value) in tx._read_with_unknown or "_tessel_partial" in getattr(value, "__dict__", ()):
         raise Misuse(
             f"this would drop the stored fields that {type(value).__qualname__} does not have; "
             'keep them with `extra="allow"`, or drop them by writing its `model_dump()` to `.of()`'

@@ -379,17 +379,19 @@ def _revive_model(value: Any, kind: Any) -> Any:
                 raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
-    trial = Trial()
+    trial, stored = Trial(), None
     if kind.__pydantic_root_model__:
         value = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
         value = {name: prepared(it, name) for name, it in stored.items()}
-        note_model(kind, stored)
     try:
-        return kind.model_validate(value, by_alias=False, by_name=True)
+        model = kind.model_validate(value, by_alias=False, by_name=True)
     except ValueError as error:
         trial.discard()
         raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+    if stored and isinstance(model, kind):
+        note_model(model, stored)
+    return model
 
 
 def _entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[Any, Any]]:

@@ -230,6 +230,22 @@ def test_a_pydantic_model_that_was_only_tried_may_be_written(t):
     t.atomically(migrate)
 
 
+def test_a_pydantic_model_cannot_drop_those_fields_in_a_later_transaction(t):
+    config = pydantic.ConfigDict(validate_assignment=True)
+    old = pydantic.create_model("Old", __config__=config, count=int)
+    outer = pydantic.create_model("Outer", parts=list[old | int])
+    var = t.var({"count": 1, "note": "new"})
+    read = t.atomically(var.of(old).read)
+    assert read == old(count=1) and repr(read) == "Old(count=1)"
+    assert outer(parts=[read]).model_dump(warnings="error") == {"parts": [{"count": 1}]}
+    read.count += 1
+    for it in (read, read.model_copy(update={"count": 3}, deep=True), outer(parts=[read])):
+        with pytest.raises(tessel.Misuse, match="would drop"):
+            t.atomically(var.of().write, it)
+    assert t.atomically(var.of().read)["note"] == "new"
+    t.atomically(var.of(old).write, old(count=0))
+
+
 def test_a_computed_field_is_not_an_unknown_one(t):
     class Square(pydantic.BaseModel):
         side: int

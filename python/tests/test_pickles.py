@@ -3,6 +3,7 @@
 import os
 import pickle
 import signal
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from conftest import PATIENCE, cluster_of, eventually
@@ -49,6 +50,20 @@ if os.fork() == 0:
 os.wait()
 """,
     "with its connection behind it": "report(receive())",
+    "with no connection": "report(receive())",
+    "after closing its connection": "tessel.connect(address).close(); report(receive())",
+    "in an unpickler that is kept": """
+import io
+t = tessel.connect(address)
+
+def loads(message):
+    global unpickler
+    unpickler = pickle.Unpickler(io.BytesIO(message))
+    return unpickler.load()
+
+pickle.loads = loads
+report(receive())
+""",
 }
 
 
@@ -112,80 +127,74 @@ report(vars)
 
 
 @pytest.mark.xfail(strict=True, raises=Lost)
-def test_known_issue_a_handle_that_is_unpickled_with_no_connection_keeps_its_variable(lone):
-    hand_over(lone, "report(receive())", 1)
-
-
-def test_unpickling_outlasts_a_host_that_does_not_answer(lone):
+def test_known_issue_a_handle_whose_receiver_cannot_connect_keeps_its_variable(lone):
     script = """
-import tessel
-tessel._arrival.PATIENCE_SECONDS = 0.1
-t = tessel.connect(address)
-print(flush=True)
-var = pickle.loads(bytes.fromhex(input()))
-pause(var.id)
-print(t.atomically(var.read), flush=True)
+def connect(addresses):
+    raise tessel.Unreachable("the sender's addresses mean nothing here")
+
+tessel._blocking.connect = connect
+report(receive())
 """
-    with tessel.connect(lone.address) as t, running(script, lone.address) as program:
+    hand_over(lone, script, 1)
+
+
+#: It prints each warning, and what comes of unpickling a handle while the cluster is paused.
+IMPATIENT = """
+import logging, signal, tessel
+signal.signal(signal.SIGINT, signal.default_int_handler)
+logging.basicConfig(stream=sys.stdout)
+t = tessel.connect(address)
+
+def receive():
+    tessel._arrival.PATIENCE_SECONDS = 0.1
+    print(flush=True)
+    try:
+        return pickle.loads(bytes.fromhex(input()))
+    except BaseException as error:
+        print(type(error).__name__, flush=True)
+"""
+
+
+@contextmanager
+def in_an_outage(cluster, script):
+    with (
+        tessel.connect(cluster.address) as t,
+        running(IMPATIENT + script, cluster.address) as program,
+        ExitStack() as outage,
+    ):
         var = t.var("kept")
         assert program.stdout.readline()
-        with lone.paused():
-            print(pickle.dumps(var).hex(), file=program.stdin, flush=True)
-            assert program.stdout.readline().strip() == var.id
-        print(file=program.stdin, flush=True)
+        outage.enter_context(cluster.paused())
+        print(pickle.dumps(var).hex(), file=program.stdin, flush=True)
+        yield program, outage
+
+
+def test_unpickling_waits_out_a_host_that_does_not_answer(lone):
+    script = "var = receive(); print(t.atomically(var.read), flush=True)"
+    with in_an_outage(lone, script) as (program, outage):
+        assert "cannot be unpickled until" in program.stdout.readline()
+        outage.close()
         assert program.stdout.readline() == "kept\n"
 
 
-@pytest.mark.xfail(strict=True, raises=Lost)
-def test_known_issue_a_handle_from_an_unpickler_that_is_kept_keeps_its_variable(lone):
-    # The connection comes behind the handles, so all of them wait for the end of the pickle.
-    script = """
-import io
-unpickler = None
-
-def loads(message):
-    global unpickler
-    unpickler = pickle.Unpickler(io.BytesIO(message))
-    return unpickler.load()
-
-tessel._client._CHILD_CONNECTS_SECONDS = 3600
-pickle.loads = loads
-report(receive())
-"""
-    hand_over(lone, script, 5, with_connection=True)
+def test_ctrl_c_ends_that_wait(lone):
+    with in_an_outage(lone, "receive()") as (program, _):
+        assert "cannot be unpickled until" in program.stdout.readline()
+        program.send_signal(signal.SIGINT)
+        assert program.stdout.readline() == "KeyboardInterrupt\n"
 
 
-@pytest.mark.xfail(strict=True, raises=Lost)
-def test_known_issue_a_handle_whose_host_was_just_silent_keeps_its_variable(lone):
-    script = """
-tessel._client._CHILD_CONNECTS_SECONDS = 3600
-tessel._arrival._respites.update(dict.fromkeys(range(256), float("inf")))
-report(receive())
-"""
-    hand_over(lone, script, 1, with_connection=True)
+def test_an_event_loop_gets_an_error_instead(lone):
+    with in_an_outage(lone, "async def main(): receive()\nasyncio.run(main())") as (program, _):
+        assert program.stdout.readline() == "Unreachable\n"
 
 
-class Silent:
-    """Stands for a connection whose hosts never answer."""
-
-    _open = True
-
-    def __init__(self):
-        self.waits = 0
-
-    def _connection(self):
-        self.waits += 1
-        raise tessel.Timeout("no answer")
-
-
-def test_one_pickle_does_not_wait_again_and_again(t, monkeypatch):
-    message, silent = pickle.dumps([t.var(0) for _ in range(20)]), Silent()
-    monkeypatch.setattr(tessel._arrival, "clients", {silent})
-    monkeypatch.setattr(tessel._arrival, "_respites", {})
-    # With seven silent hosts, the first one's respite has ended after the waits for the others.
-    monkeypatch.setattr(tessel._arrival, "_RESPITE_SECONDS", 0)
-    pickle.loads(message)
-    assert silent.waits == 2
+def test_a_pickle_of_a_cluster_that_has_gone_is_loaded_after_one_try(tmp_path):
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        message = pickle.dumps([t.var(0) for _ in range(3)])
+    with running(IMPATIENT.replace("t = tessel.connect(address)", "") + "receive()", "") as program:
+        said, _ = program.communicate(message.hex())
+    assert said.count("keeps nothing until this process connects") == 1 and "Unreachable\n" not in said
 
 
 def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):
@@ -199,28 +208,3 @@ def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):
     with tessel.connect(t.address) as other:
         monkeypatch.setattr(tessel._arrival, "clients", Growing({t}))
         assert pickle.loads(message) == var
-
-
-@pytest.mark.parametrize("stop", [KeyboardInterrupt(), SystemExit(3)], ids=repr)
-@pytest.mark.parametrize("at_once", [0, 1], ids=["at the end", "at once"])
-def test_a_signal_ends_a_pickles_waits_and_is_not_lost(t, monkeypatch, at_once, stop):
-    class Signalled(Silent):
-        def _connection(self):
-            try:
-                super()._connection()
-            finally:
-                signal.raise_signal(signal.SIGUSR1)
-
-    def handle(number, frame):
-        raise stop
-
-    message, before = pickle.dumps(t.var(0)), signal.signal(signal.SIGUSR1, handle)
-    monkeypatch.setattr(tessel._arrival, "clients", {(client := Signalled())})
-    monkeypatch.setattr(tessel._arrival, "_AT_ONCE", at_once)
-    try:
-        with pytest.raises(type(stop)) as raised:
-            pickle.loads(message)
-            eventually(lambda: True)  # The interpreter looks for signals as it calls a function.
-    finally:
-        signal.signal(signal.SIGUSR1, before)
-    assert (raised.value, client.waits) == (stop, 1)

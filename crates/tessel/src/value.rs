@@ -286,7 +286,8 @@ mod tests {
             let original = (before, handle(), handle());
             let value = encode(&original, CLUSTER).unwrap();
             prop_assert_eq!(value.refs(), [handle().id().var]);
-            prop_assert_eq!(decode(&value, handle().id()).ok(), Some(original));
+            let stored = (original.0, handle().to_dynamic(), handle().to_dynamic());
+            prop_assert_eq!(decode(&value, handle().id()).ok(), Some(stored));
         }
 
         #[test]

@@ -4,7 +4,8 @@
 //! the transaction that read it, or else any that this process has open to its cluster. If there
 //! is none, the next to be opened holds it. That connection's word takes time to reach the variable's
 //! host, so any other session that is holding the variable holds the new handle too, even one that
-//! only [lingers](crate::link::anchor).
+//! only [lingers](crate::link::anchor). A handle that is deserialized does not rely on that, and waits
+//! for the host through an [escort](super::escort).
 
 use std::cell::RefCell;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -14,7 +15,10 @@ use parking_lot::Mutex;
 use tessel_core::worker::{Hold, Worker};
 use tessel_wire::{ClusterId, VarId};
 
+use super::escort::Escort;
+use crate::link::Routes;
 use crate::link::anchor::Anchor;
+use crate::{Error, Result};
 
 static ALL: Mutex<All> = Mutex::new(All { sessions: Vec::new(), awaiting: Vec::new() });
 
@@ -28,7 +32,8 @@ struct Session {
     cluster: ClusterId,
     worker: Worker,
     anchor: Weak<Anchor>,
-    is_open: bool,
+    /// It has one while its connection is open.
+    escort: Option<Arc<Escort>>,
 }
 
 /// What keeps a handle's variable.
@@ -53,11 +58,17 @@ thread_local! {
 pub(crate) struct Listed(Worker);
 
 impl Listed {
-    pub(crate) fn new(cluster: ClusterId, worker: &Worker, anchor: &Arc<Anchor>) -> Self {
+    pub(crate) fn new(
+        cluster: ClusterId,
+        routes: Routes,
+        worker: &Worker,
+        anchor: &Arc<Anchor>,
+    ) -> Self {
+        let escort = Some(Arc::new(Escort::new(cluster, routes, worker)));
         let mut all = ALL.lock();
         let anchor = Arc::downgrade(anchor);
         all.sessions.retain(|it| it.anchor.strong_count() > 0);
-        all.sessions.push(Session { cluster, worker: worker.clone(), anchor, is_open: true });
+        all.sessions.push(Session { cluster, worker: worker.clone(), anchor, escort });
         let awaiting = Vec::from_iter(all.awaiting.extract_if(.., |it| it.0 == cluster));
         drop(all);
         for (_, var, later) in awaiting {
@@ -70,7 +81,7 @@ impl Listed {
 impl Drop for Listed {
     fn drop(&mut self) {
         ALL.lock().sessions.retain_mut(|it| {
-            it.is_open &= it.worker != self.0;
+            it.escort.take_if(|_| it.worker == self.0);
             it.anchor.strong_count() > 0
         });
     }
@@ -88,12 +99,29 @@ pub(super) fn hold(cluster: ClusterId, var: VarId) -> Keeper {
     }
     let mut all = ALL.lock();
     let sessions = Vec::from_iter(all.sessions.iter().filter(|it| it.cluster == cluster).cloned());
-    let oldest = sessions.iter().find(|it| it.is_open).map(|it| &it.worker);
+    let oldest = sessions.iter().find(|it| it.escort.is_some()).map(|it| &it.worker);
     let later = oldest.is_none().then(|| await_connection(&mut all, cluster, var));
     drop(all);
     let holds = |it: &&Session| oldest.is_none_or(|w| *w == it.worker) || it.worker.is_holding(var);
     let holds = Vec::from_iter(sessions.iter().filter(holds).map(|it| it.worker.adopt(var)));
     Keeper::Other(Arc::new((holds, later)))
+}
+
+/// As [`hold`], but it blocks until the variable is sure to be kept, whoever else lets go of it.
+pub(super) fn hold_surely(cluster: ClusterId, var: VarId) -> Result<Keeper> {
+    if let Some(hold) = DECODING.with_borrow(|worker| Some(worker.as_ref()?.hold(var))) {
+        return Ok(Keeper::Now(hold));
+    }
+    let mut sessions = ALL.lock().sessions.clone();
+    sessions.retain(|it| it.cluster == cluster);
+    let holding = sessions.iter().map(|it| &it.worker).filter(|it| it.is_holding(var));
+    let (workers, mut holds): (Vec<_>, Vec<_>) = holding.map(|it| (it, it.adopt(var))).unzip();
+    if !workers.iter().any(|it| it.is_sure_of(var)) {
+        let alone = || Error::Misuse("connect to its cluster before you deserialize it".into());
+        let escort = sessions.iter().find_map(|it| it.escort.as_ref()).ok_or_else(alone)?;
+        holds.push(escort.hold(var)?);
+    }
+    Ok(Keeper::Other(Arc::new(holds)))
 }
 
 /// The next connection to `cluster` puts its hold on `var` in the result.

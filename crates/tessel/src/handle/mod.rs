@@ -3,6 +3,7 @@
 //! Every typed handle wraps an [`AnyHandle`] of its own kind, which shares a hold on its variable
 //! with its clones. `docs/values.md` specifies how one is stored.
 
+mod escort;
 pub(crate) mod holding;
 mod id;
 
@@ -205,11 +206,19 @@ impl Serialize for AnyHandle {
     }
 }
 
+/// Outside a transaction's own reads, this blocks until the variable's host has heard of the handle,
+/// so that the sender may drop its own. It fails if the process has no connection to the handle's
+/// cluster, or if the host has not answered in ten seconds.
 impl<'de> Deserialize<'de> for AnyHandle {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Extension((tag, packed)) = Extension::deserialize(deserializer)?;
-        (Self::unpack(&*packed).filter(|_| tag == EXTENSION).map(Self::held))
-            .ok_or_else(|| D::Error::custom("expected a handle"))
+        let handle = Self::unpack(&*packed).filter(|_| tag == EXTENSION);
+        let Self { cluster, id, .. } =
+            handle.ok_or_else(|| D::Error::custom("expected a handle"))?;
+        match holding::hold_surely(cluster, id.var) {
+            Ok(keeper) => Ok(Self { cluster, id, _hold: Some(keeper) }),
+            Err(why) => Err(D::Error::custom(format!("the handle {id} cannot be held: {why}"))),
+        }
     }
 }
 

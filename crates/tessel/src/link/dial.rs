@@ -82,7 +82,7 @@ impl<A: Addresses + ?Sized> Addresses for &A {
 }
 
 /// The nodes through which a worker can reach its cluster, best first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Routes {
     /// The node inside this process, which is used for as long as it runs.
     own: Weak<Node>,
@@ -100,6 +100,11 @@ impl Routes {
 
     pub(crate) fn inside(own: Weak<Node>, own_address: Option<String>) -> Self {
         Self { own, own_address, given: Vec::new() }
+    }
+
+    /// The same routes, and then `fallbacks`.
+    pub(crate) fn and(&self, fallbacks: &[String]) -> Self {
+        Self { given: self.all(None, fallbacks), ..self.clone() }
     }
 
     pub(super) fn is_inside(&self) -> bool {

@@ -4,6 +4,7 @@ mod blocking;
 mod collections;
 mod contention;
 mod conveniences;
+mod deserializing;
 mod errors;
 mod faults;
 mod keys;

@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
-use tessel::AnyHandle;
+use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId};
@@ -102,9 +102,10 @@ impl<W: Write> Writer<W> {
     }
 
     fn names(&mut self, entry: &Value) -> Result<()> {
-        let names: Vec<(String, AnyHandle)> =
+        let names: Vec<(String, Dynamic)> =
             rmp_serde::from_slice(entry.bytes()).context("a name is not stored as one")?;
         names.into_iter().try_for_each(|(name, handle)| {
+            let handle = binding::unheld(&handle).context("a name does not lead to a handle")?;
             self.line(json!({ "name": name, "is": handle.id().to_string() }), None)
         })
     }

@@ -1,0 +1,126 @@
+//! A handle that arrives outside any transaction keeps its variable, or is refused.
+
+use tessel::{AnyHandle, Error, TVar, Tessel};
+use tokio::runtime::{self, Runtime};
+
+use crate::support::*;
+
+/// A cluster of one node, and a program that reaches it through a cable. The program's runtime is
+/// never run again, as if it were busy.
+struct Scene {
+    address: String,
+    receiver: Tessel,
+    cable: Cable,
+    _busy: Runtime,
+    network: Runtime,
+    _node: Box<dyn std::any::Any>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (folder, ports) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+        let address = ports[0].address();
+        let config = tessel_node::Config {
+            listener: Some(tessel_node::Listener::bind(&address).unwrap()),
+            pace: tessel_node::Pace::QUICKEST,
+            ..Default::default()
+        };
+        let store = tessel_store::Folder::open(folder.path()).unwrap();
+        let node = tessel_node::Node::start(store, config).unwrap();
+        tessel_node::found_cluster(std::slice::from_ref(&address), PATIENCE).unwrap();
+
+        let network = Runtime::new().unwrap();
+        let cable = network.block_on(Cable::to(address.clone()));
+        let busy = runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let receiver = busy.block_on(Tessel::connect(cable.address.clone())).unwrap();
+        Self {
+            address,
+            receiver,
+            cable,
+            _busy: busy,
+            network,
+            _node: Box::new((node, ports, folder)),
+        }
+    }
+
+    /// A handle's bytes and id. Only the name `sent` keeps its variable, since a connection of this
+    /// process that held it would hold the received handle too.
+    fn message(&self) -> (Vec<u8>, tessel::Id) {
+        self.network.block_on(async {
+            let maker = Tessel::connect(&self.address).await.unwrap();
+            let var = maker.var(7u8).await.unwrap();
+            maker.register("sent", &var).await.unwrap();
+            let message = (rmp_serde::to_vec(&var).unwrap(), var.id());
+            drop(var);
+            maker.close().await;
+            message
+        })
+    }
+
+    /// Cuts the program off, and has the sender let go.
+    fn expect_kept(&self, received: &AnyHandle) {
+        self.cable.allow(Flow::Nothing);
+        let read = self.network.block_on(async {
+            let sender = Tessel::connect(&self.address).await.unwrap();
+            let live = async || -> u64 {
+                sender.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
+            };
+            sender.unregister("sent").await.unwrap();
+            for _ in 0..5 {
+                let garbage = sender.var("garbage, whose going shows that a trace has run").await;
+                let before = live().await;
+                drop(garbage.unwrap());
+                eventually(async || live().await < before).await;
+            }
+            let again: TVar<u8> = sender.handle(received.id()).unwrap().cast().unwrap();
+            sender.atomically(async |tx| again.read(tx).await).await
+        });
+        assert!(!matches!(read, Err(Error::Missing(_))), "the variable was lost");
+        assert_eq!(read.unwrap(), 7);
+    }
+}
+
+#[test]
+fn a_deserialized_handle_keeps_its_variable_at_once() {
+    let scene = Scene::new();
+    scene.expect_kept(&rmp_serde::from_slice(&scene.message().0).unwrap());
+}
+
+#[test]
+fn a_handle_is_refused_while_its_host_cannot_be_told() {
+    let scene = Scene::new();
+    let (message, _) = scene.message();
+    scene.cable.allow(Flow::Nothing);
+    let refusal = rmp_serde::from_slice::<AnyHandle>(&message).unwrap_err();
+    assert!(refusal.to_string().contains("cannot be held"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_handle_is_refused_once_there_is_no_connection() {
+    let (tessel, _folder) = alone().await;
+    let message = rmp_serde::to_vec(&tessel.var(7).await.unwrap()).unwrap();
+    tessel.close().await;
+    let refusal = rmp_serde::from_slice::<AnyHandle>(&message).unwrap_err();
+    assert!(refusal.to_string().contains("connect to its cluster"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_handle_can_be_deserialized_on_its_connections_only_thread_and_is_let_go() {
+    let (tessel, _folder) = alone().await;
+    let live = async || -> u64 {
+        tessel.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
+    };
+    let before = live().await;
+    let copy = |var: &TVar<u8>| rmp_serde::from_slice(&rmp_serde::to_vec(var).unwrap()).unwrap();
+    let var: TVar<u8> = tessel.atomically(async |tx| Ok(copy(&tx.var(7)?))).await.unwrap();
+    assert_eq!(get(&tessel, &var).await, 7);
+    drop(var);
+    eventually(async || live().await == before).await;
+}
+
+#[test]
+#[should_panic(expected = "the variable was lost")]
+fn known_issue_a_handle_that_is_made_from_an_id_keeps_its_variable_at_once() {
+    let scene = Scene::new();
+    scene.expect_kept(&scene.receiver.handle(scene.message().1).unwrap());
+}
