@@ -4,17 +4,22 @@ The sender may drop its own handle as soon as the receiver has answered, and the
 be paused or cut off. So unpickling waits until the variable's host has heard of the new handle. It
 needs only the connection's I/O, which no body, event loop or other thread can hold up.
 
-Each handle waits for itself, because nothing marks the end of a pickle.
+A round trip for each of many handles would be slow, so they share a wait if their pickle's end can
+be seen. The only sign of that is that the unpickler is dropped, as `pickle.loads` does with its own.
 """
 
 from __future__ import annotations
 
+import _thread
 import contextlib
+import functools
 import sys
+import threading
 import time
 import weakref
+from types import CodeType, FrameType
 
-from ._errors import Closed, Error, Unreachable
+from ._errors import Closed, Error, Misuse, Unreachable
 from ._native import Reference
 from ._typing import Any
 
@@ -33,7 +38,86 @@ _own: list[Any] = []
 _respites: dict[tuple[int, tuple[str, ...]], float] = {}
 
 
-def enrol(reference: Reference, routes: list[str]) -> None:
+class Departure:
+    """Every pickled handle refers to the one instance, so each unpickler makes one `Arrival`."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Arrival, ()
+
+
+DEPARTURE = Departure()
+
+
+class Arrival:
+    """The handles of one unpickler. Nothing else refers to it, so it ends when that does."""
+
+    def __init__(self) -> None:
+        self._hosts: set[tuple[int, int]] = set()
+        self._later: list[tuple[Reference, list[str]]] = []
+
+    def add(self, reference: Reference, routes: list[str], caller: FrameType | None) -> None:
+        # A host's first handle waits at once, while an error can still be raised.
+        host = (reference.cluster, reference.host)
+        if host in self._hosts and caller and _drops_unpickler(caller.f_code, caller.f_lasti):
+            self._later.append((reference, routes))
+            return
+        try:
+            _enrol(reference, routes, may_fail=_is_in_event_loop())
+        except BaseException:
+            self._later.clear()  # The program will not get them.
+            raise
+        self._hosts.add(host)
+
+    def __del__(self) -> object:
+        try:
+            for reference, routes in self._later:
+                _enrol(reference, routes, may_fail=False)
+        except BaseException as stop:
+            if threading.current_thread() is not threading.main_thread():
+                raise
+            return _raising_when_dropped(stop)
+        return None
+
+
+@functools.lru_cache(256)
+def _drops_unpickler(code: CodeType, offset: int) -> bool:
+    """Whether the call at `offset` is of a `loads` or of `pickle.load`, and not of an `Unpickler`."""
+    if sys.version_info < (3, 11):
+        return False
+    import dis
+
+    def start(it: Any) -> tuple[int, int]:
+        return it.positions.lineno, it.positions.col_offset
+
+    # The expression that names the function starts where the call does.
+    *before, call = (it for it in dis.get_instructions(code) if it.offset <= offset)
+    names = [it.argval for it in before if it.opcode in dis.hasname and start(it) == start(call)]
+    return names[-1:] == ["loads"] or names[-2:] == ["pickle", "load"]
+
+
+def _raising_when_dropped(stop: BaseException) -> object:
+    """Python discards what a `__del__` raises, and that may be a signal's, such as Ctrl-C.
+
+    So a spare signal raises it again. The result's finalizer simulates that signal, and runs no
+    Python code, so the first to see it is the code that the `__del__` interrupted.
+    """
+    import signal
+
+    def again(number: int, frame: object) -> None:
+        signal.signal(number, before)
+        raise stop
+
+    before = signal.signal(signal.SIGRTMAX, again)
+    send = staticmethod(functools.partial(_thread.interrupt_main, signal.SIGRTMAX))
+    return type("Raising", (), {"__del__": send})()
+
+
+def _is_in_event_loop() -> bool:
+    asyncio = sys.modules.get("asyncio.events")
+    return bool(asyncio and asyncio._get_running_loop())
+
+
+def _enrol(reference: Reference, routes: list[str], may_fail: bool) -> None:
     """Waits until the variable's host has heard of the handle. `routes` are the sender's."""
     if routes:
         addresses.setdefault(reference.cluster, routes)
@@ -42,12 +126,13 @@ def enrol(reference: Reference, routes: list[str]) -> None:
         try:
             client._connection().enrol_hold(reference, PATIENCE_SECONDS).wait(True)
             return
-        except Closed:
-            if not client._closed:
-                return  # The process is exiting.
+        except (Closed, Misuse) as error:
+            # Waiting cannot help a process that is exiting, or whose cluster has been replaced.
+            if not client._closed and client._cluster == reference.cluster:
+                return _warn(f"{reference.id} was unpickled, but keeps nothing: {error}")
         except Error as error:
             why = f"{reference.id} cannot be unpickled until its host has heard of it: {error}"
-            if (asyncio := sys.modules.get("asyncio")) and asyncio._get_running_loop():
+            if may_fail:
                 raise Unreachable(why) from error
             if not has_warned:
                 has_warned = True

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Generator
 
 from . import _arrival
@@ -61,10 +62,11 @@ class Handle:
 
     def __reduce__(self) -> tuple[Any, ...]:
         routes = _arrival.addresses.get(self._reference.cluster, [])
-        return type(self), (self._reference, self._types), (routes,)
+        return type(self), (self._reference, self._types), (_arrival.DEPARTURE, routes)
 
-    def __setstate__(self, state: tuple[list[str]]) -> None:
-        _arrival.enrol(self._reference, *state)
+    def __setstate__(self, state: tuple[_arrival.Arrival, list[str]]) -> None:
+        arrival, routes = state
+        arrival.add(self._reference, routes, caller=sys._getframe().f_back)
 
     def __copy__(self: H) -> H:
         return self

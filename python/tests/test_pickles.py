@@ -1,9 +1,12 @@
 """A handle keeps its variable once it has been unpickled, even if its process then stops."""
 
+import io
 import os
 import pickle
 import signal
+import sys
 from contextlib import ExitStack, contextmanager
+from multiprocessing import Pipe
 
 import pytest
 from conftest import PATIENCE, cluster_of, eventually
@@ -208,3 +211,55 @@ def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):
     with tessel.connect(t.address) as other:
         monkeypatch.setattr(tessel._arrival, "clients", Growing({t}))
         assert pickle.loads(message) == var
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="each handle then waits for itself")
+def test_handles_share_a_wait_only_if_their_unpickler_is_dropped(t, monkeypatch):
+    class Last:
+        def __reduce__(self):
+            return note_end, ()
+
+    def waits_before_the_end(load):
+        WAITS.clear()
+        load()
+        assert len(WAITS) == 11
+        return WAITS.index("end")
+
+    monkeypatch.setattr(tessel._arrival, "_enrol", lambda *_, **__: WAITS.append("handle"))
+    message = pickle.dumps([*(t.var(0) for _ in range(10)), Last()])
+    ours, theirs = Pipe()
+    theirs.send_bytes(message)
+    assert waits_before_the_end(ours.recv) == 1
+    assert waits_before_the_end(lambda: pickle.loads(bytes(message))) == 1
+    assert waits_before_the_end(lambda: pickle.load(io.BytesIO(message))) == 1
+    kept, alias = pickle.Unpickler(io.BytesIO(message)), pickle.Unpickler(io.BytesIO(message)).load
+    assert waits_before_the_end(lambda: kept.load()) == 10
+    assert waits_before_the_end(lambda: pickle.loads(alias() and pickle.dumps(0))) == 10
+
+
+WAITS = []
+
+
+def note_end():
+    WAITS.append("end")
+
+
+@pytest.mark.parametrize("stop", [KeyboardInterrupt(), SystemExit(3)], ids=repr)
+def test_a_signal_during_the_shared_wait_is_not_lost(t, monkeypatch, stop):
+    def enrol(reference, *_, **__):
+        if reference.id == vars[1].id:
+            signal.raise_signal(signal.SIGUSR1)
+
+    def handle(number, frame):
+        raise stop
+
+    message = pickle.dumps(vars := [t.var(0), t.var(0)])
+    monkeypatch.setattr(tessel._arrival, "_enrol", enrol)
+    before = signal.signal(signal.SIGUSR1, handle)
+    try:
+        with pytest.raises(type(stop)) as raised:
+            pickle.loads(message)
+            eventually(lambda: True)  # The interpreter looks for signals as it calls a function.
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert raised.value is stop
