@@ -266,20 +266,20 @@ impl Tx {
     /// Encodes a value that is to be stored, in place of one in `over` if that is given. It fails the
     /// attempt if that would drop [unknown fields](unknown).
     pub(crate) fn encode_over(&self, value: &impl Serialize, over: Option<VarId>) -> Result<Value> {
-        let value = value::encode(value, self.welcome.cluster)?;
-        if !unknown::may_have_fields(&value) {
-            return Ok(value);
+        let encoded = value::encode(value, self.welcome.cluster)?;
+        if !unknown::may_have_fields(&encoded) {
+            return Ok(encoded);
         }
         // A probe may make handles, which locks the session. So the notes are not locked meanwhile.
         let objection = self.core.alone(|| {
             let mut unknown = std::mem::take(&mut self.notes.lock().unknown);
-            let objection = || unknown.objection(&value, over);
+            let objection = || unknown.objection(value, &encoded, over);
             let objection = holding::decoding_for(self.core.worker(), objection);
             self.notes.lock().unknown = unknown;
             objection
         });
         match objection {
-            None => Ok(value),
+            None => Ok(encoded),
             Some(why) => {
                 self.core.fail(worker::Error::Refused(why.clone()));
                 Err(Error::Misuse(why))

@@ -1,28 +1,34 @@
 //! Refusing a write that would drop the stored fields which the reader's type does not have.
 //!
-//! `serde` skips such fields without a word, and in a tagged enum or a flattened struct it does so
-//! where no deserializer can see. But it refuses a field that it knows if that comes twice. So the
-//! attempt keeps each value that it has decoded, and learns which fields were skipped by decoding
-//! *probes*: copies of the value in which some entries are repeated or left out.
+//! `serde` skips such fields without a word. So the attempt keeps each value that it has decoded, and
+//! when it writes a record, decodes those again while [watching]. That shows which plain structs have
+//! skipped a field, and the [serializer](structs) knows those by their names.
 //!
-//! A read only keeps the value. A map in it is probed at most once, when the attempt writes a value
+//! A tagged enum or a flattened struct skips fields where no deserializer can see. But it refuses a
+//! field that it knows if that comes twice. So the attempt also decodes *probes*: copies of the value
+//! in which some entries are repeated or left out. A map is probed at most once, when the attempt writes a value
 //! that could have been made from it, and that has no map with just the same keys.
 
+pub(crate) mod structs;
 mod watching;
 
 use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::{Value, VarId};
 
-use self::watching::Seen;
+use self::watching::{Seen, Skipped};
 use crate::Dynamic;
 use crate::value::{self, Keys, StoredMap};
 
 /// An entry that no field has: nil, under the number 255.
 const STRAY: &[u8] = &[0xcc, 255, 0xc0];
+
+/// All that is written of a struct that has left out every field.
+const EMPTY_MAP: u8 = 0x80;
 
 /// Each record that is examined costs several decodings of its whole value. So one write examines
 /// this many in a value, and more only while that many copies of the value would fit in these bytes.
@@ -37,6 +43,7 @@ pub(crate) struct Unknown {
     reads: Vec<Read>,
     /// How many of `reads` have had their maps listed in `maps`.
     listed: usize,
+    skipped: Skipped,
     /// One map for each member of `seen`, with its place in `reads`. It is taken to be probed.
     maps: Vec<Option<(usize, StoredMap)>>,
     seen: BTreeSet<(VarId, &'static str, Keys)>,
@@ -55,6 +62,9 @@ struct Read {
     value: Value,
     type_name: &'static str,
     decode: fn(&[u8]) -> Option<Seen>,
+    /// How many errors the type recovers from as it decodes the value. It is set when the read is
+    /// listed.
+    errors: usize,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -77,22 +87,50 @@ pub(crate) fn may_skip<T>(value: &Value) -> bool {
 impl Unknown {
     /// Notes that `value`, which was found in `var`, has been read as a `T`.
     pub(crate) fn note<T: DeserializeOwned>(&mut self, var: VarId, value: &Value) {
-        let decode = watching::decode::<T>;
-        self.reads.push(Read { var, value: value.clone(), type_name: type_name::<T>(), decode });
+        let (value, type_name, decode) = (value.clone(), type_name::<T>(), watching::decode::<T>);
+        self.reads.push(Read { var, value, type_name, decode, errors: 0 });
     }
 
-    /// Why `value` must not be stored, if it has a record that was read with more fields. `over` is
-    /// the variable in which it replaces a value.
-    pub(crate) fn objection(&mut self, value: &Value, over: Option<VarId>) -> Option<String> {
+    /// Why `value`, which is `encoded`, must not be stored, if it has a record that was read with more
+    /// fields. `over` is the variable in which it replaces a value.
+    pub(crate) fn objection(
+        &mut self,
+        value: &impl Serialize,
+        encoded: &Value,
+        over: Option<VarId>,
+    ) -> Option<String> {
         if self.may_drop || self.reads.is_empty() {
             return None;
         }
-        let written = value::maps_in(value.bytes());
-        if written.is_empty() {
+        let written = value::maps_in(encoded.bytes());
+        if written.is_empty() && !encoded.bytes().contains(&EMPTY_MAP) {
             return None;
         }
         self.list_reads();
+        let lost = self.lost_by_record(&written, over).or_else(|| self.lost_by_struct(value))?;
+        Some(format!(
+            "this would drop the stored fields {lost:?}, which the type that read them does not have; \
+             keep them in a `#[serde(flatten)]` map, or call `tx.drop_unknown_fields()` first"
+        ))
+    }
 
+    /// Two types may share a name, so a struct that writes any other field is taken for another.
+    fn lost_by_struct(&self, value: &impl Serialize) -> Option<Vec<String>> {
+        if self.skipped.is_empty() {
+            return None;
+        }
+        let written = structs::structs_in(value);
+        let (_, lost) = self.skipped.iter().find(|((name, fields), _)| {
+            written.get(name).is_some_and(|written| written.iter().all(|it| fields.contains(it)))
+        })?;
+        Some(vec![lost.clone()])
+    }
+
+    fn lost_by_record(
+        &mut self,
+        written: &BTreeMap<Keys, StoredMap>,
+        over: Option<VarId>,
+    ) -> Option<Vec<String>> {
         // In the variable that it came from, a record is recognised by any of its fields. Elsewhere
         // it must have them all, since another type may share a few.
         let mut suspects = Vec::new();
@@ -111,7 +149,8 @@ impl Unknown {
             by_read.entry(at).or_default().push(map);
         }
         for (at, maps) in by_read {
-            for record in self.reads[at].partial(&maps) {
+            let mut left = RECORDS.max(RECORDS_BYTES / self.reads[at].value.bytes().len());
+            for record in self.reads[at].partial_among(&maps, &mut left) {
                 self.partial.entry(record).or_default().insert(self.reads[at].var);
             }
         }
@@ -122,16 +161,15 @@ impl Unknown {
             written.contains_key(&record.known)
                 || over.is_some_and(|var| vars.contains(&var)) && written.keys().any(is_cut)
         })?;
-        let names = lost.unknown.iter().filter_map(|key| rmp_serde::from_slice(key).ok());
-        Some(format!(
-            "this would drop the stored fields {:?}, which the type that read them does not have; \
-             keep them in a `#[serde(flatten)]` map, or call `tx.drop_unknown_fields()` first",
-            names.collect::<Vec<&str>>()
-        ))
+        Some(lost.unknown.iter().filter_map(|key| rmp_serde::from_slice(key).ok()).collect())
     }
 
     fn list_reads(&mut self) {
-        for (at, read) in self.reads.iter().enumerate().skip(self.listed) {
+        for (at, read) in self.reads.iter_mut().enumerate().skip(self.listed) {
+            let seen = (read.decode)(read.value.bytes());
+            let Some(seen) = seen.filter(|it| it.may_have_skipped) else { continue };
+            read.errors = seen.errors;
+            self.skipped.extend(seen.skipped);
             for (keys, map) in value::maps_in(read.value.bytes()) {
                 if !self.seen.insert((read.var, read.type_name, keys.clone())) {
                     continue;
@@ -148,18 +186,9 @@ impl Unknown {
 }
 
 impl Read {
-    /// Those of `maps` that were read without some of their fields.
-    fn partial(&self, maps: &[StoredMap]) -> Vec<Partial> {
-        let mut left = RECORDS.max(RECORDS_BYTES / self.value.bytes().len());
-        match (self.decode)(self.value.bytes()) {
-            Some(seen) if seen.may_have_skipped => self.partial_among(maps, seen.errors, &mut left),
-            _ => Vec::new(),
-        }
-    }
-
-    /// `errors` is how many errors the type recovers from as it decodes the true value, and `left`
-    /// how many more records may be examined.
-    fn partial_among(&self, maps: &[StoredMap], errors: usize, left: &mut usize) -> Vec<Partial> {
+    /// Those of `maps` that were read without some of their fields. `left` is how many more records
+    /// may be examined.
+    fn partial_among(&self, maps: &[StoredMap], left: &mut usize) -> Vec<Partial> {
         let bytes = self.value.bytes();
         let entry = |(key, end): &(Range<usize>, usize)| &bytes[key.start..*end];
         // Only a record refuses to have all its entries repeated, so one probe clears many maps.
@@ -169,7 +198,7 @@ impl Read {
         }
         let [map] = maps else {
             let (first, second) = maps.split_at(maps.len() / 2);
-            let among = |maps| self.partial_among(maps, errors, left);
+            let among = |maps| self.partial_among(maps, left);
             return [first, second].into_iter().flat_map(among).collect();
         };
         *left -= 1;
@@ -177,7 +206,7 @@ impl Read {
         if self.with([(map, vec![STRAY])]).is_none() {
             return Vec::new();
         }
-        let is_unnoticed = |probe: Option<Seen>| probe.is_some_and(|it| it.errors == errors);
+        let is_unnoticed = |probe: Option<Seen>| probe.is_some_and(|it| it.errors == self.errors);
         let (mut known, mut unknown) = (Vec::new(), Vec::new());
         for it in &map.entries {
             // A flattened enum overlooks a repeat of its variant, but not the lack of it.

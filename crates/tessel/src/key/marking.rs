@@ -4,7 +4,7 @@
 //! them from any other. So this serializer looks at those names, and otherwise passes everything on.
 //!
 //! Values that are not keys pass through it too, without marks, since it also refuses a `Some` that
-//! would be read back as `None`.
+//! would be read back as `None`, and notes which [structs](crate::unknown::structs) are written.
 
 use std::any::type_name;
 use std::fmt::Display;
@@ -12,6 +12,7 @@ use std::fmt::Display;
 use serde::ser::{self, Serialize, SerializeSeq, Serializer};
 
 use super::Mark;
+use crate::unknown::structs::note_written;
 
 /// Serializes as what it holds does, but with marks if it is a `KEY`.
 pub struct Marked<T, const KEY: bool>(pub T);
@@ -66,8 +67,29 @@ struct Marking<S, const KEY: bool> {
     is_in_some: bool,
 }
 
-/// Marks each part of a sequence, map or struct.
+/// Marks each part of a sequence, map or variant.
 struct Parts<S, const KEY: bool>(S);
+
+/// Marks each field of the struct with this name.
+struct Fields<S, const KEY: bool>(Name, S);
+
+impl<S: ser::SerializeStruct, const KEY: bool> ser::SerializeStruct for Fields<S, KEY> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    fn serialize_field<T: Serialize + ?Sized>(
+        &mut self,
+        name: Name,
+        it: &T,
+    ) -> Result<(), S::Error> {
+        note_written(self.0, Some(name));
+        self.1.serialize_field(name, &Marked::<_, KEY>(it))
+    }
+
+    fn end(self) -> Result<S::Ok, S::Error> {
+        self.1.end()
+    }
+}
 
 macro_rules! pass_on {
     ($($method:ident($($name:ident: $kind:ty),*);)*) => {$(
@@ -107,12 +129,18 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         serialize_seq(len: Option<usize>) -> SerializeSeq;
         serialize_map(len: Option<usize>) -> SerializeMap;
         serialize_tuple(len: usize) -> SerializeTuple;
-        serialize_struct(name: Name, len: usize) -> SerializeStruct;
         serialize_tuple_struct(name: Name, len: usize) -> SerializeTupleStruct;
         serialize_tuple_variant(name: Name, index: u32, variant: Name, len: usize)
             -> SerializeTupleVariant;
         serialize_struct_variant(name: Name, index: u32, variant: Name, len: usize)
             -> SerializeStructVariant;
+    }
+
+    type SerializeStruct = Fields<S::SerializeStruct, KEY>;
+
+    fn serialize_struct(self, name: Name, len: usize) -> Result<Self::SerializeStruct, S::Error> {
+        note_written(name, None);
+        self.inner.serialize_struct(name, len).map(|inner| Fields(name, inner))
     }
 
     fn serialize_str(self, text: &str) -> Result<S::Ok, S::Error> {
@@ -207,6 +235,5 @@ mark_parts! {
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
     SerializeMap: serialize_key(), serialize_value();
-    SerializeStruct: serialize_field(name);
     SerializeStructVariant: serialize_field(name);
 }

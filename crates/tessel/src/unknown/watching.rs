@@ -3,7 +3,8 @@
 //! An untagged enum or a flattened `Option` swallows the errors of what it tries. But it makes them
 //! with the deserializer's error type, so a wrapper that has an error type of its own sees them all.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use serde::de::{
@@ -12,16 +13,27 @@ use serde::de::{
 };
 
 /// What happened as a value was decoded.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Seen {
     /// How many errors the type made, including those that it recovered from.
     pub(super) errors: usize,
     /// Whether it ignored any part of the value, or buffered one and so could have.
     pub(super) may_have_skipped: bool,
+    pub(super) skipped: Skipped,
 }
 
+/// A struct's name and the names of its fields.
+type Struct = (&'static str, Names);
+
+/// The structs that were seen to skip a stored field, each with the name of one.
+pub(super) type Skipped = BTreeMap<Struct, String>;
+
 thread_local! {
-    static SEEN: Cell<Seen> = Cell::default();
+    static SEEN: RefCell<Seen> = RefCell::default();
+    /// The struct whose entries are being decoded, unless that is now inside one of their values.
+    static WITHIN: Cell<Option<Struct>> = const { Cell::new(None) };
+    /// The last key that was decoded, if it was text.
+    static KEY: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
 /// What happens as `bytes` are decoded as a `T`, or nothing if that fails.
@@ -30,6 +42,11 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<Seen> {
     let decoded = T::deserialize(Watched(&mut rmp_serde::Deserializer::from_read_ref(bytes)));
     let seen = SEEN.replace(outer);
     decoded.ok().map(|_| seen)
+}
+
+fn within<T>(place: Option<Struct>, decode: impl FnOnce() -> T) -> T {
+    let _outer = scopeguard::guard(WITHIN.replace(place), |outer| WITHIN.set(outer));
+    decode()
 }
 
 /// Any of `serde`'s parts, or its error. It wraps whatever it passes on in the same way.
@@ -46,7 +63,7 @@ impl<E: Error> std::error::Error for Watched<E> {}
 
 impl<E: Error> Error for Watched<E> {
     fn custom<T: Display>(message: T) -> Self {
-        SEEN.set(Seen { errors: SEEN.get().errors + 1, ..SEEN.get() });
+        SEEN.with_borrow_mut(|seen| seen.errors += 1);
         Self(E::custom(message))
     }
 }
@@ -55,9 +72,9 @@ macro_rules! requests {
     ($may_skip:literal: $($name:ident($($arg:ident: $type:ty),*))*) => {$(
         fn $name<V: Visitor<'de>>(self, $($arg: $type,)* it: V) -> Result<V::Value, Self::Error> {
             if $may_skip {
-                SEEN.set(Seen { may_have_skipped: true, ..SEEN.get() });
+                SEEN.with_borrow_mut(|seen| seen.may_have_skipped = true);
             }
-            self.0.$name($($arg,)* Watched(it)).map_err(Watched)
+            within(None, || self.0.$name($($arg,)* Watched(it))).map_err(Watched)
         }
     )*};
 }
@@ -67,19 +84,44 @@ type Names = &'static [&'static str];
 impl<'de, D: Deserializer<'de>> Deserializer<'de> for Watched<D> {
     type Error = Watched<D::Error>;
 
-    requests! { true: deserialize_any() deserialize_ignored_any() }
+    requests! { true: deserialize_any() }
     requests! { false:
         deserialize_bool() deserialize_char() deserialize_f32() deserialize_f64()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
-        deserialize_identifier() deserialize_tuple(len: usize)
+        deserialize_tuple(len: usize)
         deserialize_unit_struct(name: &'static str)
         deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, len: usize)
-        deserialize_struct(name: &'static str, fields: Names)
         deserialize_enum(name: &'static str, variants: Names)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        fields: Names,
+        it: V,
+    ) -> Result<V::Value, Self::Error> {
+        let decode = || self.0.deserialize_struct(name, fields, Watched(it));
+        within(Some((name, fields)), decode).map_err(Watched)
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, it: V) -> Result<V::Value, Self::Error> {
+        KEY.with_borrow_mut(String::clear);
+        self.0.deserialize_identifier(Watched(it)).map_err(Watched)
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, it: V) -> Result<V::Value, Self::Error> {
+        let key = KEY.take();
+        SEEN.with_borrow_mut(|seen| {
+            seen.may_have_skipped = true;
+            if let Some(place) = WITHIN.get().filter(|it| !it.1.contains(&key.as_str())) {
+                seen.skipped.insert(place, key);
+            }
+        });
+        self.0.deserialize_ignored_any(it).map_err(Watched)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -112,12 +154,19 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Watched<V> {
         visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64)
         visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64)
         visit_i128(it: i128) visit_u128(it: u128)
-        visit_str(it: &str) visit_borrowed_str(it: &'de str)
+        visit_str(it: &str)
         visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8])
     }
     visits! {
         visit_some<Deserializer> visit_newtype_struct<Deserializer>
         visit_seq<SeqAccess> visit_map<MapAccess> visit_enum<EnumAccess>
+    }
+
+    fn visit_borrowed_str<E: Error>(self, it: &'de str) -> Result<V::Value, E> {
+        if WITHIN.get().is_some() {
+            KEY.with_borrow_mut(|key| it.clone_into(key));
+        }
+        self.0.visit_borrowed_str(it)
     }
 }
 

@@ -193,21 +193,21 @@ async fn a_value_with_no_unknown_fields_is_decoded_only_once_more() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_with_no_known_field_keeps_its_unknown_fields() {
+async fn a_record_with_no_known_field_keeps_its_unknown_fields() {
     #[derive(Serialize, Deserialize)]
     struct Optional {
+        #[serde(skip_serializing_if = "Option::is_none")]
         comment: Option<String>,
     }
     let (t, _folder) = alone().await;
-    assert!(is_refused::<Optional>(&t, newer(), |_| ()).await, "the field was dropped");
+    let stored = record([("note", "new".into())]);
+    assert!(is_refused::<Optional>(&t, stored, |_| ()).await, "the field was dropped");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_of_over_1024_fields_keeps_its_unknown_fields() {
+async fn a_record_of_over_1024_fields_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
-    let names = ["count".into(), "note".into()].into_iter().chain((0..1024).map(|n| n.to_string()));
+    let names = (0..1024).map(|n| n.to_string()).chain(["count".into(), "note".into()]);
     let wide = Dynamic::Map(names.map(|name: String| (name.into(), 1.into())).collect());
     assert!(is_refused::<Old>(&t, wide, |_| ()).await, "the field was dropped");
 }
@@ -230,8 +230,7 @@ async fn known_issue_a_record_that_is_decoded_by_hand_keeps_its_unknown_fields()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
+async fn a_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let var: TVar<Old> = t.var(newer()).await.unwrap().erase().cast().unwrap();
     let moved = t
@@ -240,8 +239,7 @@ async fn known_issue_a_record_that_moves_and_gains_a_field_keeps_its_unknown_fie
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_beside_a_newer_type_keeps_its_unknown_fields() {
+async fn a_record_beside_a_newer_type_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let pair = Dynamic::Array(vec![newer(), newer()]);
     assert!(is_refused::<(Keeping, Old)>(&t, pair, |_| ()).await, "the field was dropped");
@@ -271,10 +269,45 @@ async fn dropping_records_of_many_shapes_does_not_decode_the_value_for_each() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_among_many_that_are_removed_keeps_its_unknown_fields() {
+async fn a_record_among_many_that_are_removed_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let pair = Dynamic::Array(vec![Dynamic::Array(of_many_shapes(5000)), newer()]);
     let refused = is_refused::<(Vec<Keeping>, Old)>(&t, pair, |it| it.0.clear());
     assert!(refused.await, "the field was dropped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_flattened_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let var: TVar<Flat> = t.var(newer()).await.unwrap().erase().cast().unwrap();
+    let moved = t.atomically(async |tx| {
+        let old = Old { comment: Some("more".into()), ..var.read(tx).await?.old };
+        tx.var(Flat { old })
+    });
+    assert!(moved.await.is_err(), "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_struct_is_not_blamed_for_what_it_ignores_on_purpose_or_writes_itself() {
+    #[derive(Serialize, Deserialize)]
+    struct Ignoring {
+        #[serde(skip_serializing)]
+        _note: serde::de::IgnoredAny,
+        #[serde(skip_serializing)]
+        _keys: BTreeMap<String, serde::de::IgnoredAny>,
+    }
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    struct Computing {
+        count: i64,
+        #[serde(skip_deserializing)]
+        note: String,
+    }
+
+    let (t, _folder) = alone().await;
+    let stored = record([("_note", 1.into()), ("_keys", newer())]);
+    assert!(!is_refused::<Ignoring>(&t, stored, |_| ()).await);
+    assert!(!is_refused::<Computing>(&t, newer(), |it| it.count += 1).await);
 }
