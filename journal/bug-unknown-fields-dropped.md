@@ -11,6 +11,8 @@ no place for them, and to merge them into the next write would give them to an u
 knows a type's fields, so this cannot be below the ABI. Go, Java and Python note the type. `serde` hides what it
 skips in a tagged enum or a flattened struct, but refuses a known field that comes twice. So Rust keeps each value
 that it has decoded, and at a write that lacks some of its keys, decodes copies with entries repeated (`unknown.rs`).
+A plain struct can be seen to skip a field, so Rust also notes its name, and refuses it wherever it is written. A pydantic
+model carries a mark that its copies inherit, so it is refused in later transactions too.
 
 **What the fix first broke.** It refused correct programs. In Rust, an untagged enum or a flattened enum or `Option` overlooks a
 repeated field that it knows, so the copies are now decoded by a wrapper that counts even the errors that a type recovers from
@@ -20,12 +22,25 @@ fields. Rust also took 16 s to drop 5,000 records that each had other keys, so a
 **What it cost.** An older program can no longer change a newer record, or write another of its type in the same
 attempt, until its type has a place for unknown fields. In Rust, on a busy machine, a cached read of a record of five
 fields went from about 0.5 to 0.6 µs, and its `modify` from 1.4 to 2.5 µs. For a list of 1,000, `modify` went from 0.45 to 0.9 ms.
+That was before an attempt that writes a record came to decode once more each value that it has read.
 
-**What remains.** A write by a transaction that has not read the record replaces it whole, even if an earlier one read it.
-Refusing that would need every write to read first, and so to conflict. Rust also misses a record of over 1,024 fields,
-one none of whose stored fields it knows, one whose hand-written `Deserialize` takes a field twice, one that moves to
-another variable and also gains or loses an optional field, and one beside a newer type's record with the same fields.
-In a large value whose type ignores or buffers any part, it may miss one if the write also removes records of over 32 other sets of fields.
+**What remains.** In Rust, Go and Java, a write by a transaction that has not read the record replaces it whole, even if an
+earlier one read it. Their records are plain values with no room for a mark, and a changed one is a new one. So a program
+that writes back what it read makes exactly the same calls as one that resets the variable on purpose, and no library can
+refuse only the first. These are the ways to refuse both:
+
+| way | why not |
+| --- | --- |
+| Read before every write of a record | Writes that never conflicted would, and a write could no longer replace a value of another type. A job that moves to a bag has nothing to read. |
+| Remember the type for as long as the connection lasts | One look at a newer job would stop an older producer from ever making one of its own. |
+| Remember the variable and the type | That grows with all that was ever read, goes stale, and misses a record that moves. |
+| Refuse the read | Older programs could not read during an upgrade, which they are promised. `deny_unknown_fields` does this for those who want it. |
+
+Within a transaction, Rust misses a type whose hand-written `Deserialize` takes in the whole map and then discards some of it,
+since that looks like any reader of a map. An enum or a struct with flattened parts is known only by its stored fields. So it
+is missed if it has over 1,024, if it knows none of them, if it moves to another variable and also gains or loses an optional
+field, or if it is beside a newer type's record with the same fields. In a large value it may be missed if the write also
+removes records of over 32 other sets of fields.
 
 **The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has the
 expected failures; and `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.

@@ -6,27 +6,36 @@ reclaimed if the receiver was a forked child, had its connection from the same p
 **The cause.** A hold counts once the variable's host has logged it. The gateway tells the host in the background,
 and a child connected only after a second. The handle existed before either.
 
-**The fix.** Python's unpickling connects if it must, and waits for the host (`_arrival.py`). The wait needs only
-the connection's I/O, so it is safe in a body, in an event loop and after a fork. A round trip for each of
-20,000 handles would take a minute, so only a pickle's first four wait at once. The others share a wait when the unpickler ends.
+**The fix in Python.** Unpickling waits for the host (`_arrival.py`). The wait needs only the connection's I/O, so it is
+safe in a body, in an event loop and after a fork. A pickled handle has its sender's addresses, so a receiver with no
+connection can make one. While the host does not answer, unpickling waits on, because an error would hang a
+`multiprocessing` pool for good. An event loop has other work to do, so it gets `Unreachable` after 5 s.
 
-**What it cost.** On a busy machine, 2.5 ms for a pickle with a handle that the process did not hold, and 0.55 s for one with
-20,000. An event loop stands still meanwhile. If a host does not answer, unpickling stalls for 5 s in every 35, and logs a warning.
-If the process has yet to connect and its node does not answer, the stall is that of connecting, 10 s.
+A round trip for each handle took 0.5 ms at best and 3 ms on a busy machine, which is up to a minute for 20,000. So only
+each host's first handle waits at once, and the others share a wait when the unpickler is dropped. That is sound only if
+it is dropped at once, so it is done only if the calling instruction names a `loads` or `pickle.load`. Under an
+`Unpickler`, which may be kept, and in Python 3.10, each handle waits for itself.
 
-**What the fix first broke.** Ctrl-C waited for the host, and was discarded if it came in the shared wait, which is in a `__del__`.
-With seven silent hosts, a pickle waited for each handle in turn; it now gives up after two. A thread that connected meanwhile could make `loads` raise.
+**The fix in Rust.** `Deserialize` cannot await, and may be blocking the runtime that serves the connection. So it waits
+through a second session, on a thread of its own (`escort.rs`). It fails after 10 s, or if there is no connection.
+
+**What it cost.** A round trip for a handle that the process did not hold. On a busy machine a pickle with 20,000 takes
+1 to 2 s, but in Rust or under an `Unpickler` each takes its own round trip. An event loop stands still meanwhile, and for
+a whole outage that begins in the middle of a pickle. A pool that is passed a handle stands still while that handle's host
+is down, and cannot be joined, whatever the timeouts of its calls. A pickle of a cluster that has gone takes 2 s to load.
+A Rust program can no longer deserialize a handle before it connects; it can read the message as a `Dynamic`.
+
+**What the fix first broke.** Ctrl-C waited for the host, and was discarded if it came in the shared wait, which is in a
+`__del__`. A thread that connected meanwhile could make `loads` raise. `tessel dump` deserialized handles with no connection.
 
 **What remains.**
 
 | case | why it was not fixed |
 | --- | --- |
-| The process has no connection. | A handle has no address, so there is no one to tell. To refuse would break a child that connects later. |
-| The host does not answer in time. | To raise would hang a `multiprocessing` pool, and to wait on would stop an event loop for the whole outage. |
-| An `Unpickler` is kept. | Nothing else marks the end of a pickle. |
-| Rust deserializes a handle. | `Deserialize` cannot await, and to block may stop the very runtime that serves the connection. |
+| Python has no connection, and the sender's addresses give it none. | There is no one to tell, and a cluster that has gone looks the same. To wait would hang on an old pickle. To raise would hang a pool whose workers get their addresses or certificates later. |
+| `Tessel::handle`, and `AnyHandle::from_dynamic` outside a transaction | The escort could serve them too. But `handle` promises that a missing variable shows only when it is used, and the commands call it for ids of any age, and during outages. `from_dynamic` cannot report an error. `import` is the form that waits. |
 
 Go, Java and TypeScript get a handle from outside only by `import`, which waits for the host.
 
-**The tests.** `python/tests/test_pickles.py`. Its expected failures show the first three cases, and one in
-`crates/tessel/tests/library/toolbox.rs` the last.
+**The tests.** `python/tests/test_pickles.py` and `crates/tessel/tests/library/deserializing.rs`. Each has the expected
+failure for its language.

@@ -38,7 +38,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A handle that was derived after `close` held nothing](bug-handle-derived-after-close.md).
 - [A variable made on a second connection was deleted when the first went silent](bug-second-connection-horizon.md).
 - [An unpickled handle was never reported if a parked call had read the same reference](bug-pickle-behind-a-parked-call.md).
-- [A handle that came in a pickle kept nothing at first](bug-unpickled-handle-keeps-nothing.md). Fixed in Python, given a connection. **Open.**
+- [A handle that came in a pickle kept nothing at first](bug-unpickled-handle-keeps-nothing.md). Fixed, except for ids and a receiver that cannot connect. **Open.**
+- [A daemon could not connect, in a build that is never shipped](bug-daemon-closes-tokios-pipe.md).
 - [Python said goodbye before its other exit hooks had run](bug-exit-hook-before-join.md).
 - [A forked child released its parent's connection to another cluster](bug-fork-releases-another-cluster.md).
 - [An operation that was awaited late had lost its handle's variable](bug-pending-export.md).
@@ -88,7 +89,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [`Some(None)` was read back as `None`](bug-some-none-read-as-none.md): both are stored as nil.
-- [An older program dropped a record's newer fields](bug-unknown-fields-dropped.md). Fixed within a transaction. **Open.**
+- [An older program dropped a record's newer fields](bug-unknown-fields-dropped.md). Fixed within a transaction, and in Python. **Open.**
 - [TypeScript rewrote 2.0 as 2](bug-whole-float-rewritten.md). Fixed except in a copy that goes elsewhere. **Open.**
 
 ### Security and hostile callers

@@ -5,7 +5,7 @@ be paused or cut off. So unpickling waits until the variable's host has heard of
 needs only the connection's I/O, which no body, event loop or other thread can hold up.
 
 A round trip for each of many handles would be slow, so they share a wait if their pickle's end can
-be seen. The only sign of that is that the unpickler is dropped, as `pickle.loads` does with its own.
+be seen. The only sign is that the unpickler is dropped, as `pickle.loads` does with its own.
 """
 
 from __future__ import annotations
@@ -81,7 +81,7 @@ class Arrival:
 
 @functools.lru_cache(256)
 def _drops_unpickler(code: CodeType, offset: int) -> bool:
-    """Whether the call at `offset` is of a `loads` or of `pickle.load`, and not of an `Unpickler`."""
+    """Whether the call at `offset` is of a `loads` or `pickle.load`. An `Unpickler` may be kept."""
     if sys.version_info < (3, 11):
         return False
     import dis

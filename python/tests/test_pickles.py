@@ -197,7 +197,9 @@ def test_a_pickle_of_a_cluster_that_has_gone_is_loaded_after_one_try(tmp_path):
         message = pickle.dumps([t.var(0) for _ in range(3)])
     with running(IMPATIENT.replace("t = tessel.connect(address)", "") + "receive()", "") as program:
         said, _ = program.communicate(message.hex())
-    assert said.count("keeps nothing until this process connects") == 1 and "Unreachable\n" not in said
+    assert (
+        said.count("keeps nothing until this process connects") == 1 and "Unreachable\n" not in said
+    )
 
 
 def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):
