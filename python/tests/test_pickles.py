@@ -55,9 +55,9 @@ os.wait()
     "with its connection behind it": "report(receive())",
     "with no connection": "report(receive())",
     "after closing its connection": "tessel.connect(address).close(); report(receive())",
-    "in an unpickler that is kept": """
+    "in a kept unpickler, with its connection behind it": """
 import io
-t = tessel.connect(address)
+tessel._client._CHILD_CONNECTS_SECONDS = 3600
 
 def loads(message):
     global unpickler
@@ -101,7 +101,7 @@ def is_stopped(pid):
 @pytest.mark.parametrize("count", [1, 1000])
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_an_unpickled_handle_keeps_its_variable_at_once(lone, name, count):
-    hand_over(lone, PROGRAMS[name], count, name == "with its connection behind it")
+    hand_over(lone, PROGRAMS[name], count, name.endswith("with its connection behind it"))
 
 
 @pytest.mark.parametrize("count", [1, 1000])
