@@ -62,21 +62,27 @@ impl Scene {
         self.cable.allow(Flow::Nothing);
         let read = self.network.block_on(async {
             let sender = Tessel::connect(&self.address).await.unwrap();
-            let live = async || -> u64 {
-                sender.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
-            };
             sender.unregister("sent").await.unwrap();
-            for _ in 0..5 {
-                let garbage = sender.var("garbage, whose going shows that a trace has run").await;
-                let before = live().await;
-                drop(garbage.unwrap());
-                eventually(async || live().await < before).await;
-            }
+            outlast_garbage(&sender).await;
             let again: TVar<u8> = sender.handle(received.id()).unwrap().cast().unwrap();
             sender.atomically(async |tx| again.read(tx).await).await
         });
         assert!(!matches!(read, Err(Error::Missing(_))), "the variable was lost");
         assert_eq!(read.unwrap(), 7);
+    }
+}
+
+async fn live(tessel: &Tessel) -> u64 {
+    tessel.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
+}
+
+/// Waits until several variables in turn have been made, dropped and collected.
+async fn outlast_garbage(tessel: &Tessel) {
+    for _ in 0..5 {
+        let garbage = tessel.var(0).await.unwrap();
+        let before = live(tessel).await;
+        drop(garbage);
+        eventually(async || live(tessel).await < before).await;
     }
 }
 
@@ -107,15 +113,12 @@ async fn a_handle_is_refused_once_there_is_no_connection() {
 #[tokio::test]
 async fn a_handle_can_be_deserialized_on_its_connections_only_thread_and_is_let_go() {
     let (tessel, _folder) = alone().await;
-    let live = async || -> u64 {
-        tessel.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
-    };
-    let before = live().await;
+    let before = live(&tessel).await;
     let copy = |var: &TVar<u8>| rmp_serde::from_slice(&rmp_serde::to_vec(var).unwrap()).unwrap();
     let var: TVar<u8> = tessel.atomically(async |tx| Ok(copy(&tx.var(7)?))).await.unwrap();
     assert_eq!(get(&tessel, &var).await, 7);
     drop(var);
-    eventually(async || live().await == before).await;
+    eventually(async || live(&tessel).await == before).await;
 }
 
 #[test]
@@ -123,4 +126,20 @@ async fn a_handle_can_be_deserialized_on_its_connections_only_thread_and_is_let_
 fn known_issue_a_handle_that_is_made_from_an_id_keeps_its_variable_at_once() {
     let scene = Scene::new();
     scene.expect_kept(&scene.receiver.handle(scene.message().1).unwrap());
+}
+
+#[test]
+fn a_deserialized_handle_outlasts_its_connection_and_then_lets_go() {
+    let scene = Scene::new();
+    let received: AnyHandle = rmp_serde::from_slice(&scene.message().0).unwrap();
+    let Scene { receiver, network, address, .. } = scene;
+    drop(receiver);
+    network.block_on(async {
+        let sender = Tessel::connect(&address).await.unwrap();
+        sender.unregister("sent").await.unwrap();
+        outlast_garbage(&sender).await;
+        let before = live(&sender).await;
+        drop(received);
+        eventually(async || live(&sender).await < before).await;
+    });
 }
