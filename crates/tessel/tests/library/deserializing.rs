@@ -136,10 +136,17 @@ fn a_deserialized_handle_outlasts_its_connection_and_then_lets_go() {
     drop(receiver);
     network.block_on(async {
         let sender = Tessel::connect(&address).await.unwrap();
+        // A variable that only a silent session holds is dormant, and so is not among the live.
+        let kept = async || -> u64 {
+            let copies = sender.status().await.unwrap().copies;
+            copies.iter().map(|it| it.variables + it.dormant).sum()
+        };
+        let with_it = kept().await;
         sender.unregister("sent").await.unwrap();
         outlast_garbage(&sender).await;
-        let before = live(&sender).await;
-        drop(received);
-        eventually(async || live(&sender).await < before).await;
+        let var: TVar<u8> = received.cast().unwrap();
+        assert_eq!(get(&sender, &var).await, 7);
+        drop((received, var));
+        eventually(async || kept().await < with_it).await;
     });
 }
