@@ -38,7 +38,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A handle that was derived after `close` held nothing](bug-handle-derived-after-close.md).
 - [A variable made on a second connection was deleted when the first went silent](bug-second-connection-horizon.md).
 - [An unpickled handle was never reported if a parked call had read the same reference](bug-pickle-behind-a-parked-call.md).
-- [A handle that came in a pickle kept nothing at first](bug-unpickled-handle-keeps-nothing.md). Fixed, except for ids and a receiver that cannot connect. **Open.**
+- [A handle that came in a pickle kept nothing at first](bug-unpickled-handle-keeps-nothing.md)
 - [A daemon could not connect, in a build that is never shipped](bug-daemon-closes-tokios-pipe.md).
 - [Python said goodbye before its other exit hooks had run](bug-exit-hook-before-join.md).
 - [A forked child released its parent's connection to another cluster](bug-fork-releases-another-cluster.md).

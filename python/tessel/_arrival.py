@@ -2,7 +2,8 @@
 
 The sender may drop its own handle as soon as the receiver has answered, and the receiver may then
 be paused or cut off. So unpickling waits until the variable's host has heard of the new handle. It
-needs only the connection's I/O, which no body, event loop or other thread can hold up.
+needs only the connection's I/O, which no body, event loop or other thread can hold up. If no
+connection can be made, the handle is refused.
 
 A round trip for each of many handles would be slow, so they share a wait if their pickle's end can
 be seen. The only sign is that the unpickler is dropped, as `pickle.loads` does with its own.
@@ -24,10 +25,8 @@ from ._native import Reference
 from ._typing import Any
 
 #: After this long without the host's answer, an event loop gets an error. Any other caller gets a
-#: warning and waits on, because an error would hang a `multiprocessing` pool for good.
+#: warning and waits on.
 PATIENCE_SECONDS = 5.0
-#: Addresses that did not lead to their cluster are not tried again so soon.
-_RESPITE_SECONDS = 30.0
 
 #: The process's connections.
 clients: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -35,7 +34,6 @@ clients: weakref.WeakSet[Any] = weakref.WeakSet()
 addresses: dict[int, list[str]] = {}
 #: The connections that were made for such handles.
 _own: list[Any] = []
-_respites: dict[tuple[int, tuple[str, ...]], float] = {}
 
 
 class Departure:
@@ -48,35 +46,65 @@ class Departure:
 DEPARTURE = Departure()
 
 
-class Arrival:
-    """The handles of one unpickler. Nothing else refers to it, so it ends when that does."""
+class Batch:
+    """The handles of one unpickler."""
 
     def __init__(self) -> None:
         self._hosts: set[tuple[int, int]] = set()
-        self._later: list[tuple[Reference, list[str]]] = []
+        self.later: list[tuple[Reference, list[str]]] = []
 
     def add(self, reference: Reference, routes: list[str], caller: FrameType | None) -> None:
         # A host's first handle waits at once, while an error can still be raised.
         host = (reference.cluster, reference.host)
         if host in self._hosts and caller and _drops_unpickler(caller.f_code, caller.f_lasti):
-            self._later.append((reference, routes))
+            self.later.append((reference, routes))
             return
         try:
-            _enrol(reference, routes, may_fail=_is_in_event_loop())
+            _enrol(reference, routes, may_fail=not _is_pool(caller))
         except BaseException:
-            self._later.clear()  # The program will not get them.
+            self.later.clear()  # The program will not get them.
             raise
         self._hosts.add(host)
 
+
+class Arrival:
+    """Ends a batch when its unpickler is dropped.
+
+    Nothing else may refer to it, not even the frame of a function that waits, because a traceback
+    or a profiler can keep a frame.
+    """
+
+    def __init__(self) -> None:
+        self.batch = Batch()
+
     def __del__(self) -> object:
         try:
-            for reference, routes in self._later:
+            for reference, routes in self.batch.later:
                 _enrol(reference, routes, may_fail=False)
         except BaseException as stop:
             if threading.current_thread() is not threading.main_thread():
                 raise
             return _raising_when_dropped(stop)
         return None
+
+
+def routes_for(reference: Reference, caller: FrameType | None) -> list[str]:
+    """The addresses that go into a pickle with this handle."""
+    routes = addresses.get(reference.cluster, [])
+    if not routes and _is_pool(caller):
+        raise Misuse("no other process can reach this handle's node; pass `listen=` to `open`")
+    return routes
+
+
+def _is_pool(caller: FrameType | None) -> bool:
+    """Whether a `multiprocessing` pool is calling. A pickle that fails to load hangs it."""
+    while caller and (module := caller.f_globals.get("__name__", "")).startswith(
+        "multiprocessing."
+    ):
+        if module == "multiprocessing.pool":
+            return True
+        caller = caller.f_back
+    return False
 
 
 @functools.lru_cache(256)
@@ -119,25 +147,30 @@ def _is_in_event_loop() -> bool:
 
 def _enrol(reference: Reference, routes: list[str], may_fail: bool) -> None:
     """Waits until the variable's host has heard of the handle. `routes` are the sender's."""
-    if routes:
-        addresses.setdefault(reference.cluster, routes)
     has_warned = False
-    while client := _client_of(reference.cluster) or _connect(reference, routes):
+    while True:
+        client, is_connected = _client_of(reference.cluster), False
         try:
-            client._connection().enrol_hold(reference, PATIENCE_SECONDS).wait(True)
-            return
-        except (Closed, Misuse) as error:
-            # Waiting cannot help a process that is exiting, or whose cluster has been replaced.
-            if not client._closed and client._cluster == reference.cluster:
-                return _warn(f"{reference.id} was unpickled, but keeps nothing: {error}")
+            connection = (client or _connect(reference.cluster, routes))._connection()
+            is_connected = True
+            connection.enrol_hold(reference, PATIENCE_SECONDS).wait(True)
+            break
         except Error as error:
+            if client and (client._closed or client._cluster != reference.cluster):
+                continue  # Another thread has closed it, or it has led to another cluster.
             why = f"{reference.id} cannot be unpickled until its host has heard of it: {error}"
-            if may_fail:
+            if isinstance(error, Closed | Misuse):
+                raise  # Waiting cannot help.
+            if may_fail and (not is_connected or _is_in_event_loop()):
                 raise Unreachable(why) from error
+            if getattr(threading.current_thread(), "_state", None) == "TERMINATE":
+                raise EOFError from error  # A pool is waiting for this thread to end.
             if not has_warned:
                 has_warned = True
                 _warn(why)
             time.sleep(0.1)
+    if routes:
+        addresses.setdefault(reference.cluster, routes)
 
 
 def _client_of(cluster: int) -> Any:
@@ -149,25 +182,20 @@ def _client_of(cluster: int) -> Any:
             return max(usable, key=lambda it: bool(it._open), default=None)
 
 
-def _connect(reference: Reference, routes: list[str]) -> Any:
-    """A new connection to the handle's cluster, or None if none can be made."""
+def _connect(cluster: int, routes: list[str]) -> Any:
+    """A new connection to `cluster`."""
     from ._blocking import connect
 
-    key = (reference.cluster, tuple(routes))
-    if not routes or time.monotonic() < _respites.get(key, 0):
-        return None
-    try:
-        client = connect(routes)
-        if client._cluster == reference.cluster:
-            _own.append(client)
-            return client
+    if not routes:
+        raise Misuse("connect to a handle's cluster before you unpickle it")
+    client = connect(routes)
+    if client._cluster != cluster:
         client.close()
-        why = "its sender's addresses lead to another cluster"
-    except Error as error:
-        why = str(error)
-    _respites[key] = time.monotonic() + _RESPITE_SECONDS
-    _warn(f"{reference.id} was unpickled, but keeps nothing until this process connects: {why}")
-    return None
+        raise Unreachable(
+            "its sender's addresses lead to another cluster; connect to its own first"
+        )
+    _own.append(client)
+    return client
 
 
 def _warn(message: str) -> None:

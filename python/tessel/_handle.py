@@ -61,12 +61,13 @@ class Handle:
         return f"<{type(self).__name__} {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        routes = _arrival.addresses.get(self._reference.cluster, [])
+        routes = _arrival.routes_for(self._reference, caller=sys._getframe().f_back)
         return type(self), (self._reference, self._types), (_arrival.DEPARTURE, routes)
 
     def __setstate__(self, state: tuple[_arrival.Arrival, list[str]]) -> None:
-        arrival, routes = state
-        arrival.add(self._reference, routes, caller=sys._getframe().f_back)
+        batch, routes = state[0].batch, state[1]
+        del state  # See `Arrival`.
+        batch.add(self._reference, routes, caller=sys._getframe().f_back)
 
     def __copy__(self: H) -> H:
         return self

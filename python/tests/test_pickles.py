@@ -6,7 +6,8 @@ import pickle
 import signal
 import sys
 from contextlib import ExitStack, contextmanager
-from multiprocessing import Pipe
+from multiprocessing import Pipe, get_context
+from select import select
 
 import pytest
 from conftest import PATIENCE, cluster_of, eventually
@@ -70,10 +71,6 @@ report(receive())
 }
 
 
-class Lost(Exception):
-    """The variable was reclaimed while the receiver had a handle on it."""
-
-
 def hand_over(cluster, script, count, with_connection=False):
     with running(RECEIVER + script, cluster.address) as program:
         pid = int(program.stdout.readline())
@@ -87,10 +84,7 @@ def hand_over(cluster, script, count, with_connection=False):
             cluster.outlast_garbage()
         finally:
             os.kill(pid, signal.SIGCONT)
-        answer = program.stdout.readline()
-        if answer == "lost\n":
-            raise Lost
-        assert answer == "kept\n"
+        assert program.stdout.readline() == "kept\n"
 
 
 def is_stopped(pid):
@@ -129,16 +123,86 @@ report(vars)
             assert program.stdout.readline() == "kept\n"
 
 
-@pytest.mark.xfail(strict=True, raises=Lost)
-def test_known_issue_a_handle_whose_receiver_cannot_connect_keeps_its_variable(lone):
-    script = """
-def connect(addresses):
-    raise tessel.Unreachable("the sender's addresses mean nothing here")
+@contextmanager
+def unconnected(script, message):
+    """A program that has a pickle and no connection. It prints each warning."""
+    prelude = "import logging, tessel; logging.basicConfig(stream=sys.stdout)\n"
+    with running(f"{prelude}message = {message!r}\n{script}", "") as program:
+        yield program
 
-tessel._blocking.connect = connect
-report(receive())
+
+LOAD = """
+try:
+    print(pickle.loads(message))
+except tessel.Error as error:
+    print(type(error).__name__)
 """
-    hand_over(lone, script, 1)
+
+
+@pytest.mark.parametrize("with_connection", [False, True])
+def test_a_receiver_that_cannot_connect_is_refused(tmp_path, with_connection):
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        message = pickle.dumps([t if with_connection else None, t.var(0)])
+    with unconnected(LOAD, message) as program:
+        assert program.stdout.readline() == "Unreachable\n"
+
+
+def test_so_is_one_whose_senders_addresses_lead_to_another_cluster(t, lone, monkeypatch):
+    var = t.var(0)
+    monkeypatch.setitem(tessel._arrival.addresses, var._reference.cluster, [lone.address])
+    with unconnected(LOAD, pickle.dumps(var)) as program:
+        assert program.stdout.readline() == "Unreachable\n"
+
+
+def test_a_handle_on_a_node_that_does_not_listen_is_refused(tmp_path):
+    with tessel.open(tmp_path) as t:
+        var = t.var(0)
+        assert pickle.loads(pickle.dumps(var)) == var
+        with unconnected(LOAD, pickle.dumps(var)) as program:
+            assert program.stdout.readline() == "Misuse\n"
+        with get_context("spawn").Pool(1) as pool, pytest.raises(tessel.Misuse, match="listen="):
+            pool.apply_async(repr, [var]).get(PATIENCE)
+
+
+def test_a_pool_waits_for_a_connection_and_can_be_ended_meanwhile(tmp_path):
+    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
+        message = pickle.dumps(t.var(0))
+    script = """
+def result():
+    # It is as if the cluster went after this.
+    tessel._arrival._enrol = lambda it, to, **_: tessel._arrival.addresses.update({it.cluster: to})
+    return pickle.loads(message)
+
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply_async(result)
+    input()
+print("ended", flush=True)
+"""
+    with unconnected(script, message) as program:
+        assert "cannot be unpickled until" in program.stdout.readline()
+        assert program.communicate("\n", timeout=PATIENCE)[0] == "ended\n"
+
+
+def test_a_pool_can_be_ended_while_a_result_waits_for_its_host(lone):
+    script = """
+def result():
+    print(flush=True)
+    tessel._arrival._enrol = lambda *_, **__: None  # As if the outage began after this.
+    return pickle.loads(bytes.fromhex(theirs.recv()))
+
+tessel._arrival.PATIENCE_SECONDS = 0.1
+ours, theirs = multiprocessing.Pipe()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply_async(result)
+    ours.send(input())
+    input()
+print("ended", flush=True)
+"""
+    with in_an_outage(lone, script) as (program, _):
+        assert "cannot be unpickled until" in program.stdout.readline()
+        print(file=program.stdin, flush=True)
+        assert select([program.stdout], [], [], PATIENCE)[0]
+        assert program.stdout.readline() == "ended\n"
 
 
 #: It prints each warning, and what comes of unpickling a handle while the cluster is paused.
@@ -192,14 +256,11 @@ def test_an_event_loop_gets_an_error_instead(lone):
         assert program.stdout.readline() == "Unreachable\n"
 
 
-def test_a_pickle_of_a_cluster_that_has_gone_is_loaded_after_one_try(tmp_path):
-    with cluster_of(1, tmp_path) as cluster, tessel.connect(cluster.address) as t:
-        message = pickle.dumps([t.var(0) for _ in range(3)])
-    with running(IMPATIENT.replace("t = tessel.connect(address)", "") + "receive()", "") as program:
-        said, _ = program.communicate(message.hex())
-    assert (
-        said.count("keeps nothing until this process connects") == 1 and "Unreachable\n" not in said
-    )
+def test_a_frame_that_is_kept_does_not_put_off_the_shared_wait(t, monkeypatch):
+    frames = []
+    monkeypatch.setattr(tessel._arrival, "_enrol", lambda *_, **__: frames.append(sys._getframe()))
+    pickle.loads(pickle.dumps([t.var(0) for _ in range(3)]))
+    assert len(frames) == 3
 
 
 def test_unpickling_goes_on_while_another_thread_connects(t, monkeypatch):

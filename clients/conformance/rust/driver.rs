@@ -273,7 +273,10 @@ fn holds_in(value: &Dynamic) -> Vec<AnyHandle> {
     match value {
         Dynamic::Array(items) => items.iter().flat_map(holds_in).collect(),
         Dynamic::Map(entries) => entries.iter().flat_map(|(_, value)| holds_in(value)).collect(),
-        other => AnyHandle::from_dynamic(other).into_iter().collect(),
+        other => match AnyHandle::from_dynamic(other) {
+            Err(tessel::Error::Invalid(_)) => Vec::new(),
+            held => vec![held.expect("the handle can be held")],
+        },
     }
 }
 

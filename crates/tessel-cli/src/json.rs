@@ -42,7 +42,7 @@ fn field_names(entries: &[(Dynamic, Dynamic)]) -> Option<Vec<&str>> {
 }
 
 pub fn from_json(tessel: &Tessel, json: &Value) -> Attempt<Dynamic> {
-    Ok(to_dynamic(json, &mut |id| Ok(tessel.handle(id)?))?)
+    Ok(to_dynamic(json, &mut |id| Ok(binding::adopt(tessel, id)))?)
 }
 
 /// Makes the handle that has an id.

@@ -48,7 +48,7 @@ impl Place {
                     return element(tx, &handle, index).await.map(Self::Variable);
                 }
                 (Kind::WorkQueue, Step::Key(key)) if key == DEAD_LETTERS => {
-                    return Ok(Self::Variable(tessel.handle(parts_of_work_queue(id).1)?));
+                    return Ok(Self::Variable(binding::adopt(tessel, parts_of_work_queue(id).1)));
                 }
                 (Kind::Map, Step::Key(key)) => {
                     handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
@@ -68,7 +68,7 @@ impl Place {
         };
         let value = value.ok_or_else(absent)?;
         Ok(match binding::unheld(&value) {
-            Some(handle) => Self::Variable(tessel.handle(handle.id())?),
+            Some(handle) => Self::Variable(binding::adopt(tessel, handle.id())),
             None => Self::Part(id, value),
         })
     }
@@ -127,8 +127,10 @@ async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
 
 async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
     let jobs = handle.cast::<TWorkQueue<Dynamic>>()?;
-    let (ready, dead) =
-        (tessel.handle(parts_of_work_queue(handle.id()).0)?, jobs.dead_letters::<Dynamic>());
+    let (ready, dead) = (
+        binding::adopt(tessel, parts_of_work_queue(handle.id()).0),
+        jobs.dead_letters::<Dynamic>(),
+    );
     Ok(json!({
         "ready": jobs.len(tx).await?,
         "first": items(tx, &ready, limit).await?,

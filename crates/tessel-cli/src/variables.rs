@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel::{
     Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCounter, TVar, Tessel,
-    Tx,
+    Tx, binding,
 };
 use tessel_wire::{HostId, VarId};
 
@@ -74,7 +74,7 @@ impl Target {
             },
             Err(_) => None,
         };
-        Ok(id.map(|id| tessel.handle(id)).transpose()?)
+        Ok(id.map(|id| binding::adopt(tessel, id)))
     }
 
     async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
@@ -203,8 +203,8 @@ impl Watch {
         self.target.complete(&self.client);
         self.client.with_cluster(async |tessel| {
             let _held = match self.target.path() {
-                Ok(Path { root: Root::Id(id), .. }) => Some(tessel.handle(id)),
-                _ => self.target.completed.map(|id| tessel.handle(id)),
+                Ok(Path { root: Root::Id(id), .. }) => Some(binding::adopt(tessel, id)),
+                _ => self.target.completed.map(|id| binding::adopt(tessel, id)),
             };
             let look = async |tx: &Tx| self.target.look(tessel, tx, self.limit).await;
             let mut last = tessel.atomically_within(self.client.timeout, look).await?;

@@ -100,6 +100,12 @@ pub fn handle(cluster: ClusterId, id: Id) -> AnyHandle {
     AnyHandle::unheld(cluster, id)
 }
 
+/// As [`Tessel::handle`], but it does not wait for the variable's host. Something else must keep the
+/// variable until [`enrol_hold`] returns, or until a call on `tessel` that uses the handle does.
+pub fn adopt(tessel: &Tessel, id: Id) -> AnyHandle {
+    AnyHandle::adopted(tessel.cluster(), id, &tessel.link().worker)
+}
+
 /// The same handle, which keeps `keeper` and nothing else. So do its clones, and the handles that
 /// are derived from it.
 pub fn kept_by(handle: &AnyHandle, keeper: Arc<dyn Opaque>) -> AnyHandle {

@@ -59,6 +59,8 @@ pub(crate) struct Notes {
     /// When the first of the delays that it found running ends.
     pub(crate) alarm: Option<Instant>,
     pub(crate) unknown: Unknown,
+    /// The values that it has decoded which have handles in them.
+    pub(crate) referring: Vec<Value>,
 }
 
 type Action = Box<dyn FnOnce() + Send>;
@@ -291,7 +293,10 @@ impl Tx {
     pub(crate) fn decode<T: DeserializeOwned>(&self, value: &Value, id: Id) -> Result<T> {
         let decoded = match value.refs() {
             [] => value::decode(value, id),
-            _ => holding::decoding_for(self.core.worker(), || value::decode(value, id)),
+            _ => {
+                self.notes.lock().referring.push(value.clone());
+                holding::decoding_for(self.core.worker(), || value::decode(value, id))
+            }
         }?;
         if unknown::may_skip::<T>(value) {
             self.notes.lock().unknown.note::<T>(id.var, value);

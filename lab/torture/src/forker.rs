@@ -111,7 +111,7 @@ impl Forker {
         limit_life();
         io::stdin().read_to_end(&mut Vec::new())?;
         let tessel = self.connect()?;
-        let chain: Chain = tessel.handle(inherited.id())?.cast()?;
+        let chain: Chain = binding::adopt(tessel.as_async(), inherited.id()).cast()?;
         persist(|| tessel.block_on(binding::enrol(tessel.as_async())))?;
         release_parent();
         // From here on, only the child's own session keeps the chain alive.

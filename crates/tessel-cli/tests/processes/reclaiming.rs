@@ -118,14 +118,15 @@ fn a_handle_outlasts_its_connections_runtime_though_calls_then_fail() {
 }
 
 #[test]
-fn a_handle_that_was_decoded_with_no_connection_is_held_by_the_next() {
+fn a_handle_is_refused_with_no_connection_and_held_with_the_next() {
     let (rig, tessel) = start(1);
     let var = tessel.var(1).unwrap();
     tessel.register("kept", &var).unwrap();
     let sent = var.erase().to_dynamic();
     drop((var, tessel));
-    let received = tessel::AnyHandle::from_dynamic(&sent).unwrap();
+    assert!(matches!(tessel::AnyHandle::from_dynamic(&sent), Err(tessel::Error::Misuse(_))));
     let tessel = Tessel::connect(rig.addresses()).unwrap();
+    let received = tessel::AnyHandle::from_dynamic(&sent).unwrap();
     eventually("it is held", || why(&rig, received.id())["holders"][0]["pid"].as_u64());
     tessel.unregister("kept").unwrap();
     (0..2).for_each(|_| outlast_garbage(&rig, &tessel));

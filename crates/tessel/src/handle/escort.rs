@@ -71,6 +71,7 @@ impl Escort {
 async fn serve(cluster: ClusterId, routes: Routes, mut jobs: UnboundedReceiver<Job>) {
     let connected = Tessel::start(routes, None).await;
     let Some(tessel) = connected.ok().filter(|it| it.cluster() == cluster) else { return };
+    super::holding::list_as_escort(&tessel.link().worker);
     while let Some((var, reply)) = jobs.recv().await {
         let worker = tessel.link().worker.clone();
         tokio::spawn(async move {

@@ -1,15 +1,17 @@
 //! Which connection holds a handle's variable.
 //!
-//! `serde` passes no context, so a handle that is being decoded finds its connection here: that of
-//! the transaction that read it, or else any that this process has open to its cluster. If there
-//! is none, the next to be opened holds it. That connection's word takes time to reach the variable's
-//! host, so any other session that is holding the variable holds the new handle too, even one that
-//! only [lingers](crate::link::anchor). A handle that is deserialized does not rely on that, and waits
-//! for the host through an [escort](super::escort).
+//! `serde` passes no context, so a handle that is being decoded finds its connection here. If an
+//! attempt has read the handle, that is the attempt's connection. Any other handle has come from
+//! outside, and its sender may let go at any moment. So it is held by a session that is already sure
+//! of its variable, even one that only [lingers](crate::link::anchor), or else it waits for the
+//! variable's host through an [escort](super::escort).
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::sync::{Arc, OnceLock, Weak};
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::{mem, process};
 
 use parking_lot::Mutex;
 use tessel_core::worker::{Hold, Worker};
@@ -18,18 +20,16 @@ use tessel_wire::{ClusterId, VarId};
 use super::escort::Escort;
 use crate::link::Routes;
 use crate::link::anchor::Anchor;
-use crate::{Error, Result};
+use crate::tx::Notes;
+use crate::{Error, Result, Tx};
 
-static ALL: Mutex<All> = Mutex::new(All { sessions: Vec::new(), awaiting: Vec::new() });
-
-struct All {
-    sessions: Vec<Session>,
-    awaiting: Vec<(ClusterId, VarId, Weak<OnceLock<Hold>>)>,
-}
+static SESSIONS: Mutex<Vec<Session>> = Mutex::new(Vec::new());
 
 #[derive(Clone)]
 struct Session {
     cluster: ClusterId,
+    /// A forked child inherits the list, but not the threads that serve the sessions.
+    process: u32,
     worker: Worker,
     anchor: Weak<Anchor>,
     /// It has one while its connection is open.
@@ -50,8 +50,16 @@ pub trait Opaque: Send + Sync + UnwindSafe + RefUnwindSafe {}
 
 impl<T: Send + Sync + UnwindSafe + RefUnwindSafe> Opaque for T {}
 
+/// The attempt whose body a thread is running.
+struct Running {
+    cluster: ClusterId,
+    worker: Worker,
+    notes: Arc<Mutex<Notes>>,
+}
+
 thread_local! {
     static DECODING: RefCell<Option<Worker>> = const { RefCell::new(None) };
+    static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
 }
 
 /// Lists a connection as open, for as long as this lasts.
@@ -65,22 +73,17 @@ impl Listed {
         anchor: &Arc<Anchor>,
     ) -> Self {
         let escort = Some(Arc::new(Escort::new(cluster, routes, worker)));
-        let mut all = ALL.lock();
-        let anchor = Arc::downgrade(anchor);
-        all.sessions.retain(|it| it.anchor.strong_count() > 0);
-        all.sessions.push(Session { cluster, worker: worker.clone(), anchor, escort });
-        let awaiting = Vec::from_iter(all.awaiting.extract_if(.., |it| it.0 == cluster));
-        drop(all);
-        for (_, var, later) in awaiting {
-            later.upgrade().inspect(|later| _ = later.set(worker.hold(var)));
-        }
+        let (process, anchor) = (process::id(), Arc::downgrade(anchor));
+        let mut sessions = SESSIONS.lock();
+        sessions.retain(|it| it.anchor.strong_count() > 0);
+        sessions.push(Session { cluster, process, worker: worker.clone(), anchor, escort });
         Self(worker.clone())
     }
 }
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        ALL.lock().sessions.retain_mut(|it| {
+        SESSIONS.lock().retain_mut(|it| {
             it.escort.take_if(|_| it.worker == self.0);
             it.anchor.strong_count() > 0
         });
@@ -93,44 +96,52 @@ pub(crate) fn decoding_for<T>(worker: &Worker, decode: impl FnOnce() -> T) -> T 
     decode()
 }
 
-pub(super) fn hold(cluster: ClusterId, var: VarId) -> Keeper {
-    if let Some(hold) = DECODING.with_borrow(|worker| Some(worker.as_ref()?.hold(var))) {
-        return Keeper::Now(hold);
-    }
-    let mut all = ALL.lock();
-    let sessions = Vec::from_iter(all.sessions.iter().filter(|it| it.cluster == cluster).cloned());
-    let oldest = sessions.iter().find(|it| it.escort.is_some()).map(|it| &it.worker);
-    let later = oldest.is_none().then(|| await_connection(&mut all, cluster, var));
-    drop(all);
-    let holds = |it: &&Session| oldest.is_none_or(|w| *w == it.worker) || it.worker.is_holding(var);
-    let holds = Vec::from_iter(sessions.iter().filter(holds).map(|it| it.worker.adopt(var)));
-    Keeper::Other(Arc::new((holds, later)))
+/// Runs the body of `tx`. A handle that it takes out of a value that it has read need not wait.
+pub(crate) async fn running<F: Future>(tx: &Tx, mut body: Pin<&mut F>) -> F::Output {
+    let (worker, notes) = (tx.core.worker().clone(), tx.notes.clone());
+    let mut running = Some(Running { cluster: tx.welcome.cluster, worker, notes });
+    let swap = |with: &mut Option<Running>| RUNNING.with_borrow_mut(|it| mem::swap(it, with));
+    poll_fn(|cx| {
+        swap(&mut running);
+        let _outer = scopeguard::guard(&mut running, swap);
+        body.as_mut().poll(cx)
+    })
+    .await
 }
 
-/// As [`hold`], but it blocks until the variable is sure to be kept, whoever else lets go of it.
-pub(super) fn hold_surely(cluster: ClusterId, var: VarId) -> Result<Keeper> {
-    if let Some(hold) = DECODING.with_borrow(|worker| Some(worker.as_ref()?.hold(var))) {
-        return Ok(Keeper::Now(hold));
-    }
-    let mut sessions = ALL.lock().sessions.clone();
-    sessions.retain(|it| it.cluster == cluster);
+/// Holds the variable of a handle that has been decoded. It blocks unless an attempt has read it.
+pub(super) fn hold_decoded(cluster: ClusterId, var: VarId) -> Result<Keeper> {
+    let reader = DECODING.with_borrow(Clone::clone).or_else(|| {
+        RUNNING.with_borrow(|running| {
+            let running = running.as_ref().filter(|it| it.cluster == cluster)?;
+            let notes = running.notes.lock();
+            let has_read = notes.referring.iter().rev().any(|it| it.refs().contains(&var));
+            has_read.then(|| running.worker.clone())
+        })
+    });
+    reader.map_or_else(|| hold_surely(cluster, var, None), |it| Ok(Keeper::Now(it.hold(var))))
+}
+
+/// Blocks until the variable is sure to be kept, whoever else lets go of it. It reaches the cluster
+/// as the connection `through` does, or else as the newest open connection does.
+pub(super) fn hold_surely(
+    cluster: ClusterId,
+    var: VarId,
+    through: Option<&Worker>,
+) -> Result<Keeper> {
+    let mut sessions = SESSIONS.lock().clone();
+    sessions.retain(|it| it.cluster == cluster && it.process == process::id());
     let holding = sessions.iter().map(|it| &it.worker).filter(|it| it.is_holding(var));
     let (workers, mut holds): (Vec<_>, Vec<_>) = holding.map(|it| (it, it.adopt(var))).unzip();
     if !workers.iter().any(|it| it.is_sure_of(var)) {
-        let alone = || Error::Misuse("connect to its cluster before you deserialize it".into());
-        let escort = sessions.iter().find_map(|it| it.escort.as_ref()).ok_or_else(alone)?;
-        holds.push(escort.hold(var)?);
+        let alone = || Error::Misuse("connect to its cluster before you receive a handle".into());
+        let mut usable = sessions.iter().rev().filter(|it| through.is_none_or(|w| *w == it.worker));
+        holds.push(usable.find_map(|it| it.escort.as_ref()).ok_or_else(alone)?.hold(var)?);
     }
     Ok(Keeper::Other(Arc::new(holds)))
 }
 
-/// The next connection to `cluster` puts its hold on `var` in the result.
-fn await_connection(all: &mut All, cluster: ClusterId, var: VarId) -> Arc<OnceLock<Hold>> {
-    let (awaiting, later) = (&mut all.awaiting, Arc::default());
-    if awaiting.len() == awaiting.capacity() {
-        awaiting.retain(|it| it.2.strong_count() > 0);
-        awaiting.reserve(awaiting.len());
-    }
-    awaiting.push((cluster, var, Arc::downgrade(&later)));
-    later
+/// Notes that the session of `worker` is an escort. It needs none of its own.
+pub(super) fn list_as_escort(worker: &Worker) {
+    drop(Listed(worker.clone()));
 }

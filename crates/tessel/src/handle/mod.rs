@@ -58,7 +58,13 @@ impl AnyHandle {
         Self { cluster, id, _hold: Some(Keeper::Now(worker.hold(id.var))) }
     }
 
-    /// As [`Self::new`], for a handle that comes from outside any attempt.
+    /// As [`Self::new`], for a handle that comes from outside any attempt. It blocks until the
+    /// variable is sure to be kept.
+    pub(crate) fn received(cluster: ClusterId, id: Id, worker: &Worker) -> Result<Self> {
+        Ok(Self { cluster, id, _hold: Some(holding::hold_surely(cluster, id.var, Some(worker))?) })
+    }
+
+    /// As [`Self::received`], but the variable's host is told in the background.
     pub(crate) fn adopted(cluster: ClusterId, id: Id, worker: &Worker) -> Self {
         Self { cluster, id, _hold: Some(Keeper::Now(worker.adopt(id.var))) }
     }
@@ -77,8 +83,8 @@ impl AnyHandle {
         Self { cluster, id, _hold: None }
     }
 
-    fn held(self) -> Self {
-        Self { _hold: Some(holding::hold(self.cluster, self.id.var)), ..self }
+    fn held(self) -> Result<Self> {
+        Ok(Self { _hold: Some(holding::hold_decoded(self.cluster, self.id.var)?), ..self })
     }
 
     /// The kind of the variable that the handle points at.
@@ -106,11 +112,16 @@ impl AnyHandle {
         }
     }
 
-    /// The handle that `value` is, if it is one. A [`Dynamic`] does not keep the variable alive and
-    /// the returned handle does, so call this in the transaction that read the value.
-    pub fn from_dynamic(value: &Dynamic) -> Option<Self> {
-        let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
-        Self::unpack(data).map(Self::held)
+    /// The handle that `value` is, or [`Error::Invalid`] if it is not one.
+    ///
+    /// A [`Dynamic`] does not keep the variable alive and the returned handle does, so call this in the
+    /// body that read the value. Anywhere else it blocks and can fail, as [`Tessel::handle`] does. It
+    /// also fails if the process has no connection to the handle's cluster.
+    ///
+    /// [`Tessel::handle`]: crate::Tessel::handle
+    pub fn from_dynamic(value: &Dynamic) -> Result<Self> {
+        let not_one = || Error::Invalid("the value is not a handle".into());
+        crate::binding::unheld(value).ok_or_else(not_one)?.held()
     }
 
     /// This handle, as part of a dynamic value.
@@ -213,12 +224,10 @@ impl<'de> Deserialize<'de> for AnyHandle {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Extension((tag, packed)) = Extension::deserialize(deserializer)?;
         let handle = Self::unpack(&*packed).filter(|_| tag == EXTENSION);
-        let Self { cluster, id, .. } =
-            handle.ok_or_else(|| D::Error::custom("expected a handle"))?;
-        match holding::hold_surely(cluster, id.var) {
-            Ok(keeper) => Ok(Self { cluster, id, _hold: Some(keeper) }),
-            Err(why) => Err(D::Error::custom(format!("the handle {id} cannot be held: {why}"))),
-        }
+        let handle = handle.ok_or_else(|| D::Error::custom("expected a handle"))?;
+        let id = handle.id;
+        (handle.held())
+            .map_err(|why| D::Error::custom(format!("the handle {id} cannot be held: {why}")))
     }
 }
 

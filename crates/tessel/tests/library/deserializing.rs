@@ -1,6 +1,6 @@
 //! A handle that arrives outside any transaction keeps its variable, or is refused.
 
-use tessel::{AnyHandle, Error, TVar, Tessel};
+use tessel::{AnyHandle, Dynamic, Error, TVar, Tessel};
 use tokio::runtime::{self, Runtime};
 
 use crate::support::*;
@@ -122,10 +122,67 @@ async fn a_handle_can_be_deserialized_on_its_connections_only_thread_and_is_let_
 }
 
 #[test]
-#[should_panic(expected = "the variable was lost")]
-fn known_issue_a_handle_that_is_made_from_an_id_keeps_its_variable_at_once() {
+fn a_handle_that_is_made_from_an_id_keeps_its_variable_at_once() {
     let scene = Scene::new();
     scene.expect_kept(&scene.receiver.handle(scene.message().1).unwrap());
+}
+
+#[test]
+fn a_handle_that_is_made_from_a_dynamic_keeps_its_variable_at_once() {
+    let scene = Scene::new();
+    let sent: Dynamic = rmp_serde::from_slice(&scene.message().0).unwrap();
+    scene.expect_kept(&AnyHandle::from_dynamic(&sent).unwrap());
+}
+
+#[test]
+fn a_body_takes_a_handle_out_of_what_it_has_read_without_asking_the_host() {
+    let scene = Scene::new();
+    let (_, id) = scene.message();
+    scene.network.block_on(async {
+        let tessel = Tessel::connect(scene.cable.address.clone()).await.unwrap();
+        let sent = tessel::binding::handle(tessel.cluster(), id).to_dynamic();
+        let maker = Tessel::connect(&scene.address).await.unwrap();
+        maker.register("outer", &maker.var(sent).await.unwrap()).await.unwrap();
+        maker.close().await;
+        let outer: TVar<Dynamic> = tessel.lookup("outer").await.unwrap();
+        let body = tessel.atomically(async |tx| {
+            let value = outer.read(tx).await?;
+            scene.cable.allow(Flow::Nothing);
+            let inner = AnyHandle::from_dynamic(&value);
+            scene.cable.allow(Flow::Both);
+            Ok(inner?)
+        });
+        assert_eq!(body.await.unwrap().id(), id);
+    });
+}
+
+#[test]
+fn a_handle_is_received_through_a_new_connection_while_an_old_one_is_cut_off() {
+    let scene = Scene::new();
+    let (message, id) = scene.message();
+    scene.cable.allow(Flow::Nothing);
+    let newer = scene.network.block_on(Tessel::connect(&scene.address)).unwrap();
+    drop(rmp_serde::from_slice::<AnyHandle>(&message).unwrap());
+    drop(newer.handle(id).unwrap());
+}
+
+#[tokio::test]
+async fn a_node_that_has_received_a_handle_can_be_closed_and_opened_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let tessel = Tessel::open(folder.path()).await.unwrap();
+    let var = tessel.var(7u8).await.unwrap();
+    tessel.register("kept", &var).await.unwrap();
+    let id = var.id();
+    drop(var);
+    tessel.close().await;
+    let mut received = Vec::new();
+    for _ in 0..3 {
+        let tessel = Tessel::open(folder.path()).await.unwrap();
+        let var: TVar<u8> = tessel.handle(id).unwrap().cast().unwrap();
+        assert_eq!(get(&tessel, &var).await, 7);
+        tessel.close().await;
+        received.push(var);
+    }
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Holder {
         notes: mpsc::UnboundedSender<Note>,
     ) -> Result<std::convert::Infallible> {
         let tessel = Tessel::connect(assignment.addresses[assignment.endpoint].as_str()).await?;
-        let inbox = |id: &String| Ok(tessel.handle(id.parse()?)?.cast()?);
+        let inbox = |id: &String| Ok(tessel::binding::adopt(&tessel, id.parse()?).cast()?);
         let inboxes = assignment.inboxes.iter().map(inbox).collect::<Result<_>>()?;
         let mut rng =
             SmallRng::seed_from_u64(assignment.seed.rotate_left(32) ^ u64::from(assignment.number));

@@ -69,7 +69,7 @@ async fn name_all(testbed: &Testbed, bins: &Bins, queues: &[Vec<Queue>]) -> Resu
     for ((host, bins), queues) in testbed.hosts.iter().zip(bins.ids()).zip(queues) {
         let queues = queues.iter().enumerate().map(|(at, it)| (format!("jobs/{at}"), it.id()));
         for (name, id) in queues.chain([("bins".to_owned(), bins)]) {
-            let handle = testbed.tessel.handle(id.parse()?)?;
+            let handle = tessel::binding::adopt(&testbed.tessel, id.parse()?);
             testbed.tessel.register(&format!("hall-{}/{name}", host.id), &handle).await?;
         }
     }

@@ -89,7 +89,7 @@ impl Queue {
     }
 
     pub fn open(tessel: &Tessel, id: &str) -> Result<Self> {
-        let handle = tessel.handle(id.parse()?)?;
+        let handle = tessel::binding::adopt(tessel, id.parse()?);
         Ok(match handle.kind() {
             Kind::Bag => Self::Bag(handle.cast()?),
             Kind::WorkQueue => Self::Leased(handle.cast()?),

@@ -156,7 +156,8 @@ pub(crate) struct Work {
 
 impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
-        let variable = &Variable::open(&worker.tessel.handle(self.id.parse()?)?, self.kind)?;
+        let variable =
+            &Variable::open(&tessel::binding::adopt(&worker.tessel, self.id.parse()?), self.kind)?;
         let takes = self.kind != Kind::Var && is_taker(worker);
         let hand = match takes && self.remote_hand {
             true => Some(Hand::create(&worker.tessel).await?),

@@ -70,7 +70,7 @@ impl Process {
         for (_, endpoint) in &workers {
             if let Entry::Vacant(vacant) = connections.entry(endpoint.node) {
                 let tessel = endpoint.connect().await?;
-                let board: TVar<Board> = tessel.handle(board.parse()?)?.cast()?;
+                let board: TVar<Board> = tessel::binding::adopt(&tessel, board.parse()?).cast()?;
                 vacant.insert((tessel, board));
             }
         }

@@ -48,7 +48,7 @@ impl Bins {
     }
 
     pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
-        let open = |id: &String| Ok(tessel.handle(id.parse()?)?);
+        let open = |id: &String| Ok(tessel::binding::adopt(tessel, id.parse()?));
         let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
