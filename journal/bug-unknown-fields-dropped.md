@@ -22,7 +22,13 @@ fields. Rust also took 16 s to drop 5,000 records that each had other keys, so a
 **What it cost.** An older program can no longer change a newer record, or write another of its type in the same
 attempt, until its type has a place for unknown fields. In Rust, on a busy machine, a cached read of a record of five
 fields went from about 0.5 to 0.6 µs, and its `modify` from 1.4 to 2.5 µs. For a list of 1,000, `modify` went from 0.45 to 0.9 ms.
-That was before an attempt that writes a record came to decode once more each value that it has read.
+That was before an attempt that writes a record came to decode once more each value that it has read. With that, the two
+writes of a transfer between records of five fields take 4 to 6 µs, or 1.4 to 2.2 µs if `drop_unknown_fields` turns the check off.
+That is 3 to 5% of the whole transaction, on an embedded node whose folder is in memory.
+
+Rust also refuses a few writes that would lose nothing, and `drop_unknown_fields` allows them. One is a record of any type that has
+just the fields which the attempt has read out of a larger record. That cannot be told from a type that is read through another, as with
+`#[serde(try_from)]`. The other is of a type that writes a field which it never reads, if the new value leaves that field out.
 
 **What remains.** In Rust, Go and Java, a write by a transaction that has not read the record replaces it whole, even if an
 earlier one read it. Their records are plain values with no room for a mark, and a changed one is a new one. So a program
