@@ -274,10 +274,21 @@ fn holds_in(value: &Dynamic) -> Vec<AnyHandle> {
         Dynamic::Array(items) => items.iter().flat_map(holds_in).collect(),
         Dynamic::Map(entries) => entries.iter().flat_map(|(_, value)| holds_in(value)).collect(),
         other => match AnyHandle::from_dynamic(other) {
-            Err(tessel::Error::Invalid(_)) => Vec::new(),
+            Err(Error::Invalid(_)) => Vec::new(),
+            Err(Error::Misuse(_)) => vec![dead_letters_of_a_held_queue(other)],
             held => vec![held.expect("the handle can be held")],
         },
     }
+}
+
+/// With no connection, a handle cannot be made from a `Dynamic`. A Rust program has no need to, since
+/// it gets dead letters from the handle on their queue.
+fn dead_letters_of_a_held_queue(value: &Dynamic) -> AnyHandle {
+    driver(|it| {
+        let held = it.variables.values().flat_map(|(_, held)| held);
+        let mut letters = held.filter_map(|queue| operations::dead_letters(queue).ok());
+        letters.find(|it| it.to_dynamic() == *value).expect("the handle can be held")
+    })
 }
 
 /// The kind of an error, and its message.
