@@ -24,11 +24,13 @@ import traceback
 from collections import namedtuple
 from pathlib import Path
 
+import detours
 import faults
 import joins
 import judge
 import languages
 import load
+import restarts
 import twins
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
 
@@ -38,6 +40,7 @@ Worker = namedtuple("Worker", "number role machine process")
 RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
+SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
 SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault is not faults.long_cut]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
