@@ -141,6 +141,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
+- [`resolve` of a forgotten commit waits for every host](bug-resolve-waits-for-every-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.

@@ -330,3 +330,17 @@ fn known_issue_a_release_outlasts_its_node_while_its_host_is_away() {
     world.run_for(PROMISED);
     assert!(!is_remembered(world, 2, id), "the record of a released commit is kept");
 }
+
+/// Host 2 took no part in the commit, but is asked whether the worker still lives.
+#[test]
+#[should_panic(expected = "`resolve` waits for a host that took no part")]
+fn known_issue_a_forgotten_commit_is_called_so_while_another_host_is_down() {
+    let world = &mut World::ready(2, 3, 0).unwrap();
+    let id = commit_and_die(world, 0, &[Append(A)]).unwrap();
+    world.run_for(PROMISED);
+    assert_eq!(resolve(world, 2, id), Ok(Forgotten));
+    world.inflict(Fault::Kill(TWO));
+    world.resolve(2, id);
+    world.run_for(ms(20_000));
+    assert!(world.history().resolutions.len() == 2, "`resolve` waits for a host that took no part");
+}
