@@ -5,6 +5,8 @@ use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Comeback, Fault, Order, World, catching, ms};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::Message;
 use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -258,4 +260,54 @@ fn a_dropped_node_is_not_awaited_after_a_power_cut_and_an_old_disk() {
         verdict.is_err_and(|it| it.evidence.contains("waited in vain for a leader"))
     };
     assert!((0..16).any(is_stuck), "the rule made no difference");
+}
+
+/// Host 2 is moving from nodes 2, 3 and 4 to nodes 2, 3 and 1. The newcomer has been answered by all
+/// three, but is not yet in the log, when node 3 is replaced. So the replacement does not wait for it.
+#[test]
+#[should_panic(expected = "the newcomer and the original were a majority")]
+fn known_issue_a_newcomer_makes_no_majority_with_the_original() {
+    let (host, four) = (HostId(2), NodeId(4));
+    let key = VarId::root(host).at(0);
+    let verdict = catching(|| {
+        let world = &mut World::ready(4, 4, 1)?;
+        assert_eq!(world.map().hosts[&host], [TWO, THREE, four]);
+        world.complete(1, [Set(key)])?;
+        // The leader adds no learner that has not answered it.
+        world.hold(move |packet| match packet.message {
+            PeerMessage::Replica(of, Message::Answer { .. }) => {
+                (of, packet.from, packet.to) == (host, ONE, TWO)
+            }
+            _ => false,
+        });
+        world.inflict(Fault::Order(Order::Stand(four, Standing::Drained)));
+        world.run_for(ms(3000));
+        cut_between(world, ONE, &[THREE]);
+        world.inflict(Fault::Replace(THREE, Comeback::Intact));
+        world.run_for(ms(2000));
+        assert!(world.has_twin(THREE));
+        world.release();
+        world.run_for(ms(3000));
+        assert_eq!(world.map().hosts[&host], [TWO, THREE, ONE]);
+
+        // The replacement and node 2 commit a write that the newcomer lacks.
+        world.inflict(Fault::Isolate(ONE));
+        world.complete(1, [Set(key)])?;
+
+        // The original wakes, and the message that would make it exit is late.
+        world.inflict(Fault::Heal);
+        world.hold(|packet| matches!(packet.message, PeerMessage::Runs(..)));
+        cut_between(world, ONE, &[TWO, four]);
+        cut_between(world, THREE, &[TWO, four]);
+        world.inflict(Fault::Swap(THREE));
+        let reader = world.start_worker(ONE);
+        world.call(reader, [Read(key)]);
+        world.run_for(ms(3000));
+        world.release();
+        world.judge(Fences::MayStay)
+    });
+    let is_wrong =
+        verdict.as_ref().is_err_and(|it| matches!(it.promise, Promise::Saved | Promise::InOrder));
+    assert!(!is_wrong, "the newcomer and the original were a majority");
+    verdict.unwrap();
 }
