@@ -73,17 +73,33 @@ impl Client {
     ) -> Result<T> {
         self.with_cluster(async |tessel| {
             let outcome = tessel.atomically_within(self.timeout, async |tx| body(tessel, tx).await);
-            outcome.await.map_err(|failure| match failure {
-                Failure::NotApplied(error) => error.into(),
-                Failure::InDoubt(id) => {
-                    anyhow!("the time ran out with the outcome unknown; ask `tessel resolve {id}`")
-                }
-            })
+            outcome.await.map_err(explain)
         })
+    }
+}
+
+/// A commit is in doubt if the time ran out, but also if a host has forgotten its outcome.
+fn explain(failure: Failure) -> anyhow::Error {
+    match failure {
+        Failure::NotApplied(error) => error.into(),
+        Failure::InDoubt(id) => {
+            anyhow!("the transaction may or may not have committed; ask `tessel resolve {id}`")
+        }
     }
 }
 
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().filter(|seconds| (0.001..1e9).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or("expected a positive number of seconds")
+}
+
+#[test]
+fn a_doubt_is_not_blamed_on_the_time() {
+    use tessel_wire::{ClusterId, HostId, SessionId, Timestamp, TxId};
+
+    let (cluster, hosts) = (ClusterId(1), vec![HostId(1)]);
+    let id = TxId::new(Timestamp::NEVER.next(), SessionId(1), hosts.clone());
+    let id = tessel_core::worker::InDoubt { cluster, id, hosts }.to_string();
+    let said = explain(Failure::InDoubt(id.parse().unwrap())).to_string();
+    assert!(said.contains(&format!("tessel resolve {id}")) && !said.contains("time"), "{said}");
 }

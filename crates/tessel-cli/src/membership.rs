@@ -4,20 +4,23 @@
 //! command only watches, and interrupting it undoes nothing.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tessel_core::placement;
 use tessel_launch::Survey;
 use tessel_wire::status::Role;
-use tessel_wire::{ClusterMap, NodeId, Standing};
+use tessel_wire::{ClusterMap, HostId, NodeId, Standing};
 
 use crate::client::Client;
 use crate::output::{listed, note, say};
 use crate::status::under_way;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How long a command watches moves that are all held up. A silent node is replaced sooner than this
+/// if it can be. It is never marked absent if half of the nodes are silent.
+const PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 struct Subject {
@@ -84,7 +87,10 @@ impl Goal {
             Self::InService => {
                 map.members.contains_key(&node) && !map.standings.contains_key(&node)
             }
-            Self::Drained => map.standings.contains_key(&node) || map.has_dismissed(node),
+            Self::Drained => {
+                let is_busy = map.replicas_on(node).any(|host| map.moves.contains_key(&host));
+                (map.standings.contains_key(&node) && !is_busy) || map.has_dismissed(node)
+            }
             Self::Dismissed => map.has_dismissed(node),
             Self::Removed => !map.members.contains_key(&node),
         }
@@ -247,10 +253,11 @@ impl Subject {
         Ok(())
     }
 
-    /// Returns the map once no replica or leader will move any more.
+    /// Returns the map once no replica or leader will move any more, unless a node returns or joins.
     fn watch(&self, mut map: ClusterMap) -> ClusterMap {
         let (mut said, mut handing_over) = (Vec::new(), true);
-        while handing_over || !is_still(&map) {
+        let (mut is_stuck, mut last_moving) = (false, Instant::now());
+        while !is_stuck && (handing_over || !is_still(&map)) {
             thread::sleep(LOOK_EVERY);
             // The node that we were pointed at may be the one that is leaving.
             let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
@@ -262,6 +269,14 @@ impl Subject {
                 let news = under_way::find(&survey);
                 news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
                 (said, handing_over) = (news, is_handing_over(&survey));
+                let all = |test: fn(&Survey, HostId) -> bool| {
+                    !map.moves.is_empty() && map.moves.keys().all(|&host| test(&survey, host))
+                };
+                if !all(is_held_up) || !is_planned(&map) {
+                    last_moving = Instant::now();
+                } else {
+                    is_stuck = all(needs_lost_node) || last_moving.elapsed() > PATIENCE;
+                }
             }
         }
         map
@@ -269,9 +284,34 @@ impl Subject {
 }
 
 fn is_still(map: &ClusterMap) -> bool {
+    map.moves.is_empty() && is_planned(map)
+}
+
+/// Whether the planner has no further order to give.
+fn is_planned(map: &ClusterMap) -> bool {
     let mut planned = map.clone();
     placement::plan(&mut planned);
-    map.moves.is_empty() && planned == *map
+    planned == *map
+}
+
+/// Whether the move of `host` waits for a leader, for a node that is down, or for the operator.
+fn is_held_up(survey: &Survey, host: HostId) -> bool {
+    let leader = survey.leader(host).and_then(|node| survey.replica(host, node));
+    leader.is_none_or(|hosted| hosted.replica.hindrance.is_some())
+        || survey.map.wanted(host).iter().any(|&node| is_down(survey, node))
+}
+
+/// Whether the move of `host` needs a node on which the cluster has given up. Voters change only while
+/// all that stay are answering, so that may be an old replica's node as well as a new one's.
+fn needs_lost_node(survey: &Survey, host: HostId) -> bool {
+    let (map, wanted) = (&survey.map, survey.map.wanted(host));
+    let is_given_up = |node| map.absent.contains(&node) || map.has_dismissed(node);
+    wanted.iter().any(|node| !map.hosts[&host].contains(node))
+        && wanted.iter().any(|&node| is_given_up(node) && is_down(survey, node))
+}
+
+fn is_down(survey: &Survey, node: NodeId) -> bool {
+    survey.report(node).is_none() || survey.map.has_dismissed(node)
 }
 
 /// Whether some host's home is ready for the lead, and does not have it yet.

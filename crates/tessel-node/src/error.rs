@@ -79,7 +79,7 @@ pub enum NodeError {
         /// The file that keeps the folder from starting.
         mark: PathBuf,
     },
-    /// The folder has a host's only replica, and was copied or moved while its node was in use.
+    /// The folder can serve a host with no other machine, and was copied or moved while it was in use.
     #[error(
         "node {node} may still be running at {address}, on the folder that this one came from, and \
          no other node could stop both from serving host {host}; make sure that the original has \

@@ -163,7 +163,7 @@ fn run(
         // A folder that was empty cannot be an old disk, so there is no need to wait for the seeds.
         witnesses.unheard.clear();
     }
-    Tenure::check(&folder, &address)?;
+    Tenure::check(&folder, &address, !witnesses.siblings.is_empty())?;
     relocation::claim(&mut folder, &address, &seeds)?;
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);

@@ -7,7 +7,8 @@
 //!   restart it, and the two processes would take the node from each other for ever.
 //! - A host's only replica has no peer to refuse an earlier process. So a running node describes
 //!   itself in the file `running`, which a copy of its folder has too. A folder with such a replica
-//!   starts only if the process in that file is shown to be dead.
+//!   starts only if the process in that file is shown to be dead. The same goes for a host with a
+//!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together.
 
 use std::path::PathBuf;
 
@@ -37,14 +38,20 @@ pub struct Tenure {
 
 impl Tenure {
     /// Fails if the member's folder must not start at `address`.
-    pub fn check(folder: &Folder, address: &str) -> Result<(), NodeError> {
+    pub fn check(folder: &Folder, address: &str, has_siblings: bool) -> Result<(), NodeError> {
         let (identity, map) = folder.membership().expect("only a member can have a rival");
         let node = identity.node;
         if Mark::Superseded.path(folder.path()).exists() {
             return Err(NodeError::Replaced { node, mark: Mark::Superseded.path(folder.path()) });
         }
-        let lone = map.hosts.iter().find(|(_, replicas)| **replicas == [node]);
-        let Some((&host, _)) = lone else { return Ok(()) };
+        let machine_of = |node| map.members.get(&node).map(|member| &member.machine);
+        let is_here = |it| it == node || (has_siblings && machine_of(it) == machine_of(node));
+        let needs_no_peer = |replicas: &[NodeId]| {
+            let here = replicas.iter().filter(|&&it| is_here(it)).count();
+            replicas.contains(&node) && 2 * here > replicas.len()
+        };
+        let host = map.hosts.iter().find(|(_, replicas)| needs_no_peer(replicas));
+        let Some((&host, _)) = host else { return Ok(()) };
         let Some(last) = Mark::Running.read::<Occupant>(folder.path())? else { return Ok(()) };
         let machine = Machine::of(folder)?;
         // This process holds the lock that the last one held. But a clone of a whole disk has the

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use tessel::status::Role;
 use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
@@ -124,6 +125,26 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     rig.node_mut(0).kill();
     let auditor = rig.worker(1).await;
     ledger.audit(&auditor).await;
+}
+
+/// Node 1 has no `--peers` yet, so its hosts are still waiting to grow when node 3 is lost.
+#[test]
+fn commands_end_while_a_growing_host_waits_for_a_lost_node() {
+    let mut rig = Rig::new(1);
+    add(&mut rig, &[]);
+    rig.add_node(&[]).unwrap();
+    eventually("only node 1's hosts have yet to grow", || {
+        let survey = rig.survey().ok()?;
+        let follows = |node| {
+            let hosted = survey.replica(HostId(3), NodeId(node));
+            hosted.is_some_and(|it| it.replica.role == Role::Follower)
+        };
+        (survey.map.hosts[&HostId(2)].len() == 3 && follows(1) && follows(2)).then_some(())
+    });
+    rig.node_mut(2).kill();
+    rig.wait_until_served(PATIENCE).unwrap();
+    assert!(rig.tessel(&["remove", "3", "--gone"]).ok().starts_with("Node 3 was declared gone."));
+    rig.tessel(&["drain", "1"]).fails_with("node 1 has not been drained");
 }
 
 #[tokio::test(flavor = "multi_thread")]

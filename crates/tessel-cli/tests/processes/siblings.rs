@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tessel::{HostId, TVar, Tessel};
@@ -231,4 +232,39 @@ fn an_old_folder_of_a_whole_machine_serves_nothing_once_the_cluster_has_grown() 
         first.settle(nodes + 2);
         assert_eq!(tessel(&["get", "stock", "--address", &first.address()]).ok(), "7");
     }
+}
+
+/// The copies would be a majority of every host, so no peer could shut the originals out.
+#[test]
+fn a_copy_of_a_whole_machine_starts_only_once_the_original_is_dead() {
+    let dir = tempfile::tempdir().unwrap();
+    let original = Machine::found(NODES, dir.path());
+    tessel(&["set", "stock", "7", "--address", &original.address()]).ok();
+    let nodes = original.nodes();
+    for &node in &nodes {
+        signal(node, Signal::STOP);
+        eventually("all its threads have stopped", || {
+            let threads = fs::read_dir(format!("/proc/{node}/task")).unwrap().flatten();
+            let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+            states.all(|it| it.contains("\nState:\tT")).then_some(())
+        });
+    }
+    copy(&dir.path().join("a"), &dir.path().join("copy"));
+    let Machine { mut process, ports } = Machine::start(dir.path(), "copy", &["--new-address"]);
+    eventually("the copy gives up", || {
+        let survey = Survey::take(&[ports[0].address()], Duration::from_secs(1));
+        assert!(!survey.is_ok_and(|it| it.is_served()), "the copy serves beside its original");
+        (!process.is_running()).then_some(())
+    });
+    assert!(String::from_utf8_lossy(&process.output().stderr).contains("may still be running"));
+
+    // With its first process gone, no node of the original is started again.
+    let Machine { process: first, ports: old_ports } = original;
+    signal(first.pid(), Signal::STOP);
+    nodes.iter().for_each(|&node| signal(node, Signal::KILL));
+    drop(first);
+    eventually("its nodes have gone", || (!old_ports.iter().any(is_listening)).then_some(()));
+    let moved = Machine::start_on(ports, dir.path(), "copy", &["--new-address"]);
+    moved.settle(NODES);
+    assert_eq!(tessel(&["get", "stock", "--address", &moved.address()]).ok(), "7");
 }

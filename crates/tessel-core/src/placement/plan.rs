@@ -125,14 +125,14 @@ impl<'a> Planner<'a> {
         let map = self.map;
         let (running, lost): (Vec<NodeId>, Vec<_>) =
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
-        replicas.extend(running);
         let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
-        // A replica does not stay on a machine that the order has given another.
-        let added = replicas.iter().copied().filter(|it| !map.hosts[&host].contains(it));
-        let added = Vec::from_iter(added);
-        for &node in left_out {
-            let is_apart = crowding(map, node, &added).0 == 0 || self.machines < REPLICAS;
-            if is_apart && is_there(map, node) && !replicas.contains(&node) {
+        let left_out = left_out.copied().filter(|&node| is_there(map, node));
+        let is_new = |node: &NodeId| !map.hosts[&host].contains(node);
+        for node in running.iter().copied().chain(left_out) {
+            // No machine gets a second replica. Two that share one already may both stay.
+            let others = replicas.iter().copied().filter(|it| is_new(it) || is_new(&node));
+            let is_apart = crowding(map, node, &Vec::from_iter(others)).0 == 0;
+            if (is_apart || self.machines < REPLICAS) && !replicas.contains(&node) {
                 replicas.push(node);
             }
         }
@@ -143,7 +143,8 @@ impl<'a> Planner<'a> {
                 replicas.push(node);
             }
         }
-        replicas.extend(lost);
+        let crowded = Vec::from_iter(running.into_iter().filter(|it| !replicas.contains(it)));
+        replicas.extend(lost.into_iter().chain(crowded));
     }
 
     /// Whether `home` stays the home, rather than `other`.
@@ -168,7 +169,10 @@ impl<'a> Planner<'a> {
 
     fn balance(&self, hosts: impl Iterator<Item = HostId>) -> Option<(HostId, Vec<NodeId>)> {
         let least = self.load.values().min()?;
-        let followers = (hosts.filter(|&host| host != HostId::DIRECTORY))
+        // A newcomer must hear from every replica that stays, so it would wait for a lost one.
+        let is_whole =
+            |host: &HostId| self.map.hosts[host].iter().all(|&it| is_there(self.map, it));
+        let followers = (hosts.filter(|&host| host != HostId::DIRECTORY).filter(is_whole))
             .flat_map(|host| (1..self.map.hosts[&host].len()).map(move |at| (host, at)));
         let shifts = followers.filter_map(|(host, at)| {
             let mut replicas = self.map.hosts[&host].clone();

@@ -156,6 +156,36 @@ fn a_replica_that_is_moving_does_not_stay_on_the_machine_that_it_moves_to() {
     assert!(!map.moves.values().any(is_crowded), "{:?}", map.moves);
 }
 
+/// Node 3 is to hand over to node 2, on the same machine, while the host's third node is not in service.
+#[test]
+fn a_leavers_machine_gets_no_second_replica() {
+    for is_absent in [false, true] {
+        let mut map = cluster("a b b c");
+        map.hosts.insert(HostId(1), [1, 3, 4].map(NodeId).into());
+        if is_absent {
+            map.absent.insert(NodeId(4));
+        } else {
+            map.standings.insert(NodeId(4), Standing::Drained);
+        }
+        map.standings.insert(NodeId(3), Standing::Drained);
+        settle(&mut map);
+        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+        map.standings.insert(NodeId(3), Standing::Leaving);
+        settle(&mut map);
+        assert!(map.has_dismissed(NodeId(3)) && is_spread(&map, |member| &member.machine));
+    }
+}
+
+/// The newcomer would wait for the lost replica, and so the move would never end.
+#[test]
+fn load_is_not_evened_out_while_a_host_lacks_a_replica() {
+    let mut map = cluster("a b c c");
+    map.absent.insert(NodeId(1));
+    map.hosts.values_mut().for_each(|replicas| *replicas = [2, 3, 1].map(NodeId).into());
+    map.heirs.extend(map.hosts.keys().map(|&host| (host, NodeId(2))));
+    assert_eq!(settle(&mut map), 0);
+}
+
 #[test]
 fn the_planner_comes_to_rest_whatever_happens() {
     for seed in 0..500 {
