@@ -31,6 +31,9 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A restarted original stopped the node that had moved](bug-original-stops-the-moved-node.md).
 - [The directory waited for a node that had been removed](bug-directory-waits-for-a-removed-node.md).
 - [A node was superseded by its own dead run](bug-superseded-by-a-dead-run.md).
+- [A copy of a whole `--nodes` machine served beside its original](bug-copy-of-a-whole-machine.md).
+- [Removing a node could put two replicas on its machine](bug-two-replicas-on-a-leavers-machine.md).
+- [A newcomer can make a majority with a superseded process](bug-newcomer-and-original.md). **Open.**
 
 ### Handles
 
@@ -87,6 +90,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
 - [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
+- [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`Some(None)` was read back as `None`](bug-some-none-read-as-none.md): both are stored as nil.
 - [An older program dropped a record's newer fields](bug-unknown-fields-dropped.md). Fixed within a transaction. **Open.**
 - [TypeScript rewrote 2.0 as 2](bug-whole-float-rewritten.md). Fixed except in a copy that goes elsewhere. **Open.**
@@ -115,6 +119,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 
 - [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
 - [`tessel remove` waited for ever for a move to a lost node](bug-move-to-a-lost-node.md).
+- [Commands waited for ever for a move that could not end](bug-commands-wait-for-a-stuck-move.md).
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

@@ -1,0 +1,13 @@
+# A newcomer can make a majority with a superseded process
+
+**How it showed.** It was found by reading, and a story then lost a confirmed write. A host was moving from nodes A, B and C to A, B and D. D had been
+answered by all three, but was not yet in the log, when A was replaced while it was paused. The replacement could not reach D. After the move, the replacement
+and B were one majority, and the original and D were another.
+
+**The cause.** The argument for [runs](bug-two-processes-as-one-node.md) took a host's replicas to be fixed. A replacement does not wait for a node that no log
+names, and only the replacement's own question took down a link with the original. So D kept that link, even if it had heard of the replacement from B.
+
+**How likely it is.** The original exits as soon as any peer that knows of the replacement links to it. So D must have kept its connection to the
+original, or never have heard of the replacement.
+
+**The test.** `known_issue_a_newcomer_makes_no_majority_with_the_original` in `lab/sim/tests/twins.rs`.
