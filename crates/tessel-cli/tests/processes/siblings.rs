@@ -11,7 +11,7 @@ use tessel::{HostId, TVar, Tessel};
 use tessel_launch::{Claim, Survey};
 use tessel_wire::status::Hindrance;
 
-use crate::rig::{PATIENCE, Process, Rig, eventually, in_time, read, signal, tessel, text};
+use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, in_time, read, signal, tessel, text};
 use crate::twins::copy;
 
 const NODES: usize = 3;
@@ -77,6 +77,15 @@ impl Machine {
 fn ports_in_a_row() -> Vec<Claim> {
     let in_a_row = |it: &Vec<Claim>| it[0].port() + NODES as u16 == it[NODES].port();
     std::iter::repeat_with(|| Claim::any(NODES + 1).unwrap()).find(in_a_row).unwrap()
+}
+
+/// Waits until every thread of a process, which need not be this one's child, is in `state`.
+fn await_threads(pid: u32, state: &str) {
+    eventually(&format!("its threads are in the state {state}"), || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let mut reports = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+        reports.all(|it| it.contains(state)).then_some(())
+    });
 }
 
 fn is_listening(port: &Claim) -> bool {
@@ -243,11 +252,7 @@ fn a_copy_of_a_whole_machine_starts_only_once_the_original_is_dead() {
     let nodes = original.nodes();
     for &node in &nodes {
         signal(node, Signal::STOP);
-        eventually("all its threads have stopped", || {
-            let threads = fs::read_dir(format!("/proc/{node}/task")).unwrap().flatten();
-            let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
-            states.all(|it| it.contains("\nState:\tT")).then_some(())
-        });
+        await_threads(node, "T (stopped)");
     }
     copy(&dir.path().join("a"), &dir.path().join("copy"));
     let Machine { mut process, ports } = Machine::start(dir.path(), "copy", &["--new-address"]);
@@ -258,12 +263,12 @@ fn a_copy_of_a_whole_machine_starts_only_once_the_original_is_dead() {
     });
     assert!(String::from_utf8_lossy(&process.output().stderr).contains("may still be running"));
 
-    // With its first process gone, no node of the original is started again.
-    let Machine { process: first, ports: old_ports } = original;
-    signal(first.pid(), Signal::STOP);
-    nodes.iter().for_each(|&node| signal(node, Signal::KILL));
-    drop(first);
-    eventually("its nodes have gone", || (!old_ports.iter().any(is_listening)).then_some(()));
+    // With its first process paused, no node of the original is started again.
+    freeze(original.process.pid());
+    for &node in &nodes {
+        signal(node, Signal::KILL);
+        await_threads(node, "Z (zombie)");
+    }
     let moved = Machine::start_on(ports, dir.path(), "copy", &["--new-address"]);
     moved.settle(NODES);
     assert_eq!(tessel(&["get", "stock", "--address", &moved.address()]).ok(), "7");
