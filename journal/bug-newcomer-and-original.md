@@ -1,4 +1,4 @@
-# A newcomer can make a majority with a superseded process
+# A newcomer made a majority with a superseded process
 
 **How it showed.** It was found by reading, and a story then lost a confirmed write. A host was moving from nodes A, B and C to A, B and D. D had been
 answered by all three, but was not yet in the log, when A was replaced while it was paused. The replacement could not reach D. After the move, the replacement
@@ -10,4 +10,13 @@ names, and only the replacement's own question took down a link with the origina
 **How likely it is.** The original exits as soon as any peer that knows of the replacement links to it. So D must have kept its connection to the
 original, or never have heard of the replacement.
 
-**The test.** `known_issue_a_newcomer_makes_no_majority_with_the_original` in `lab/sim/tests/twins.rs`.
+**The fix.** A replica that learns of a later run, from anyone, takes down its link with the earlier one. Questions carry runs as answers do, and a leader adds a
+node only once that has answered a question which was drawn since the leader last learnt of a run (`node/fencing.rs`).
+
+A first fix only took down the links with nodes that the log did not name. That missed an answer that was already on its way, and a node that was
+named in an entry which was then lost.
+
+**The cost.** A question is a few runs longer, and a move begins one round trip later.
+
+**The tests.** In `lab/sim/tests/twins.rs`, `a_newcomer_makes_no_majority_with_the_original` shows the rule `LaterRunsTakeLinksDown` to be needed, and
+`a_newcomer_that_asks_no_more_questions_is_told_of_the_replacement` does so for `NewcomersAreBriefed`.

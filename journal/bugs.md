@@ -33,7 +33,8 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A node was superseded by its own dead run](bug-superseded-by-a-dead-run.md).
 - [A copy of a whole `--nodes` machine served beside its original](bug-copy-of-a-whole-machine.md).
 - [Removing a node could put two replicas on its machine](bug-two-replicas-on-a-leavers-machine.md).
-- [A newcomer can make a majority with a superseded process](bug-newcomer-and-original.md). **Open.**
+- [A mounted snapshot of a lone node's disk passed for the disk itself](bug-mounted-snapshot.md).
+- [A newcomer made a majority with a superseded process](bug-newcomer-and-original.md).
 
 ### Handles
 

@@ -180,6 +180,10 @@ rules! {
     RunsAreSavedFirst,
     /// An answer tells the asker the runs of the host's other replicas too.
     AnswersCarryAllRuns,
+    /// A replica that hears of a later run from a third node stops talking to the earlier one.
+    LaterRunsTakeLinksDown,
+    /// A leader tells a node of the replicas' latest runs before it adds that node.
+    NewcomersAreBriefed,
 
     // Moving replicas.
 

@@ -13,7 +13,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tessel_store::{Folder, Mark};
+use tessel_store::{Folder, LockIdentity, Mark};
 use tessel_wire::reclaim::Holder;
 use tessel_wire::{NodeId, SessionId};
 
@@ -26,8 +26,7 @@ struct Occupant {
     /// It can be proven gone in the same ways as a worker.
     holder: Holder,
     address: String,
-    /// See [`Folder::lock_identity`].
-    lock: (u64, u64),
+    lock: LockIdentity,
 }
 
 /// This process's use of a folder.
@@ -54,10 +53,13 @@ impl Tenure {
         let Some((&host, _)) = host else { return Ok(()) };
         let Some(last) = Mark::Running.read::<Occupant>(folder.path())? else { return Ok(()) };
         let machine = Machine::of(folder)?;
-        // This process holds the lock that the last one held. But a clone of a whole disk has the
-        // same file, so after a reboot the node must also be where it was.
-        let has_its_lock = last.lock == folder.lock_identity()?
-            && (last.holder.process.boot == machine.boot() || last.address == address);
+        // This process holds the lock that the last one held. But a snapshot or a clone of a whole disk
+        // has the same file. So the disk must be the same device in the same boot, or else the node must
+        // be where it was.
+        let lock = folder.lock_identity()?;
+        let is_same_disk =
+            last.lock.device == lock.device && last.holder.process.boot == machine.boot();
+        let has_its_lock = last.lock.file == lock.file && (is_same_disk || last.address == address);
         // No one can have reached a program that did not listen, so its copy is just another one.
         if has_its_lock || last.address.is_empty() || machine.has_lost(&last.holder) {
             return Ok(());
@@ -91,4 +93,25 @@ impl Drop for Tenure {
         // A file that stays only makes the next start look for proof.
         _ = Mark::Running.remove(&self.path);
     }
+}
+
+/// A snapshot's lock has the inode of the original's, which is still locked on another device.
+#[test]
+fn a_mounted_snapshot_of_a_running_nodes_disk_is_a_copy() {
+    use tessel_store::Identity;
+    use tessel_wire::{ClusterId, Member};
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut folder = Folder::open(dir.path()).unwrap();
+    let member = Member { permanent: true, ..Member::default() };
+    let map = tessel_core::placement::found(ClusterId(1), vec![member]);
+    folder.enrol(Identity { node: NodeId(1), token: 1 }, &map, &[]).unwrap();
+    let _original = Tenure::begin(&folder, "old:1").unwrap();
+    Tenure::check(&folder, "new:1", false).unwrap();
+
+    let mut original: Occupant = Mark::Running.read(folder.path()).unwrap().unwrap();
+    original.lock.device += 1;
+    Mark::Running.write(folder.path(), &original).unwrap();
+    let refusal = Tenure::check(&folder, "new:1", false);
+    assert!(matches!(refusal, Err(NodeError::MayBeRunning { .. })), "{refusal:?}");
 }

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tessel_core::disk::{DiskEvent, Snapshot, Stored};
 use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
 
@@ -36,6 +36,16 @@ pub struct Identity {
     pub node: NodeId,
     /// See [`Folder::token`].
     pub token: u64,
+}
+
+/// Which file a process has locked in order to use a folder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LockIdentity {
+    /// Its inode and its time of birth. A copy of the folder's files has others, but a snapshot of
+    /// the file system has the same.
+    pub file: (u64, u64),
+    /// Its file system. A snapshot is another, but the number may change at a reboot.
+    pub device: u64,
 }
 
 /// A data folder that this process alone may use.
@@ -120,12 +130,12 @@ impl Folder {
         Ok(survivable(self.dir(*identity, map).load(RUNS))?.unwrap_or_default())
     }
 
-    /// The inode and the time of birth of the file that this process has locked. A copy of the
-    /// folder's files has others.
-    pub fn lock_identity(&self) -> Result<(u64, u64)> {
+    /// Identifies the file that this process has locked.
+    pub fn lock_identity(&self) -> Result<LockIdentity> {
         let file = self.lock.0.metadata().doing("examine", &self.path.join(LOCK))?;
         let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok((file.ino(), born.map_or(0, |since| since.as_nanos() as u64)))
+        let born = born.map_or(0, |since| since.as_nanos() as u64);
+        Ok(LockIdentity { file: (file.ino(), born), device: file.dev() })
     }
 
     /// Makes the folder a member, all or nothing. The hosts in `founded` get their founding

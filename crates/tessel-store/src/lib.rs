@@ -29,5 +29,5 @@ mod store;
 mod tests;
 
 pub use error::StoreError;
-pub use folder::{Folder, Identity, Mark};
+pub use folder::{Folder, Identity, LockIdentity, Mark};
 pub use store::Store;

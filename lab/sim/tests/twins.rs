@@ -4,7 +4,7 @@ use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Comeback, Fault, Order, World, catching, ms};
+use tessel_sim::{Comeback, Fault, Order, Packet, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
 use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
@@ -264,12 +264,11 @@ fn a_dropped_node_is_not_awaited_after_a_power_cut_and_an_old_disk() {
 
 /// Host 2 is moving from nodes 2, 3 and 4 to nodes 2, 3 and 1. The newcomer has been answered by all
 /// three, but is not yet in the log, when node 3 is replaced. So the replacement does not wait for it.
-#[test]
-#[should_panic(expected = "the newcomer and the original were a majority")]
-fn known_issue_a_newcomer_makes_no_majority_with_the_original() {
+/// `let_in` ends the delay of the newcomer's answers to the leader.
+fn newcomer_needs(rule: Rule, meanwhile: fn(&mut World), let_in: fn(&mut World)) {
     let (host, four) = (HostId(2), NodeId(4));
     let key = VarId::root(host).at(0);
-    let verdict = catching(|| {
+    let story = || {
         let world = &mut World::ready(4, 4, 1)?;
         assert_eq!(world.map().hosts[&host], [TWO, THREE, four]);
         world.complete(1, [Set(key)])?;
@@ -282,11 +281,12 @@ fn known_issue_a_newcomer_makes_no_majority_with_the_original() {
         });
         world.inflict(Fault::Order(Order::Stand(four, Standing::Drained)));
         world.run_for(ms(3000));
+        meanwhile(world);
         cut_between(world, ONE, &[THREE]);
         world.inflict(Fault::Replace(THREE, Comeback::Intact));
         world.run_for(ms(2000));
         assert!(world.has_twin(THREE));
-        world.release();
+        let_in(world);
         world.run_for(ms(3000));
         assert_eq!(world.map().hosts[&host], [TWO, THREE, ONE]);
 
@@ -305,9 +305,30 @@ fn known_issue_a_newcomer_makes_no_majority_with_the_original() {
         world.run_for(ms(3000));
         world.release();
         world.judge(Fences::MayStay)
-    });
-    let is_wrong =
-        verdict.as_ref().is_err_and(|it| matches!(it.promise, Promise::Saved | Promise::InOrder));
-    assert!(!is_wrong, "the newcomer and the original were a majority");
-    verdict.unwrap();
+    };
+    catching(story).unwrap();
+    let verdict = rule.broken_in(|| catching(story));
+    assert!(verdict.is_err_and(|it| matches!(it.promise, Promise::Saved | Promise::InOrder)));
+}
+
+#[test]
+fn a_newcomer_makes_no_majority_with_the_original() {
+    newcomer_needs(Rule::LaterRunsTakeLinksDown, |_| {}, World::release);
+}
+
+/// The newcomer hears of the replacement in no answer, and its own answers date from before that.
+#[test]
+fn a_newcomer_that_asks_no_more_questions_is_told_of_the_replacement() {
+    fn is_question(packet: &Packet) -> bool {
+        matches!(packet.message, PeerMessage::Replica(_, Message::Ask { .. }))
+    }
+    let meanwhile = |world: &mut World| {
+        world.hold(|packet| is_question(packet) && [packet.from, packet.to].contains(&ONE));
+    };
+    let let_in = |world: &mut World| {
+        world.held().retain(|packet| !is_question(packet));
+        world.release();
+        world.hold(|packet| is_question(packet) && packet.from == ONE);
+    };
+    newcomer_needs(Rule::NewcomersAreBriefed, meanwhile, let_in);
 }

@@ -7,7 +7,7 @@
 //! Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage" (2017).
 //!
 //! A replica takes no part until all its host's other replicas have answered its question
-//! (`replica/rejoin.rs`). Questions and answers carry runs, and are subject to three rules:
+//! (`replica/rejoin.rs`). Questions and answers carry runs, and are subject to these rules:
 //!
 //! 1. A question or an answer from an earlier run than the greatest known is dropped. No link
 //!    between replicas comes up without an answer, and the later run's question takes the earlier
@@ -24,6 +24,17 @@
 //! first, it told B of A2. Otherwise it told A2 of B's new run, and A2 waited for that run's answer.
 //! Either way B knows of A2, which is a contradiction. (In the second case B lost its disk while A2
 //! was still asking, which the promise does not cover. It holds if B's new run is the greater.)
+//!
+//! That argument is about the replicas for which A2 waited. A node D that is added to the host later may
+//! still be linked with A1. So there is a fourth rule:
+//!
+//! 4. A question carries the runs of all the host's replicas too, and a replica that hears of a later
+//!    run in any way takes its link with the earlier one down. A leader adds a node only once that has
+//!    answered a question which was drawn since the leader last heard of a later run.
+//!
+//! If the leader added D before it answered A2, its answer named D, so A2 waited for D as well, unless
+//! it heard of a newer configuration without D. Otherwise D has saved A2 and dropped A1 before it is in
+//! any log. The same then holds for each node that D adds.
 //!
 //! Nothing else depends on which of two runs is the greater. A run starts above the last one on its
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
@@ -139,7 +150,7 @@ impl Node {
             if known < Some(run) {
                 self.fence.known.insert(node, run);
                 self.fence.met_at.remove(&node);
-                self.replicas.values_mut().for_each(|hosted| hosted.replica.forget_answer(node));
+                self.replicas.values_mut().for_each(|hosted| hosted.replica.note_later_run(node));
             }
             if node == from && known <= Some(run) {
                 self.fence.met_at.entry(node).or_insert(now);
@@ -220,7 +231,12 @@ impl Node {
             let Effect::Peer(to, PeerMessage::Replica(host, message)) = effect else { continue };
             let pair = [self.id, *to];
             match message {
-                Message::Ask { runs, .. } => *runs = self.fence.runs_of(pair),
+                Message::Ask { runs, .. } => {
+                    let replica = self.replicas.get(host).map(|hosted| &hosted.replica);
+                    let others = replica.into_iter().flat_map(|it| it.known_replicas().nodes);
+                    let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());
+                    *runs = self.fence.runs_of(others.chain(pair));
+                }
                 Message::Answer { runs, known_replicas, .. } => {
                     let others = self.map().holders(*host).chain(known_replicas.nodes.clone());
                     let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());

@@ -137,6 +137,7 @@ impl Replica {
         if !serves || (!is_free && Rule::OneStepAtATime.kept()) {
             return;
         }
+        self.brief_newcomers();
         let Some(mut configuration) = self.next_configuration(order) else { return };
         while self.append_batch(now) {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
@@ -146,6 +147,16 @@ impl Replica {
         tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving replicas");
         self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
         self.append_batch(now);
+    }
+
+    /// Tells the nodes that are about to be added which processes count as the host's replicas.
+    fn brief_newcomers(&mut self) {
+        for node in self.assignment.replicas.clone() {
+            let is_new = !self.configuration().names(node) && Rule::NewcomersAreBriefed.kept();
+            if is_new && self.peers.brief(node) {
+                self.send(node, self.peers.question(node));
+            }
+        }
     }
 
     fn next_configuration(&self, order: u64) -> Option<Configuration> {

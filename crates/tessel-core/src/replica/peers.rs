@@ -11,7 +11,7 @@
 //! that incarnation answers a question that was drawn afterwards, which no earlier incarnation can
 //! do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
@@ -25,6 +25,8 @@ use crate::rules::Rule;
 pub struct Peers {
     incarnation: Incarnation,
     peers: BTreeMap<NodeId, Peer>,
+    /// The peers whose current questions are sure to carry the latest runs (`node/fencing.rs`).
+    briefed: BTreeSet<NodeId>,
 }
 
 struct Peer {
@@ -40,6 +42,7 @@ impl Peers {
         Self {
             incarnation: Incarnation(FxBuildHasher.hash_one((seed, me))),
             peers: BTreeMap::new(),
+            briefed: BTreeSet::new(),
         }
     }
 
@@ -72,6 +75,27 @@ impl Peers {
     /// Draws a new question for `node`. Answers to earlier questions no longer count.
     pub fn renew_question(&mut self, node: NodeId) {
         self.peers.entry(node).and_modify(|peer| peer.question = peer.question.wrapping_add(1));
+    }
+
+    /// Takes the link down, until `node` answers a new question.
+    pub fn unlink(&mut self, node: NodeId) {
+        self.renew_question(node);
+        self.peers.entry(node).and_modify(|peer| peer.linked = false);
+    }
+
+    /// Takes the link down unless `node` has been briefed, and returns whether it did. The link comes
+    /// back once `node` has saved the runs that a new question carries.
+    pub fn brief(&mut self, node: NodeId) -> bool {
+        let is_due = self.is_linked(node) && self.briefed.insert(node);
+        if is_due {
+            self.unlink(node);
+        }
+        is_due
+    }
+
+    /// Notes that some node has a later run than any question has carried so far.
+    pub fn forget_briefings(&mut self) {
+        self.briefed.clear();
     }
 
     /// Brings the link up, if `question` is the current one. Returns whether it is.

@@ -182,12 +182,21 @@ impl Replica {
 
     /// Notes that `node` has a later run than the one that may have answered. If this replica has
     /// joined, that run has yet to ask it, and so started afterwards.
-    pub fn forget_answer(&mut self, node: NodeId) {
+    fn forget_answer(&mut self, node: NodeId) {
         if self.rejoin.is_asking() {
             let is_waived = self.rejoin.is_waived(node);
             let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
             self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
             self.witness_epochs.remove(&node);
+        }
+    }
+
+    /// Notes that `node` has a later run, and stops talking to the earlier one.
+    pub fn note_later_run(&mut self, node: NodeId) {
+        self.forget_answer(node);
+        self.peers.forget_briefings();
+        if Rule::LaterRunsTakeLinksDown.kept() {
+            self.peers.unlink(node);
         }
     }
 
@@ -240,7 +249,7 @@ impl Replica {
     }
 
     /// The host's replicas, according to this replica's log and its map.
-    pub(super) fn known_replicas(&self) -> KnownReplicas {
+    pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = self.raft.store().known_replicas();
         known_replicas.merge((&self.assignment.settled).into());
         known_replicas
