@@ -18,8 +18,9 @@ use crate::output::{listed, note, say};
 use crate::status::under_way;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// How long a command watches moves that are all held up. A silent node is replaced sooner than this
-/// if it can be. It is never marked absent if half of the nodes are silent.
+/// How long a command watches moves that are all held up, or waits for a home to be given the lead. A
+/// silent node is replaced sooner than this if it can be. It is never marked absent if half of the nodes
+/// are silent.
 const PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
@@ -255,9 +256,8 @@ impl Subject {
 
     /// Returns the map once no replica or leader will move any more, unless a node returns or joins.
     fn watch(&self, mut map: ClusterMap) -> ClusterMap {
-        let (mut said, mut handing_over) = (Vec::new(), true);
-        let (mut is_stuck, mut last_moving) = (false, Instant::now());
-        while !is_stuck && (handing_over || !is_still(&map)) {
+        let (mut said, mut progress) = (Vec::new(), Progress { last_seen: Instant::now() });
+        loop {
             thread::sleep(LOOK_EVERY);
             // The node that we were pointed at may be the one that is leaving.
             let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
@@ -268,18 +268,31 @@ impl Subject {
                 map = ClusterMap::clone(&survey.map);
                 let news = under_way::find(&survey);
                 news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
-                (said, handing_over) = (news, is_handing_over(&survey));
-                let all = |test: fn(&Survey, HostId) -> bool| {
-                    !map.moves.is_empty() && map.moves.keys().all(|&host| test(&survey, host))
-                };
-                if !all(is_held_up) || !is_planned(&map) {
-                    last_moving = Instant::now();
-                } else {
-                    is_stuck = all(needs_lost_node) || last_moving.elapsed() > PATIENCE;
+                said = news;
+                if progress.has_ended(&survey, Instant::now()) {
+                    return map;
                 }
             }
         }
-        map
+    }
+}
+
+/// Decides when a command has nothing more to wait for.
+struct Progress {
+    /// When some move was last under way, and not held up.
+    last_seen: Instant,
+}
+
+impl Progress {
+    fn has_ended(&mut self, survey: &Survey, now: Instant) -> bool {
+        let map = &survey.map;
+        let all = |test: fn(&Survey, HostId) -> bool| map.moves.keys().all(|&it| test(survey, it));
+        if !all(is_held_up) || !is_planned(map) {
+            self.last_seen = now;
+            return false;
+        }
+        // A home on a slow machine may not be given the lead at all.
+        (all(needs_lost_node) && !is_handing_over(survey)) || now - self.last_seen > PATIENCE
     }
 }
 
@@ -316,9 +329,10 @@ fn is_down(survey: &Survey, node: NodeId) -> bool {
 
 /// Whether some host's home is ready for the lead, and does not have it yet.
 fn is_handing_over(survey: &Survey) -> bool {
-    survey.map.hosts.iter().any(|(&host, replicas)| {
+    survey.map.hosts.keys().any(|&host| {
+        let home = survey.map.wanted(host)[0];
         let is_ready =
-            survey.replica(host, replicas[0]).is_some_and(|it| it.replica.role == Role::Follower);
+            survey.replica(host, home).is_some_and(|it| it.replica.role == Role::Follower);
         is_ready && survey.leader(host).is_some()
     })
 }
@@ -332,4 +346,78 @@ fn two_of_a_hosts_nodes_are_never_both_declared_gone() {
     assert!(check_not_second(&map, NodeId(3)).is_err_and(|why| why.contains("node 2 is gone too")));
     // The order may be repeated, and a node that shares no host with node 2 may go as well.
     assert_eq!([2, 6].map(|node| check_not_second(&map, NodeId(node))), [Ok(()), Ok(())]);
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::status::{CopyStatus, NodeStatus, ReplicaStatus};
+    use tessel_wire::{ClusterId, Member};
+
+    use super::*;
+
+    /// A cluster on as many machines as nodes, just after node `drained` was drained.
+    fn draining(nodes: u32, drained: u32) -> ClusterMap {
+        let member =
+            |n: u32| Member { permanent: true, machine: n.to_string(), ..Member::default() };
+        let mut map = placement::found(ClusterId(1), (1..=nodes).map(member).collect());
+        map.standings.insert(NodeId(drained), Standing::Drained);
+        placement::plan(&mut map);
+        map
+    }
+
+    /// What the nodes other than `silent` report, if each host is led by its `leader`.
+    fn survey(map: &ClusterMap, silent: &[u32], leader: impl Fn(HostId) -> NodeId) -> Survey {
+        let copy = |node, host| {
+            let leads = leader(host) == node;
+            let role = if leads { Role::Leader } else { Role::Follower };
+            let voters = map.hosts[&host].clone();
+            let replica = ReplicaStatus { role, voters, ..ReplicaStatus::default() };
+            CopyStatus { host, replica, leader: leads.then(Default::default), ..Default::default() }
+        };
+        let report = |&node: &NodeId| {
+            let hosts = map.hosts.iter().filter(|(_, replicas)| replicas.contains(&node));
+            let copies = hosts.map(|(&host, _)| copy(node, host)).collect();
+            (node, Ok(NodeStatus { node, copies, ..NodeStatus::default() }))
+        };
+        let answering = map.members.keys().filter(|node| !silent.contains(&node.0));
+        Survey { nodes: answering.map(report).collect(), map: map.clone().into() }
+    }
+
+    /// Whether a command has ended at once, after 89 seconds, and after 91.
+    fn endings(survey: &Survey) -> [bool; 3] {
+        let start = Instant::now();
+        let mut progress = Progress { last_seen: start };
+        [0, 89, 91].map(|it| progress.has_ended(survey, start + Duration::from_secs(it)))
+    }
+
+    #[test]
+    fn a_command_waits_for_a_slow_move_but_not_for_a_silent_destination() {
+        let map = draining(4, 4);
+        let staying = |host| *map.hosts[&host].iter().find(|it| it.0 != 4).unwrap();
+        assert_eq!(endings(&survey(&map, &[], staying)), [false; 3]);
+        // Every host that moves is to be on all of nodes 1 to 3.
+        assert_eq!(endings(&survey(&map, &[1], staying)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_command_waits_for_the_lead_to_move_but_not_for_ever() {
+        let mut map = draining(3, 3);
+        let moves = std::mem::take(&mut map.moves);
+        map.hosts.extend(moves.into_iter().map(|(host, it)| (host, it.to)));
+        assert_eq!(endings(&survey(&map, &[], |host| map.hosts[&host][0])), [true; 3]);
+        assert_eq!(endings(&survey(&map, &[], |_| NodeId(3))), [false, false, true]);
+    }
+
+    /// Host 3 cannot grow while node 1 is absent. Node 3 is not drained while it still leads that host.
+    #[test]
+    fn a_stuck_move_does_not_cut_a_handover_short() {
+        let mut map = draining(3, 3);
+        map.absent.insert(NodeId(1));
+        map.hosts.values_mut().for_each(|replicas| *replicas = [2, 3].map(NodeId).into());
+        map.moves.values_mut().for_each(|it| it.to = [2, 3, 1].map(NodeId).into());
+        (0..3).for_each(|_| placement::plan(&mut map));
+        assert!(!map.moves.is_empty());
+        assert_eq!(endings(&survey(&map, &[1], |_| NodeId(2))), [true; 3]);
+        assert_eq!(endings(&survey(&map, &[1], |_| NodeId(3))), [false, false, true]);
+    }
 }

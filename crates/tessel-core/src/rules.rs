@@ -182,7 +182,7 @@ rules! {
     AnswersCarryAllRuns,
     /// A replica that hears of a later run from a third node stops talking to the earlier one.
     LaterRunsTakeLinksDown,
-    /// A leader tells a node of the replicas' latest runs before it adds that node.
+    /// A leader tells all the replicas of each other's latest runs before it gives a learner a vote.
     NewcomersAreBriefed,
 
     // Moving replicas.

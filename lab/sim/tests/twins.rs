@@ -3,7 +3,7 @@
 use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
-use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::check::{Promise, Serial, Verdict, order};
 use tessel_sim::{Comeback, Fault, Order, Packet, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
@@ -262,73 +262,189 @@ fn a_dropped_node_is_not_awaited_after_a_power_cut_and_an_old_disk() {
     assert!((0..16).any(is_stuck), "the rule made no difference");
 }
 
-/// Host 2 is moving from nodes 2, 3 and 4 to nodes 2, 3 and 1. The newcomer has been answered by all
-/// three, but is not yet in the log, when node 3 is replaced. So the replacement does not wait for it.
-/// `let_in` ends the delay of the newcomer's answers to the leader.
-fn newcomer_needs(rule: Rule, meanwhile: fn(&mut World), let_in: fn(&mut World)) {
-    let (host, four) = (HostId(2), NodeId(4));
-    let key = VarId::root(host).at(0);
-    let story = || {
-        let world = &mut World::ready(4, 4, 1)?;
-        assert_eq!(world.map().hosts[&host], [TWO, THREE, four]);
-        world.complete(1, [Set(key)])?;
-        // The leader adds no learner that has not answered it.
-        world.hold(move |packet| match packet.message {
-            PeerMessage::Replica(of, Message::Answer { .. }) => {
-                (of, packet.from, packet.to) == (host, ONE, TWO)
-            }
-            _ => false,
-        });
-        world.inflict(Fault::Order(Order::Stand(four, Standing::Drained)));
-        world.run_for(ms(3000));
-        meanwhile(world);
-        cut_between(world, ONE, &[THREE]);
-        world.inflict(Fault::Replace(THREE, Comeback::Intact));
-        world.run_for(ms(2000));
-        assert!(world.has_twin(THREE));
-        let_in(world);
-        world.run_for(ms(3000));
-        assert_eq!(world.map().hosts[&host], [TWO, THREE, ONE]);
+const MOVING: HostId = HostId(2);
+const B: Key = VarId::root(MOVING).at(0);
+const FOUR: NodeId = NodeId(4);
+const FIVE: NodeId = NodeId(5);
 
-        // The replacement and node 2 commit a write that the newcomer lacks.
-        world.inflict(Fault::Isolate(ONE));
-        world.complete(1, [Set(key)])?;
-
-        // The original wakes, and the message that would make it exit is late.
-        world.inflict(Fault::Heal);
-        world.hold(|packet| matches!(packet.message, PeerMessage::Runs(..)));
-        cut_between(world, ONE, &[TWO, four]);
-        cut_between(world, THREE, &[TWO, four]);
-        world.inflict(Fault::Swap(THREE));
-        let reader = world.start_worker(ONE);
-        world.call(reader, [Read(key)]);
-        world.run_for(ms(3000));
-        world.release();
-        world.judge(Fences::MayStay)
-    };
-    catching(story).unwrap();
-    let verdict = rule.broken_in(|| catching(story));
+fn newcomer_needs(rule: Rule, story: impl Fn() -> Verdict) {
+    catching(&story).unwrap();
+    let verdict = rule.broken_in(|| catching(&story));
     assert!(verdict.is_err_and(|it| matches!(it.promise, Promise::Saved | Promise::InOrder)));
+}
+
+/// Host 2 is on nodes 2, 3 and 4 when `drained` are drained. Node 1 is to get a replica, and has been
+/// answered by all three. But its own answers to the leader are held, so it is not yet in the log.
+fn begin_move(nodes: usize, drained: &[NodeId]) -> Verdict<World> {
+    let mut world = World::ready(nodes, nodes, 1)?;
+    assert_eq!(world.map().hosts[&MOVING], [TWO, THREE, FOUR]);
+    world.complete(1, [Set(B)])?;
+    hold_newcomers_answers(&mut world);
+    for &node in drained {
+        world.inflict(Fault::Order(Order::Stand(node, Standing::Drained)));
+        world.run_for(ms(1500));
+    }
+    world.run_for(ms(1500));
+    Ok(world)
+}
+
+fn hold_newcomers_answers(world: &mut World) {
+    world.hold(|packet| {
+        matches!(packet.message, PeerMessage::Replica(MOVING, Message::Answer { .. }))
+            && [ONE, FIVE].contains(&packet.from)
+            && packet.to == TWO
+    });
+}
+
+/// Whether `packet` is a question that could tell node 1 of a later run, by itself or by its answer.
+fn could_tell_newcomer(packet: &Packet) -> bool {
+    matches!(packet.message, PeerMessage::Replica(_, Message::Ask { .. }))
+        && [packet.from, packet.to].contains(&ONE)
+}
+
+/// Lets the move go on. Node 1 can hear of a later run only if a replica of host 2 asks it afresh.
+fn let_in_untold(world: &mut World) {
+    world.held().retain(|packet| !could_tell_newcomer(packet));
+    world.release();
+    world.hold(|packet| {
+        let is_asked =
+            packet.to == ONE && matches!(packet.message, PeerMessage::Replica(MOVING, _));
+        could_tell_newcomer(packet) && !is_asked
+    });
+}
+
+/// The replacement of `twin` and one other replica commit a write that node 1 lacks. Then node 1 is left
+/// with the original, and is asked to read.
+fn read_beside_original(world: &mut World, twin: NodeId) -> Verdict {
+    world.run_for(ms(3000));
+    let replicas = world.map().hosts[&MOVING].clone();
+    assert!(replicas.contains(&ONE) && replicas.contains(&twin), "{replicas:?}");
+    assert!(world.has_twin(twin));
+    world.inflict(Fault::Isolate(ONE));
+    let other = replicas.into_iter().find(|it| ![ONE, twin].contains(it)).unwrap();
+    let writer = world.start_worker(other);
+    world.complete(writer, [Set(B)])?;
+
+    // The original wakes, and the message that would make it exit is late.
+    world.inflict(Fault::Heal);
+    world.hold(|packet| matches!(packet.message, PeerMessage::Runs(..)));
+    let others = Vec::from_iter(world.nodes().into_iter().filter(|it| ![ONE, twin].contains(it)));
+    cut_between(world, ONE, &others);
+    cut_between(world, twin, &others);
+    world.inflict(Fault::Swap(twin));
+    let reader = world.start_worker(ONE);
+    world.call(reader, [Read(B)]);
+    world.run_for(ms(3000));
+    order::check(&world.history(), &Serial::replay(&world.history())?)?;
+    world.release();
+    world.judge(Fences::MayStay)
+}
+
+/// Replaces `node` with a process that cannot reach node 1, and does not wait for it.
+fn replace_unseen(world: &mut World, node: NodeId) {
+    cut_between(world, ONE, &[node]);
+    world.inflict(Fault::Replace(node, Comeback::Intact));
+    world.run_for(ms(2000));
 }
 
 #[test]
 fn a_newcomer_makes_no_majority_with_the_original() {
-    newcomer_needs(Rule::LaterRunsTakeLinksDown, |_| {}, World::release);
+    newcomer_needs(Rule::LaterRunsTakeLinksDown, || {
+        let world = &mut begin_move(4, &[FOUR])?;
+        replace_unseen(world, THREE);
+        world.release();
+        read_beside_original(world, THREE)
+    });
 }
 
 /// The newcomer hears of the replacement in no answer, and its own answers date from before that.
 #[test]
 fn a_newcomer_that_asks_no_more_questions_is_told_of_the_replacement() {
-    fn is_question(packet: &Packet) -> bool {
-        matches!(packet.message, PeerMessage::Replica(_, Message::Ask { .. }))
-    }
-    let meanwhile = |world: &mut World| {
-        world.hold(|packet| is_question(packet) && [packet.from, packet.to].contains(&ONE));
-    };
-    let let_in = |world: &mut World| {
-        world.held().retain(|packet| !is_question(packet));
+    newcomer_needs(Rule::NewcomersAreBriefed, || {
+        let world = &mut begin_move(4, &[FOUR])?;
+        world.hold(could_tell_newcomer);
+        replace_unseen(world, THREE);
+        let_in_untold(world);
+        read_beside_original(world, THREE)
+    });
+}
+
+/// Nodes 1 and 5 are added together, as when a lone replica grows to three. They are linked with each
+/// other, and no log names either of them when node 5 is replaced.
+#[test]
+fn a_newcomer_is_told_that_another_newcomer_was_replaced() {
+    newcomer_needs(Rule::NewcomersAreBriefed, || {
+        let world = &mut begin_move(5, &[FOUR, THREE])?;
+        world.hold(could_tell_newcomer);
+        replace_unseen(world, FIVE);
+        let_in_untold(world);
+        read_beside_original(world, FIVE)
+    });
+}
+
+/// The leader logs the newcomer, and loses that entry in a power cut. So neither of the answers to the
+/// replacement names the newcomer, although node 4 has the entry by then, and goes on to commit it.
+/// If the move can end without one more question to the newcomer, none gets through.
+#[test]
+fn a_newcomer_that_an_earlier_leader_added_is_told_of_the_replacement() {
+    newcomer_needs(Rule::NewcomersAreBriefed, || {
+        let world = &mut begin_move(4, &[FOUR])?;
+        world.hold(could_tell_newcomer);
+        cut_between(world, THREE, &[TWO]);
+        replace_unseen(world, THREE);
+        cut_between(world, THREE, &[FOUR]);
+        world.inflict(Fault::StallDisk(TWO, ms(400)));
+        let_in_untold(world);
+        world.run_for(ms(200));
+        world.inflict(Fault::PowerOff(TWO));
+        world.run_for(ms(300));
+
+        // Node 2 returns, and links with the newcomer before it hears of the replacement.
+        world.held().clear();
         world.release();
-        world.hold(|packet| is_question(packet) && packet.from == ONE);
-    };
-    newcomer_needs(Rule::NewcomersAreBriefed, meanwhile, let_in);
+        hold_newcomers_answers(world);
+        cut_between(world, TWO, &[FOUR]);
+        world
+            .hold(|packet| could_tell_newcomer(packet) && [packet.from, packet.to].contains(&FOUR));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        world.run_for(ms(500));
+
+        // It answers the replacement, and only then hears from node 4.
+        world.hold(could_tell_newcomer);
+        for cut_off in [&[TWO, THREE][..], &[THREE]] {
+            world.inflict(Fault::Heal);
+            cut_between(world, ONE, &[THREE]);
+            cut_between(world, FOUR, cut_off);
+            world.run_for(ms(1000));
+        }
+        world.inflict(Fault::Heal);
+        cut_between(world, ONE, &[THREE]);
+        let_in_untold(world);
+        world.hold(could_tell_newcomer);
+        world.run_for(ms(3000));
+        if world.map().moves.contains_key(&MOVING) {
+            let_in_untold(world);
+        }
+        read_beside_original(world, THREE)
+    });
+}
+
+/// The leader's question to a voter is lost, on a link that stays up.
+#[test]
+fn a_move_goes_on_after_a_briefing_is_lost() {
+    let verdict = catching(|| {
+        let world = &mut begin_move(4, &[FOUR])?;
+        world.release();
+        world.hold(|packet| {
+            matches!(packet.message, PeerMessage::Replica(MOVING, Message::Ask { .. }))
+                && (packet.from, packet.to) == (TWO, THREE)
+        });
+        world.run_for(ms(2000));
+        assert!(world.map().moves.contains_key(&MOVING));
+        world.held().clear();
+        world.release();
+        world.run_until("the move to end", |world| world.map().moves.is_empty())?;
+        world.judge(Fences::MayStay)
+    });
+    verdict.unwrap();
 }

@@ -29,12 +29,15 @@
 //! still be linked with A1. So there is a fourth rule:
 //!
 //! 4. A question carries the runs of all the host's replicas too, and a replica that hears of a later
-//!    run in any way takes its link with the earlier one down. A leader adds a node only once that has
-//!    answered a question which was drawn since the leader last heard of a later run.
+//!    run in any way takes its link with the earlier one down. A leader gives a learner a vote only
+//!    once every replica has been **briefed**: it has answered a question which was drawn since the
+//!    configuration last changed, and since the leader last heard of a later run.
 //!
-//! If the leader added D before it answered A2, its answer named D, so A2 waited for D as well, unless
-//! it heard of a newer configuration without D. Otherwise D has saved A2 and dropped A1 before it is in
-//! any log. The same then holds for each node that D adds.
+//! When D gets its vote, the entry that made it a learner is committed, and is on the leader's disk. If
+//! the leader answered A2 before that, D has saved A2 and dropped A1. If it answers later, it names D,
+//! and A2 waits for D as well. (A leader that is A1 itself never answers, but another replica has that
+//! entry and does.) A may be a learner too, since questions carry the learners' runs. It would be too
+//! early to brief D before it is a learner: that entry may be lost from one log, and survive in another.
 //!
 //! Nothing else depends on which of two runs is the greater. A run starts above the last one on its
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its

@@ -137,7 +137,7 @@ impl Replica {
         if !serves || (!is_free && Rule::OneStepAtATime.kept()) {
             return;
         }
-        self.brief_newcomers();
+        self.brief_replicas();
         let Some(mut configuration) = self.next_configuration(order) else { return };
         while self.append_batch(now) {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
@@ -149,11 +149,14 @@ impl Replica {
         self.append_batch(now);
     }
 
-    /// Tells the nodes that are about to be added which processes count as the host's replicas.
-    fn brief_newcomers(&mut self) {
-        for node in self.assignment.replicas.clone() {
-            let is_new = !self.configuration().names(node) && Rule::NewcomersAreBriefed.kept();
-            if is_new && self.peers.brief(node) {
+    /// Tells all the replicas of each other's latest runs, if a learner is to get a vote
+    /// (`node/fencing.rs`).
+    fn brief_replicas(&mut self) {
+        if self.configuration().learners.is_empty() || !Rule::NewcomersAreBriefed.kept() {
+            return;
+        }
+        for node in self.follower_nodes() {
+            if self.peers.brief(node) {
                 self.send(node, self.peers.question(node));
             }
         }
@@ -178,9 +181,12 @@ impl Replica {
             next.voters.len() > wanted.len()
                 || (next.voters.len() > 2 && followers[leaver].is_lost())
         };
+        let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))
+            || !Rule::NewcomersAreBriefed.kept();
+        let are_ready = are_briefed && next.learners.iter().all(is_caught_up);
         if let Some(leaver) = leaver.filter(is_spare) {
             next.voters.retain(|&voter| voter != leaver);
-        } else if next.voters.len() <= wanted.len() && next.learners.iter().all(is_caught_up) {
+        } else if next.voters.len() <= wanted.len() && are_ready {
             next.voters.push(next.learners.pop()?);
         } else {
             return None;
@@ -195,6 +201,7 @@ impl Replica {
         }
         let configuration = self.configuration().clone();
         self.applied_configuration = Some(configuration.at);
+        self.peers.forget_briefings();
         let tracked = self.raft.prs().iter().filter_map(|(&id, _)| codec::node(id));
         let leavers: Vec<_> = tracked.filter(|&node| !configuration.names(node)).collect();
         for (nodes, change) in [

@@ -33,8 +33,10 @@ struct Peer {
     /// The peer's last incarnation that this replica has heard of.
     incarnation: Incarnation,
     question: u64,
-    /// Whether that incarnation has answered the current question.
+    /// Whether that incarnation has answered any question since the link was last taken down.
     linked: bool,
+    /// Whether it has answered the current question.
+    answered: bool,
 }
 
 impl Peers {
@@ -63,7 +65,7 @@ impl Peers {
             Some(peer) => peer.question.wrapping_add(1),
             None => self.incarnation.0,
         };
-        self.peers.insert(node, Peer { incarnation, question, linked: false });
+        self.peers.insert(node, Peer { incarnation, question, linked: false, answered: false });
         true
     }
 
@@ -74,7 +76,9 @@ impl Peers {
 
     /// Draws a new question for `node`. Answers to earlier questions no longer count.
     pub fn renew_question(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.question = peer.question.wrapping_add(1));
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.question, peer.answered) = (peer.question.wrapping_add(1), false);
+        }
     }
 
     /// Takes the link down, until `node` answers a new question.
@@ -83,17 +87,27 @@ impl Peers {
         self.peers.entry(node).and_modify(|peer| peer.linked = false);
     }
 
-    /// Takes the link down unless `node` has been briefed, and returns whether it did. The link comes
-    /// back once `node` has saved the runs that a new question carries.
+    /// Draws a new question for `node`, unless the current one is sure to carry the latest runs.
+    /// Returns whether it did.
     pub fn brief(&mut self, node: NodeId) -> bool {
         let is_due = self.is_linked(node) && self.briefed.insert(node);
         if is_due {
-            self.unlink(node);
+            self.renew_question(node);
         }
         is_due
     }
 
-    /// Notes that some node has a later run than any question has carried so far.
+    /// Whether `node` has answered such a question, and so has saved those runs.
+    pub fn is_briefed(&self, node: NodeId) -> bool {
+        self.briefed.contains(&node) && self.peers[&node].answered
+    }
+
+    /// Whether `node` must be asked again, for its link or for its briefing.
+    pub fn owes_answer(&self, node: NodeId) -> bool {
+        !self.is_linked(node) || (self.briefed.contains(&node) && !self.is_briefed(node))
+    }
+
+    /// Notes that a question would now carry a run that earlier ones did not.
     pub fn forget_briefings(&mut self) {
         self.briefed.clear();
     }
@@ -101,7 +115,7 @@ impl Peers {
     /// Brings the link up, if `question` is the current one. Returns whether it is.
     pub fn confirm(&mut self, node: NodeId, question: u64) -> bool {
         let peer = self.peers.get_mut(&node).filter(|peer| peer.question == question);
-        peer.map(|peer| peer.linked = true).is_some()
+        peer.map(|peer| (peer.linked, peer.answered) = (true, true)).is_some()
     }
 
     pub fn accepts(&self, from: NodeId, link: u64) -> bool {

@@ -226,7 +226,7 @@ impl Replica {
     pub(super) fn ask_around(&mut self) {
         let mut nodes = std::mem::take(&mut self.rejoin.callers);
         let acquainted = self.configuration().nodes().chain(self.wanted().iter().copied());
-        nodes.extend(acquainted.filter(|&node| node != self.me && !self.peers.is_linked(node)));
+        nodes.extend(acquainted.filter(|&node| node != self.me && self.peers.owes_answer(node)));
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
         }
