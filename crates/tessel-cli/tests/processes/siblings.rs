@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tessel::{HostId, TVar, Tessel};
 use tessel_launch::{Claim, Survey};
 use tessel_wire::status::Hindrance;
 
-use crate::rig::{PATIENCE, Process, Rig, eventually, in_time, read, signal, tessel, text};
+use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, in_time, read, signal, tessel, text};
 use crate::twins::copy;
 
 const NODES: usize = 3;
@@ -76,6 +77,15 @@ impl Machine {
 fn ports_in_a_row() -> Vec<Claim> {
     let in_a_row = |it: &Vec<Claim>| it[0].port() + NODES as u16 == it[NODES].port();
     std::iter::repeat_with(|| Claim::any(NODES + 1).unwrap()).find(in_a_row).unwrap()
+}
+
+/// Waits until every thread of a process, which need not be this one's child, is in `state`.
+fn await_threads(pid: u32, state: &str) {
+    eventually(&format!("its threads are in the state {state}"), || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let mut reports = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+        reports.all(|it| it.contains(state)).then_some(())
+    });
 }
 
 fn is_listening(port: &Claim) -> bool {
@@ -231,4 +241,35 @@ fn an_old_folder_of_a_whole_machine_serves_nothing_once_the_cluster_has_grown() 
         first.settle(nodes + 2);
         assert_eq!(tessel(&["get", "stock", "--address", &first.address()]).ok(), "7");
     }
+}
+
+/// The copies would be a majority of every host, so no peer could shut the originals out.
+#[test]
+fn a_copy_of_a_whole_machine_starts_only_once_the_original_is_dead() {
+    let dir = tempfile::tempdir().unwrap();
+    let original = Machine::found(NODES, dir.path());
+    tessel(&["set", "stock", "7", "--address", &original.address()]).ok();
+    let nodes = original.nodes();
+    for &node in &nodes {
+        signal(node, Signal::STOP);
+        await_threads(node, "T (stopped)");
+    }
+    copy(&dir.path().join("a"), &dir.path().join("copy"));
+    let Machine { mut process, ports } = Machine::start(dir.path(), "copy", &["--new-address"]);
+    eventually("the copy gives up", || {
+        let survey = Survey::take(&[ports[0].address()], Duration::from_secs(1));
+        assert!(!survey.is_ok_and(|it| it.is_served()), "the copy serves beside its original");
+        (!process.is_running()).then_some(())
+    });
+    assert!(String::from_utf8_lossy(&process.output().stderr).contains("may still be running"));
+
+    // With its first process paused, no node of the original is started again.
+    freeze(original.process.pid());
+    for &node in &nodes {
+        signal(node, Signal::KILL);
+        await_threads(node, "Z (zombie)");
+    }
+    let moved = Machine::start_on(ports, dir.path(), "copy", &["--new-address"]);
+    moved.settle(NODES);
+    assert_eq!(tessel(&["get", "stock", "--address", &moved.address()]).ok(), "7");
 }

@@ -11,7 +11,7 @@
 //! that incarnation answers a question that was drawn afterwards, which no earlier incarnation can
 //! do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
@@ -25,14 +25,18 @@ use crate::rules::Rule;
 pub struct Peers {
     incarnation: Incarnation,
     peers: BTreeMap<NodeId, Peer>,
+    /// The peers whose current questions are sure to carry the latest runs (`node/fencing.rs`).
+    briefed: BTreeSet<NodeId>,
 }
 
 struct Peer {
     /// The peer's last incarnation that this replica has heard of.
     incarnation: Incarnation,
     question: u64,
-    /// Whether that incarnation has answered the current question.
+    /// Whether that incarnation has answered any question since the link was last taken down.
     linked: bool,
+    /// Whether it has answered the current question.
+    answered: bool,
 }
 
 impl Peers {
@@ -40,6 +44,7 @@ impl Peers {
         Self {
             incarnation: Incarnation(FxBuildHasher.hash_one((seed, me))),
             peers: BTreeMap::new(),
+            briefed: BTreeSet::new(),
         }
     }
 
@@ -60,7 +65,7 @@ impl Peers {
             Some(peer) => peer.question.wrapping_add(1),
             None => self.incarnation.0,
         };
-        self.peers.insert(node, Peer { incarnation, question, linked: false });
+        self.peers.insert(node, Peer { incarnation, question, linked: false, answered: false });
         true
     }
 
@@ -71,13 +76,46 @@ impl Peers {
 
     /// Draws a new question for `node`. Answers to earlier questions no longer count.
     pub fn renew_question(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.question = peer.question.wrapping_add(1));
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.question, peer.answered) = (peer.question.wrapping_add(1), false);
+        }
+    }
+
+    /// Takes the link down, until `node` answers a new question.
+    pub fn unlink(&mut self, node: NodeId) {
+        self.renew_question(node);
+        self.peers.entry(node).and_modify(|peer| peer.linked = false);
+    }
+
+    /// Draws a new question for `node`, unless the current one is sure to carry the latest runs.
+    /// Returns whether it did.
+    pub fn brief(&mut self, node: NodeId) -> bool {
+        let is_due = self.is_linked(node) && self.briefed.insert(node);
+        if is_due {
+            self.renew_question(node);
+        }
+        is_due
+    }
+
+    /// Whether `node` has answered such a question, and so has saved those runs.
+    pub fn is_briefed(&self, node: NodeId) -> bool {
+        self.briefed.contains(&node) && self.peers[&node].answered
+    }
+
+    /// Whether `node` must be asked again, for its link or for its briefing.
+    pub fn owes_answer(&self, node: NodeId) -> bool {
+        !self.is_linked(node) || (self.briefed.contains(&node) && !self.is_briefed(node))
+    }
+
+    /// Notes that a question would now carry a run that earlier ones did not.
+    pub fn forget_briefings(&mut self) {
+        self.briefed.clear();
     }
 
     /// Brings the link up, if `question` is the current one. Returns whether it is.
     pub fn confirm(&mut self, node: NodeId, question: u64) -> bool {
         let peer = self.peers.get_mut(&node).filter(|peer| peer.question == question);
-        peer.map(|peer| peer.linked = true).is_some()
+        peer.map(|peer| (peer.linked, peer.answered) = (true, true)).is_some()
     }
 
     pub fn accepts(&self, from: NodeId, link: u64) -> bool {
