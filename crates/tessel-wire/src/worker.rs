@@ -27,9 +27,9 @@ pub enum Request {
     /// Reads from one or more hosts, with at most one query for each. The response is `Answers`,
     /// `Again`, `Later`, `Stuck` or `Unreachable`. `attempt` counts the call's attempts, from 1.
     Query { priority: Priority, attempt: u32, queries: Vec<(HostId, Query)> },
-    /// Commits a transaction. The response is `Committed` or `Refused`. It may be `Unreachable` or
-    /// `Invalid` only if nothing was sent to any host. Success releases the call's locks, and a
-    /// refusal keeps them for the rerun.
+    /// Commits a transaction. The response is `Committed` or `Refused`. It may be `Unreachable`,
+    /// `Stuck` or `Invalid` only if nothing was sent to any host. Success releases the call's locks,
+    /// and a refusal keeps them for the rerun.
     Commit { id: TxId, priority: Priority, parts: Vec<(HostId, Part)> },
     /// Asks for a commit's outcome, and makes sure that the outcome can no longer change. The
     /// response is `Committed` or `Refused`.
@@ -185,8 +185,9 @@ pub enum Response {
     /// Unprompted. It replaces [`Welcome::fallbacks`], because one of those nodes has changed its
     /// address.
     Fallbacks(Vec<String>),
-    /// The query waits for an outage to end, as many older requests of this connection do. Its call
-    /// has lost its locks. The worker should send it again after a pause.
+    /// The request waits for an outage to end, as many older requests of this connection do, and has
+    /// had no effect. The worker should send a query again after a pause. After a commit, it should
+    /// wait for the commit's hosts and then rerun the call.
     Stuck,
     /// Another response, compressed.
     #[cfg(next_format)]

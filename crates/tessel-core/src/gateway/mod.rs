@@ -746,6 +746,10 @@ impl Gateway {
 
     fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
+        if self.scheduler.admission.next_timer() <= now {
+            let unsent = self.coordinator.unsent_to_lost(&self.transport, now);
+            unsent.for_each(|caller| self.scheduler.admission.on_unsent(caller));
+        }
         self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
@@ -755,14 +759,29 @@ impl Gateway {
         while let Some((caller, response)) =
             self.scheduler.admission.next_to_hand_back(&self.transport, now)
         {
-            let open = self.sessions.get(caller);
-            self.answer_early(caller, response, now);
-            if let Some(Open::Query { priority, .. }) = open {
-                self.revoke_locks(priority);
-            }
+            self.hand_back(caller, response, now);
         }
         for conn in self.scheduler.admission.take_short_sessions() {
             self.sessions.notify(conn, Response::Credits, &self.transport, now);
+        }
+    }
+
+    /// Answers a request that is stuck, and takes its call's locks away.
+    fn hand_back(&mut self, caller: Caller, response: Response, now: Time) {
+        match self.sessions.get(caller) {
+            Some(Open::Query { priority, .. }) => {
+                self.answer_early(caller, response, now);
+                self.revoke_locks(priority);
+            }
+            Some(Open::Commit { priority, id, .. }) => {
+                if self.coordinator.hand_back(id, response, &mut self.transport, now) {
+                    self.drain_coordinator(now);
+                    self.revoke_locks(priority);
+                } else {
+                    self.scheduler.admission.on_sent(caller);
+                }
+            }
+            _ => self.answer(caller, response, now),
         }
     }
 

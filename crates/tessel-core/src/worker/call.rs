@@ -350,7 +350,8 @@ impl Call {
             return Ok(Finish::InDoubt(doubt));
         }
         if response == Ok(Response::Refused(Refusal::PerhapsForgotten)) {
-            let doubt = InDoubt { cluster: self.worker.session().cluster(), id, hosts };
+            let doubt =
+                InDoubt { cluster: self.worker.session().cluster(), id, hosts: hosts.clone() };
             let doubt = self.doubt.insert(Box::new(doubt));
             let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
             let doubt = *self.doubt.take().expect("it was just set");
@@ -376,8 +377,18 @@ impl Call {
                 Ok(Finish::Rerun)
             }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
+            Response::Stuck => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
             _ => unreachable!("the session passes on only a response that suits"),
         }
+    }
+
+    /// Waits until each of these hosts has answered a query. A rerun that began sooner might have
+    /// nothing to read there, and its commit would be handed back again at once.
+    async fn await_hosts(&mut self, hosts: Vec<HostId>) -> Result<(), Error> {
+        let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
+        let queries = hosts.into_iter().map(|host| (host, nothing.clone())).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        self.worker.query(priority, attempt, queries, Vec::new()).await.map(drop)
     }
 
     async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {

@@ -1,6 +1,6 @@
 //! An outage of one host stops only the calls that need that host, or a key of an undecided commit.
 
-use tessel_wire::limits;
+use tessel_wire::{Value, limits};
 
 use super::*;
 
@@ -210,14 +210,30 @@ fn reruns_that_leave_a_batch_for_an_undecided_key_do_not_each_hold_up_a_queue() 
 
 /// These commits rely on reads, so they are admitted at once, and then wait to be sent.
 #[test]
-#[should_panic(expected = "the unsent commits kept another call from starting")]
-fn known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
+fn more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
     during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
         assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
         (0..9000).for_each(|_| _ = world.call(worker, [Read(A), Set(LOST)]));
         world.run_for(ms(2500));
         let has_ended = ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]);
         assert!(has_ended, "the unsent commits kept another call from starting");
+        Ok(())
+    });
+}
+
+/// A large commit that only creates a variable has nothing to read or lock on the lost host.
+#[test]
+fn a_commit_that_is_handed_back_does_not_rerun_while_its_host_is_lost() {
+    during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+        let value = Content::Value(Value::new(&vec![0; limits::VALUE_BYTES / 2], Vec::new()));
+        let create = [Create(LOST.host(), Shape::One(value))];
+        assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
+        world.call(worker, [Read(LOST)]);
+        world.run_for(ms(500));
+        let calls = Vec::from_iter((0..40).map(|_| world.call(worker, create.clone())));
+        world.run_for(ms(3000));
+        let attempts = calls.iter().map(|&call| the_call(world, call).attempts.len()).max();
+        assert_eq!(attempts, Some(1), "a call reran while its host was lost");
         Ok(())
     });
 }

@@ -209,7 +209,7 @@ impl Session {
         let (id, hosts) = open.left?;
         let failed = match open.stage {
             Stage::Ended(Ok(Response::Refused(refusal))) => refusal != Refusal::PerhapsForgotten,
-            ref stage => matches!(stage, Stage::Ended(Err(_))),
+            ref stage => matches!(stage, Stage::Ended(Err(_) | Ok(Response::Stuck))),
         };
         (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts })
     }
@@ -362,7 +362,7 @@ impl Session {
             self.credits.reserve(now);
         }
         open.need.inspect(|&need| self.room.give_back(need));
-        let park = open.is_park();
+        let (park, is_commit) = (open.is_park(), open.left.is_some());
         *self.tally(park) -= 1;
         if let Response::Committed(timestamp) = response {
             self.names.clock.observe(timestamp, now);
@@ -374,7 +374,7 @@ impl Session {
                 self.deferred.put(id);
                 return Ok(());
             }
-            Response::Stuck => {
+            Response::Stuck if !is_commit => {
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
                 self.credits.set_aside(id, now);
                 return Ok(());

@@ -140,6 +140,7 @@ impl Open {
             ) => true,
             // "Nothing was done" says nothing of a commit sent on an earlier connection.
             (_, Response::Unreachable(_) | Response::Invalid(_)) => !self.resolving,
+            (_, Response::Stuck) => self.left.is_some() && !self.resolving,
             _ => false,
         }
     }

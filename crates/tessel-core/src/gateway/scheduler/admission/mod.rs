@@ -294,13 +294,23 @@ impl Admission {
                 let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
                 lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
             }
-            State::Waiting(gate, place) => match self.queues[gate][place].request {
-                // A commit is never sent twice. Its rerun will wait, when it asks for its locks.
-                Request::Commit { .. } => Response::Refused(Refusal::Conflict),
-                _ => Response::Stuck,
-            },
+            State::Waiting(..) => Response::Stuck,
         };
         Some((caller, response))
+    }
+
+    /// Notes that a commit which was admitted has not been sent, because one of its hosts is lost.
+    pub fn on_unsent(&mut self, caller: Caller) {
+        if let Some(Entry { state: State::Started(started), .. }) = self.entries.get(&caller)
+            && may_hand_back_commit(caller, started.bytes, &self.accounts)
+        {
+            self.stuck.add(caller, started.bytes);
+        }
+    }
+
+    /// Notes that a commit which was stuck has been sent after all, and so cannot be handed back.
+    pub fn on_sent(&mut self, caller: Caller) {
+        self.stuck.remove(caller);
     }
 
     /// Notes that a request has been answered or cancelled.
@@ -403,12 +413,9 @@ impl Admission {
         }
         for (gate, queue) in &self.queues {
             if matches!(*gate, Gate::Leader(host) if transport.is_lost(host, now)) {
-                // To hand back a commit costs its call an attempt. So small ones stay for as long as
-                // their connection has room to spare.
                 let may_go_back = |it: &&Waiting| {
                     matches!(it.request, Request::Query { .. })
-                        || it.large.is_some()
-                        || self.accounts.is_nearly_full(it.caller.conn)
+                        || may_hand_back_commit(it.caller, it.bytes, &self.accounts)
                 };
                 queue
                     .values()
@@ -603,6 +610,12 @@ impl Admission {
         let new = || Destination { window: Window::new(NODE_WINDOW), reruns: 0, max_reruns };
         self.nodes.entry(node).or_insert_with(new)
     }
+}
+
+/// To hand back a commit costs its call an attempt. So small ones stay for as long as their connection
+/// has room to spare.
+fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bool {
+    bytes >= LARGE_BYTES || accounts.is_nearly_full(caller.conn)
 }
 
 fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {

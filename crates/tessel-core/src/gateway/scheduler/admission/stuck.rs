@@ -3,7 +3,7 @@
 //! Each of them takes up some of its connection's limits on open requests, which the connection's
 //! other calls need. So only a connection's oldest few stay, and the rest are **handed back** to
 //! wait in the worker. Only a request that has had no effect can be handed back: a query, or a commit
-//! that has not been admitted.
+//! that has not been sent to any host.
 
 use std::collections::{BTreeMap, BTreeSet};
 
