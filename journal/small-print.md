@@ -19,7 +19,6 @@ Each has a line in [the README](../README.md#known-issues). No fix was tried for
 | --- | --- | --- |
 | Calls, and some wakeups, wait behind a large commit on a slow link. | A host has one log. A wakeup normally [goes ahead](fault-runs.md#large-commits), but not if the host must first log a new subscriber. That took 1.3 s at 50 Mbit/s and 6.7 s at 10. Commits that store references are not paced, so several can be ahead. | `known_issue_a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link` |
 | A large commit never crosses a link that keeps breaking. | A transfer starts again from its first piece. | `known_issue_a_large_commit_crosses_a_link_that_keeps_breaking` |
-| Links come back late in a large cluster. | Beyond 16 dials at once, each is repeated less often, to avoid [a storm of them](cold-start.md). With 999 that is every 6.3 s. | `known_issue_each_of_a_thousand_dials_is_repeated_within_a_second`, which checks that interval and runs no cluster |
 | No run on 1,000 nodes has been checked to its end. | It needs hundreds of machines. | none |
 | Torture starts its limits afresh after lost messages or a fault of several nodes. | It does not work out which hosts kept a majority. | none, since the gap is in a check |
 | The test suite asserts no time limit of torture, or of the other checks from outside. | It may share two cores with other tests, so such a verdict would be unsteady. | none, likewise |

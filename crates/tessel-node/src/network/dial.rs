@@ -6,7 +6,8 @@
 //!
 //! So many connects would swamp a network that is only congested. So the intervals follow the round
 //! trips that the core measures, many dials share the rate of a few, and the wait for a greeting
-//! backs off.
+//! backs off. However many dials there are, one of them connects every tenth of a second, and the
+//! first to succeed hurries the rest. So a node soon notices that its network is back.
 //!
 //! Messages are held here, and none is written before the peer's greeting. Giving up a dial in
 //! favour of the peer's own therefore loses nothing.
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use mio::Interest;
 use mio::event::Event;
+use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
@@ -42,6 +44,8 @@ const STALL: Duration = Duration::from_millis(300);
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Beyond this many dials at once, each connects less often in proportion.
 const DIALS_AT_FULL_PACE: usize = 16;
+/// Dials that are hurried all connect within this long.
+const HURRY_WITHIN: Duration = Duration::from_millis(500);
 /// How often the wait for a greeting may double.
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -88,6 +92,59 @@ impl Dialler {
     }
 }
 
+/// Brings forward the connects of dials that are too many to go at full pace. Together, these two ways
+/// of doing so little more than double the rate of connects.
+pub struct Pacer {
+    scout_at: Instant,
+    hurry_at: Instant,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self { scout_at: now, hurry_at: now }
+    }
+
+    pub fn next_timer(&self, dials: &Dials) -> Option<Instant> {
+        (dials.len() > DIALS_AT_FULL_PACE).then_some(self.scout_at)
+    }
+
+    /// Makes the next dial due at once, if it is time to try the network again. Returns its peer.
+    pub fn scout(&mut self, dials: &mut Dials, dialler: &Dialler, now: Instant) -> Option<NodeId> {
+        self.next_timer(dials).filter(|&at| at <= now)?;
+        self.scout_at = now + CONNECT_EVERY * dialler.slowdown;
+        let dial = overdue(dials, now).min_by_key(|dial| dial.due)?;
+        dial.due = now;
+        Some(dial.peer)
+    }
+
+    /// Takes in a dial that has `ended` in a link. If it had been failing, the network may be back, and
+    /// the other `dials` are hurried. Returns whether they were.
+    pub fn hurry(
+        &mut self,
+        ended: &Dial,
+        dials: &mut Dials,
+        dialler: &Dialler,
+        now: Instant,
+    ) -> bool {
+        if dials.len() <= DIALS_AT_FULL_PACE || now < self.hurry_at || now < ended.began + STALL {
+            return false;
+        }
+        self.hurry_at = now + dialler.pause(CONNECT_EVERY);
+        let apart = HURRY_WITHIN * dialler.slowdown / dials.len() as u32;
+        for (dial, place) in overdue(dials, now).zip(0..) {
+            dial.due = dial.due.min(now + apart * place);
+        }
+        true
+    }
+}
+
+pub type Dials = FxHashMap<NodeId, Dial>;
+
+/// The dials that should have connected by now, and have not.
+fn overdue(dials: &mut Dials, now: Instant) -> impl Iterator<Item = &mut Dial> {
+    dials.values_mut().filter(move |dial| !dial.has_said_hello() && dial.began + STALL <= now)
+}
+
 pub enum Progress {
     Pending,
     Linked(Box<Connection>, LinkId),
@@ -108,7 +165,9 @@ pub struct Dial {
     connecting: Vec<(Connection, Instant)>,
     /// A connection that has sent its hello. While there is one, `connecting` is empty.
     awaiting_greeting: Option<Connection>,
-    tries: usize,
+    began: Instant,
+    /// How many connects this dial has started.
+    pub tries: usize,
     /// How many hellos this dial has sent.
     hellos: u32,
     /// When to connect again.
@@ -124,6 +183,7 @@ impl Dial {
             peer,
             connecting: Vec::new(),
             awaiting_greeting: None,
+            began: now,
             tries: 0,
             hellos: 0,
             due: now,
@@ -279,7 +339,7 @@ impl Dial {
 }
 
 /// A node of a large cluster has been cut off from all its peers. Its parked calls have a second to
-/// wake once the network is mended.
+/// wake once just one of those links is mended.
 #[test]
 #[should_panic(expected = "a link may come back after")]
 fn known_issue_each_of_a_thousand_dials_is_repeated_within_a_second() {

@@ -32,7 +32,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{AddressClaim, ClusterId, ClusterMap, Format, NodeId};
 
 use super::addresses::Addresses;
-use super::dial::{Dial, Dialler, Progress};
+use super::dial::{Dial, Dialler, Dials, Pacer, Progress};
 use super::framing::Framing;
 use crate::connection::{Broken, Connection};
 use crate::mailbox::{Mail, Mailbox};
@@ -104,7 +104,8 @@ pub struct Links {
     dialler: Dialler,
     mailbox: Arc<Mailbox>,
     links: FxHashMap<NodeId, Link>,
-    dials: FxHashMap<NodeId, Dial>,
+    dials: Dials,
+    pacer: Pacer,
     /// When the link to each peer stalled, if there has been none since.
     stalled: FxHashMap<NodeId, Instant>,
     /// The latest spell of small packets to each peer.
@@ -141,7 +142,8 @@ impl Links {
             },
             mailbox,
             links: FxHashMap::default(),
-            dials: FxHashMap::default(),
+            dials: Dials::default(),
+            pacer: Pacer::new(Instant::now()),
             stalled: FxHashMap::default(),
             small_spells: FxHashMap::default(),
             dials_due: None,
@@ -246,11 +248,15 @@ impl Links {
 
     fn establish(&mut self, peer: NodeId, mut link: Link, inputs: &mut Vec<Input>) {
         tracing::debug!(%peer, "linked");
+        let now = Instant::now();
         if let Some(dial) = self.dials.remove(&peer) {
             dial.held.iter().for_each(|message| link.framing.send(message, &mut link.connection));
+            if self.pacer.hurry(&dial, &mut self.dials, &self.dialler, now) {
+                self.dials_due = Some(now);
+            }
         }
         // A peer replaces a link that has stalled at its end.
-        let (now, stalled) = (Instant::now(), self.stalled.remove(&peer));
+        let stalled = self.stalled.remove(&peer);
         if self.links.contains_key(&peer) || stalled.is_some_and(|at| now < at + PROMPT_RELINK) {
             let spell = SmallSpell::after(self.small_spells.get(&peer).copied(), now);
             self.small_spells.insert(peer, spell);
@@ -280,6 +286,7 @@ impl Links {
     /// Reads once from each link that has input, and moves the dials along.
     pub fn poll(&mut self, now: Instant, inputs: &mut Vec<Input>) {
         self.dial_ahead(now);
+        self.ready.extend(self.pacer.scout(&mut self.dials, &self.dialler, now));
         if self.dials_due.is_some_and(|due| due <= now) {
             self.dials_due = self.dials.values().map(|dial| dial.due).filter(|&at| now < at).min();
             let due = self.dials.iter().filter(|(_, dial)| dial.due <= now);
@@ -294,7 +301,14 @@ impl Links {
     pub fn next_timer(&self, now: Instant) -> Option<Instant> {
         let is_idle = self.ready.is_empty() && self.unflushed.is_empty();
         let ahead = (!self.expected.is_empty()).then_some(self.dial_ahead_at);
-        if is_idle { self.dials_due.into_iter().chain(ahead).min() } else { Some(now) }
+        let timers = [self.dials_due, ahead, self.pacer.next_timer(&self.dials)];
+        if is_idle { timers.into_iter().flatten().min() } else { Some(now) }
+    }
+
+    /// How many connects each dial has started.
+    #[cfg(test)]
+    pub fn tries(&self) -> impl Iterator<Item = usize> {
+        self.dials.values().map(|dial| dial.tries)
     }
 
     pub fn expect(&mut self, peer: NodeId) {

@@ -558,3 +558,44 @@ fn among_many_dials_each_is_repeated_a_tenth_as_often() {
     });
     assert!(began.elapsed() >= Duration::from_millis(500));
 }
+
+/// Node 1 of 1,000, which since `began` has had no route to any peer, and has tried each of them once.
+fn cut_off_from_a_thousand(began: Instant) -> Rig {
+    let mut rig = Rig::first(&["255.255.255.255:1"; 999]);
+    poll_while_sending_to_all(&mut rig, 2, began);
+    assert!(rig.network.links.tries().eq([1; 999]));
+    rig
+}
+
+fn poll_while_sending_to_all(rig: &mut Rig, first: u32, now: Instant) {
+    let links = &mut rig.network.links;
+    (first..=1000).for_each(|peer| links.send(NodeId(peer), &PeerMessage::Epoch(1), now));
+    links.poll(now, &mut rig.inputs);
+}
+
+#[test]
+fn of_a_thousand_dials_one_is_repeated_every_tenth_of_a_second() {
+    let began = Instant::now();
+    let mut rig = cut_off_from_a_thousand(began + PATIENCE);
+    for tenths in 1..=20 {
+        let now = began + PATIENCE + Duration::from_millis(100) * tenths;
+        assert!(rig.network.links.next_timer(now).is_some_and(|at| at <= now), "it sleeps on");
+        poll_while_sending_to_all(&mut rig, 2, now);
+    }
+    // None is repeated in its first 300 ms.
+    assert_eq!(rig.network.links.tries().sum::<usize>(), 999 + 18);
+}
+
+/// The node's parked calls have a second to wake once the network is mended.
+#[test]
+fn each_of_a_thousand_dials_is_repeated_within_a_second_of_the_first_link() {
+    let mut rig = cut_off_from_a_thousand(Instant::now() - Duration::from_millis(400));
+    // The rig's own turns must not find the dials unwanted, however slow this machine is.
+    let later = Instant::now() + PATIENCE;
+    (2..=1000).for_each(|it| rig.network.send_to_peer(NodeId(it), &PeerMessage::Epoch(1), later));
+    let (_link, greeting) = rig.greet_as_two(1, 1);
+    assert!(matches!(greeting, Greeting::Peer(_)));
+    poll_while_sending_to_all(&mut rig, 3, Instant::now() + Duration::from_millis(600));
+    let waiting = rig.network.links.tries().filter(|&tries| tries < 2).count();
+    assert_eq!(waiting, 0, "some links may come back only after seconds");
+}
