@@ -53,6 +53,10 @@ use crate::{Time, WallClock};
 /// A turn takes no further request for its hosts once those that it has served have named this many
 /// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
 const KEYS_PER_TURN: usize = 1 << 14;
+/// The most that may wait so. A turn serves any excess, however long that takes. A node that only
+/// queued it would go on reading at full speed, and so would never slow the senders down.
+const MAX_WAITING_KEYS: usize = 1 << 21;
+const MAX_WAITING_REQUESTS: usize = 1 << 16;
 
 /// See the [module](self).
 pub struct Node {
@@ -87,6 +91,8 @@ pub struct Node {
     /// The requests for the hosts here. They are served together, once their cells have been
     /// prefetched.
     requests: VecDeque<(NodeId, ToHost)>,
+    /// How many keys those requests name.
+    waiting_keys: usize,
     /// How many more keys this turn may serve. See [`KEYS_PER_TURN`].
     keys_left: usize,
     /// The messages from the leaders here, and from the gateway, that the node has not yet passed
@@ -138,6 +144,7 @@ impl Node {
             outbox,
             directory_version,
             requests: VecDeque::new(),
+            waiting_keys: 0,
             keys_left: 0,
             from_leaders,
             from_gateway,
@@ -438,7 +445,10 @@ impl Node {
 
     fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
         match message {
-            PeerMessage::ToHost(message) => self.requests.push_back((from, message)),
+            PeerMessage::ToHost(message) => {
+                self.waiting_keys += hosted::key_count(&message.request);
+                self.requests.push_back((from, message))
+            }
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
@@ -472,11 +482,17 @@ impl Node {
         }
     }
 
-    /// Serves the waiting requests in order, for as long as this turn has keys left.
+    /// Serves the waiting requests in order, for as long as this turn has keys left or too many wait.
     fn serve_requests(&mut self, now: Time) {
-        let mut count = 0;
-        while let Some((_, message)) = self.requests.get(count).filter(|_| self.keys_left > 0) {
-            self.keys_left = self.keys_left.saturating_sub(1 + hosted::key_count(&message.request));
+        let (mut count, mut waiting_keys) = (0, self.waiting_keys);
+        while let Some((_, message)) = self.requests.get(count)
+            && (self.keys_left > 0
+                || waiting_keys > MAX_WAITING_KEYS
+                || self.requests.len() - count > MAX_WAITING_REQUESTS)
+        {
+            let keys = hosted::key_count(&message.request);
+            self.keys_left = self.keys_left.saturating_sub(1 + keys);
+            waiting_keys -= keys;
             count += 1;
         }
         self.serve_first(count, now);
@@ -487,7 +503,10 @@ impl Node {
         for hosted in self.replicas.values().filter(|hosted| hosted.has_leader()) {
             hosted.expect(requests.range(..count).map(|(_, message)| message));
         }
-        requests.drain(..count).for_each(|(from, message)| self.handle_request(from, message, now));
+        for (from, message) in requests.drain(..count) {
+            self.waiting_keys -= hosted::key_count(&message.request);
+            self.handle_request(from, message, now);
+        }
         self.requests = requests;
     }
 

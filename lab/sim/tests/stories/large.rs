@@ -347,6 +347,36 @@ fn wide_requests_that_arrive_together_are_served_in_turns_of_their_own() {
     calls.into_iter().for_each(|call| assert_done(&world, call));
 }
 
+/// Reads that are cancelled cost their gateways nothing, so they can arrive faster than turns of the usual
+/// length would serve them.
+#[test]
+fn only_so_many_requests_wait_for_a_later_turn() {
+    for (keys, copies, excess) in [(20_000, 114, 10), (1, 90_000, 24_000)] {
+        let mut world = World::ready(3, 3, 1).unwrap();
+        let shape = Shape::Array { len: keys, fill: Content::Value(Default::default()) };
+        let array = world.create(0, [Create(A.host(), shape)]).unwrap()[0];
+        world.run_for(ms(500));
+        world.hold(|it| matches!(it.request(), Some(Request::Query(..))));
+        world.call(1, [ReadMany((0..keys).map(|index| array.at(index)).collect())]);
+        world.run_for(ms(20));
+        let read = world.held().remove(0);
+        world.held().resize(copies, read);
+        world.inflict(Fault::Pause(ONE));
+        world.release();
+        world.run_for(ms(20));
+        let messages = |world: &World| {
+            let replicas = world.node(ONE).unwrap().status().copies;
+            replicas.into_iter().find(|it| it.host == A.host()).unwrap().leader.unwrap().messages
+        };
+        let (before, limit) = (messages(&world), world.now() + ms(1000));
+        world.inflict(Fault::Resume(ONE));
+        while messages(&world) == before && world.step(limit) {}
+        // Each request is counted, and so is its reply.
+        let served = (messages(&world) - before) / 2;
+        assert!(served >= excess, "a turn served only {served} of {copies} requests");
+    }
+}
+
 #[test]
 fn a_commit_with_a_reference_may_take_longer_to_arrive_than_the_time_between_traces() {
     tell_at(50, |world| {
