@@ -238,8 +238,7 @@ fn a_reader_that_is_slower_than_purging_still_finishes() {
 
 /// Another slot is filled, emptied and purged between a call's read and the logging of its pin.
 #[test]
-#[should_panic(expected = "a call reran for nothing")]
-fn known_issue_a_call_whose_pin_is_held_up_does_not_rerun() {
+fn a_call_whose_pin_is_held_up_does_not_rerun() {
     let verdict = tell(0, |world, [awaited, other]| {
         world.hold(|packet| matches!(packet.request(), Some(Request::Pin(_))));
         let call = world.call(2, [AwaitChange(awaited)]);
@@ -248,6 +247,70 @@ fn known_issue_a_call_whose_pin_is_held_up_does_not_rerun() {
         world.run_for(PURGED);
         world.release();
         world.run_for(PURGED);
+        has_not_rerun(world, call)
+    });
+    verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+/// Worker 2 is paused between its read of `slot` and its park.
+fn pause_before_parking(world: &mut World, slot: Key) -> usize {
+    let call = world.call(2, [Read(slot), Sleep(ms(50)), AwaitChange(slot)]);
+    world.run_for(ms(20));
+    world.inflict(Fault::PauseWorker(2));
+    call
+}
+
+/// The late pin has the version that the leader remembered, so it serves the next leader too.
+#[test]
+fn a_call_that_parks_late_does_not_rerun_for_another_key() {
+    let verdict = tell(0, |world, [awaited, other]| {
+        let call = pause_before_parking(world, awaited);
+        fill_and_empty(world, other)?;
+        world.run_for(PURGED);
+        world.inflict(Fault::ResumeWorker(2));
+        world.run_for(ms(2000));
+        restart(world, NodeId(1))?;
+        world.run_for(ms(2000));
+        has_not_rerun(world, call)?;
+        world.complete(0, [Insert(awaited)]).map(drop)
+    });
+    verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+/// The call's own key is purged, and then another, either by the same leader or by a later one.
+#[test]
+fn a_call_that_parks_late_reruns_if_its_own_key_came_and_went() {
+    for has_new_leader in [false, true] {
+        let verdict = tell(0, |world, [awaited, other]| {
+            let call = pause_before_parking(world, awaited);
+            fill_and_empty(world, awaited)?;
+            world.run_for(PURGED);
+            if has_new_leader {
+                restart(world, NodeId(1))?;
+            }
+            fill_and_empty(world, other)?;
+            world.run_for(2 * PURGED);
+            assert_eq!(keepers(world, awaited) + keepers(world, other), 0);
+            world.inflict(Fault::ResumeWorker(2));
+            world.run_for(ms(1000));
+            assert!(has_not_rerun(world, call).is_err(), "the change was missed");
+            world.complete(0, [Insert(awaited)]).map(drop)
+        });
+        verdict.unwrap_or_else(|violation| panic!("{violation}"));
+    }
+}
+
+/// Only the leader that purged the other slot knew which it was.
+#[test]
+#[should_panic(expected = "a call reran for nothing")]
+fn known_issue_a_call_that_parks_late_does_not_rerun_after_a_failover() {
+    let verdict = tell(0, |world, [awaited, other]| {
+        let call = pause_before_parking(world, awaited);
+        fill_and_empty(world, other)?;
+        world.run_for(PURGED);
+        restart(world, NodeId(1))?;
+        world.inflict(Fault::ResumeWorker(2));
+        world.run_for(ms(2000));
         has_not_rerun(world, call)
     });
     verdict.unwrap_or_else(|violation| panic!("{violation}"));

@@ -151,7 +151,7 @@ impl Leader {
         self.fire_timers(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
-        self.participant.purge(step);
+        self.participant.purge(&mut self.watches.purges, step);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
     }
 
@@ -300,7 +300,7 @@ impl Leader {
                 self.watches.withdraw(asker.node, watches, now);
                 self.reply(asker, Reply::Done);
             }
-            Request::Pin(pins) => self.participant.pin(asker, &pins, step),
+            Request::Pin(pins) => self.participant.pin(asker, &pins, &self.watches.purges, step),
             Request::Heard(term, number) if term == self.term() => {
                 self.watches.on_acknowledged(asker.node, number)
             }

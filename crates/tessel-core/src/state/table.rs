@@ -56,6 +56,11 @@ impl Table {
         (self.purged != Timestamp::NEVER && self.is_unwritten(index)).then_some(self.purged)
     }
 
+    /// The latest version of any tombstone that has been purged.
+    pub fn last_purged(&self) -> Timestamp {
+        self.purged
+    }
+
     /// Whether this is the index of a value that takes no room.
     pub fn is_unwritten(&self, index: u64) -> bool {
         index >= Shape::TABLE_COUNTERS && !self.written.contains_key(&index)

@@ -14,13 +14,15 @@
 //! the call is cut off. So its gateway has the host log a **pin**, which keeps that value's own version
 //! while others are purged. A pin is dropped when its park ends, when its session ends, or when a later
 //! change to its value is purged. Without a pin the call is told of the table's last purge, and reruns
-//! if that came after its read. So losing a pin can never lose a wakeup.
+//! if that came after its read. So losing a pin can never lose a wakeup. Nor need a late one cause a rerun,
+//! since a leader remembers its own [recent purges](RecentPurges).
 //!
 //! A tombstone's age is counted in rounds of purging, so that one jump of a clock cannot get a new
 //! tombstone purged.
 
 use std::collections::{BTreeSet, VecDeque};
 
+use rustc_hash::FxHashMap;
 use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
@@ -36,6 +38,37 @@ use crate::{Time, timing};
 const ROUNDS: usize = 6;
 /// The most tombstones that are purged at a time. The next slice waits until that one is durable.
 const SLICE: usize = 1024;
+/// How many purged tombstones a leader remembers, before it forgets them all and starts again.
+const REMEMBERED: usize = 1 << 15;
+
+/// The tombstones that this leader has purged lately. It keeps them only in memory.
+#[derive(Clone, Debug, Default)]
+pub struct RecentPurges {
+    versions: FxHashMap<Key, Timestamp>,
+    /// For each of their tables, the latest version that had been purged before any of these.
+    earlier: FxHashMap<VarId, Timestamp>,
+}
+
+impl RecentPurges {
+    /// As [`State::purged`], but this does not rise as other values are purged, even without a pin.
+    pub fn purged(&self, key: Key, state: &State) -> Option<Timestamp> {
+        let logged = state.purged(key)?;
+        let remembered = self.versions.get(&key).or(self.earlier.get(&key.var));
+        let remembered = remembered.filter(|_| Rule::PurgeSparesWhoSawNothing.kept());
+        Some(remembered.map_or(logged, |&it| it.max(state.version(key)).min(logged)))
+    }
+
+    /// Notes that these tombstones of `table`, which is `var`, are about to be purged.
+    fn note(&mut self, var: VarId, table: &Table, tombstones: &[(Timestamp, u64)]) {
+        if self.versions.len() + tombstones.len() > REMEMBERED {
+            *self = Self::default();
+        }
+        for &(version, index) in tombstones {
+            self.earlier.entry(var).or_insert(table.last_purged());
+            self.versions.insert(var.at(index), version);
+        }
+    }
+}
 
 /// See the [module](self).
 #[derive(Clone, Debug)]
@@ -97,7 +130,7 @@ impl Purger {
         }
     }
 
-    fn purge_slice(&mut self, step: &mut Step) {
+    fn purge_slice(&mut self, recent: &mut RecentPurges, step: &mut Step) {
         let mut left = SLICE;
         while left > 0
             && let Some(&var) = self.unfinished.last()
@@ -105,6 +138,7 @@ impl Purger {
             let table = step.state().table(var);
             let tombstones = table.into_iter().flat_map(Table::tombstones);
             let old: Vec<_> = tombstones.take_while(|it| it.0 <= self.through).take(left).collect();
+            table.inspect(|table| recent.note(var, table, &old));
             let purge = table.map(|table| table.purge(var, &old)).unwrap_or_default();
             for mutation in outdated_pins(var, &old, step.state()).into_iter().chain(purge) {
                 step.speculative.mutation(mutation);
@@ -147,7 +181,7 @@ pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
 impl Participant {
     /// Sets and drops pins. Only a session that is enrolled here may have pins, because the host
     /// would not learn when any other session ends, and could never drop them.
-    pub fn pin(&mut self, asker: Asker, pins: &[Pin], step: &mut Step) {
+    pub fn pin(&mut self, asker: Asker, pins: &[Pin], recent: &RecentPurges, step: &mut Step) {
         if !wake_dormant(pins.iter().filter(|it| it.is_wanted).map(|it| it.key.var), step) {
             return self.outbox.now(asker, Reply::Busy);
         }
@@ -157,7 +191,7 @@ impl Participant {
             let may_set =
                 state.table(key.var).is_some() && state.holders().contains_key(&call.session);
             if is_wanted && !is_set && may_set && Rule::PurgeSparesWhoSawNothing.kept() {
-                let version = state.purged(key).unwrap_or_else(|| state.version(key));
+                let version = recent.purged(key, state).unwrap_or_else(|| state.version(key));
                 step.speculative.mutation(Mutation::Pin(key, call, Some(version)));
             } else if !is_wanted && is_set {
                 step.speculative.mutation(Mutation::Pin(key, call, None));
@@ -167,14 +201,14 @@ impl Participant {
     }
 
     /// Purges a slice of the tombstones that are old enough, if it is time to.
-    pub fn purge(&mut self, step: &mut Step) {
+    pub fn purge(&mut self, recent: &mut RecentPurges, step: &mut Step) {
         if step.now < self.purger.next_timer() {
             return;
         }
         if self.purger.unfinished.is_empty() {
             self.purger.start_round(self.clock.last(), step.now);
         }
-        self.purger.purge_slice(step);
+        self.purger.purge_slice(recent, step);
     }
 
     /// The start of the validity interval of an exact read of `key`, whose cell has this version.

@@ -27,7 +27,7 @@ use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
 use self::inheritance::Inheritance;
 use self::offers::Offers;
 use super::Step;
-use super::participant::{Intents, Outbox, Participant, Prepared};
+use super::participant::{Intents, Outbox, Participant, Prepared, RecentPurges};
 use super::request::Asker;
 use crate::detector::Detector;
 use crate::rules::Rule;
@@ -68,6 +68,7 @@ pub struct Watches {
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
     inheritance: Inheritance,
+    pub purges: RecentPurges,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -498,7 +499,7 @@ impl Watches {
     }
 
     fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
-        let purged = step.state().purged(key);
+        let purged = self.purges.purged(key, step.state());
         let version = purged.unwrap_or_else(|| step.state().version(key));
         Change {
             key,
