@@ -13,8 +13,8 @@ stalled request that is stuck uses no credit. Once a connection has one, its lat
 A gateway keeps only a connection's oldest 2,048 stuck requests, or 16 MiB of them (`admission/stuck.rs`). That includes
 those for a host that has had no leader for a second. It hands the rest back, and takes their calls' locks. The worker
 sets such a query aside for a second, where it uses no credit and no room, and then gives it turns with the new calls.
-A commit that has not been admitted is refused instead, and so waits as a rerun. A small one is spared that until its
-connection is nearly full. Keeping them all at the gateway, like parks, would only have moved the limit.
+[Commits are handed back too](bug-commits-fill-a-connection-in-an-outage.md).
+Keeping them all at the gateway, like parks, would only have moved the limit.
 
 **The cost.** Workers have a new response, `Stuck`. A call that is set aside goes on up to a second after the outage
 has ended, and its query is sent once a second until then. Beyond the same limits, calls for an unreachable host fail
@@ -23,11 +23,5 @@ at once, without their last chance of a second.
 At first the worker handed out its credits only before it sent its requests. A park gives its credit back as it is sent,
 and is not answered, so the calls behind it could wait for ever. Credits are handed out after sending, as they were before.
 
-**What is still open.** Commits that have been admitted are not handed back, nor are requests to resolve one. Those that
-were sent are in doubt, and must stay. The others fail within six seconds, or within one if their host is unreachable
-already. While a connection has 8,192 of them, its other calls wait. They could safely be refused, but a rerun that only
-creates a variable on the lost host has no lock to wait for there, so it would be refused again and again.
-
 **The tests.** In `lab/sim/tests/stories/outages.rs`: `calls_that_wait_for_an_undecided_commit_use_no_credits`, and the
 four others whose names contain `stop_no_other`. `a_call_that_parks_passes_its_credit_on_at_once` is in the worker's tests.
-`known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_call` is expected to fail.

@@ -134,13 +134,14 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Large reads broke a link between nodes, again and again](bug-large-reads-break-a-link.md).
 - [An undecided large commit held up every large commit to a healthy host](bug-undecided-large-commit.md).
 - [A rerun that waited behind an undecided commit kept its other locks](bug-stuck-rerun-keeps-its-locks.md).
-- [Thousands of calls that wait for an undecided commit kept their connection from starting any other](bug-blocked-calls-stop-their-process.md). Fixed for queries and blind commits; for other commits it is **Open.**
+- [Thousands of calls that wait for an undecided commit kept their connection from starting any other](bug-blocked-calls-stop-their-process.md).
+- [Commits that waited for a lost host filled their connection](bug-commits-fill-a-connection-in-an-outage.md).
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
-- [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open.**
+- [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open** after a failover.
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
 - [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
@@ -150,6 +151,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A parked call was never woken after an override](bug-no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](bug-dial-in-a-silent-outage.md).
 - [A dial that was accepted and never greeted waited for seconds](bug-dial-that-is-never-greeted.md).
+- [Links came back late in a large cluster](bug-slow-redial-in-a-large-cluster.md). **Open** if only a few come back.
 - [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
 - [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).
 - [Calls to a healthy host failed behind a broken link](bug-unreachable-behind-a-broken-link.md).
@@ -159,6 +161,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Wakes were late while a node lost its large packets](bug-large-packets-lost.md). **Open.**
 - [A failover just after a commit reran a parked call for nothing](bug-rerun-after-a-failover.md). **Open.**
 - [Wide transactions stall a node](bug-wide-request-in-one-turn.md). **Open.**
+- [Requests piled up between a node's turns](bug-requests-pile-up-between-turns.md).
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).

@@ -32,7 +32,7 @@ pub enum Request {
     /// and a refusal keeps them for the rerun.
     Commit { id: TxId, priority: Priority, parts: Vec<(HostId, Part)> },
     /// Asks for a commit's outcome, and makes sure that the outcome can no longer change. The
-    /// response is `Committed` or `Refused`.
+    /// response is `Committed` or `Refused`, or else `Stuck`, which says nothing of the outcome.
     Resolve { id: TxId, hosts: Vec<HostId> },
     /// Releases the call's locks, and waits. The response is `Rerun`, once a key that the call read
     /// has a new version.
@@ -186,8 +186,8 @@ pub enum Response {
     /// address.
     Fallbacks(Vec<String>),
     /// The request waits for an outage to end, as many older requests of this connection do, and has
-    /// had no effect. The worker should send a query again after a pause. After a commit, it should
-    /// wait for the commit's hosts and then rerun the call.
+    /// had no effect. The worker should send a query or a `Resolve` again after a pause. After a
+    /// commit, it should wait for the commit's hosts and then rerun the call.
     Stuck,
     /// Another response, compressed.
     #[cfg(next_format)]

@@ -135,7 +135,7 @@ impl Gateway {
             }
             Request::Resolve { id, hosts } => {
                 sessions.open(caller, Open::Resolve(id));
-                self.scheduler.admission.on_resolve(caller, now);
+                self.scheduler.admission.on_resolve(caller, &hosts, now);
                 self.coordinator.resolve(Some(caller), id, hosts, transport, now);
                 self.drain_coordinator(now);
             }
@@ -746,10 +746,6 @@ impl Gateway {
 
     fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
-        if self.scheduler.admission.next_timer() <= now {
-            let unsent = self.coordinator.unsent_to_lost(&self.transport, now);
-            unsent.for_each(|caller| self.scheduler.admission.on_unsent(caller));
-        }
         self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
@@ -766,7 +762,7 @@ impl Gateway {
         }
     }
 
-    /// Answers a request that is stuck, and takes its call's locks away.
+    /// Answers a request that is stuck. `response` is given only if the request has had no effect.
     fn hand_back(&mut self, caller: Caller, response: Response, now: Time) {
         match self.sessions.get(caller) {
             Some(Open::Query { priority, .. }) => {
@@ -778,8 +774,14 @@ impl Gateway {
                     self.drain_coordinator(now);
                     self.revoke_locks(priority);
                 } else {
-                    self.scheduler.admission.on_sent(caller);
+                    // The commit goes on, and its worker asks for the outcome instead.
+                    self.cancel(caller, now);
+                    self.respond(caller.conn, caller.id, Response::Again, now);
                 }
+            }
+            Some(Open::Resolve(_)) => {
+                self.cancel(caller, now);
+                self.respond(caller.conn, caller.id, Response::Stuck, now);
             }
             _ => self.answer(caller, response, now),
         }

@@ -237,3 +237,22 @@ fn a_commit_that_is_handed_back_does_not_rerun_while_its_host_is_lost() {
         Ok(())
     });
 }
+
+/// A worker that reconnects cannot know that its commits were never sent, so they stay in doubt.
+#[test]
+fn commits_that_are_in_doubt_for_a_whole_outage_stop_no_other_call() {
+    for (count, bytes) in [(9000, 8), (150, 700_000)] {
+        during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+            assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
+            world.call(worker, [Read(LOST)]);
+            world.run_for(ms(300));
+            (0..count).for_each(|_| _ = world.call(worker, [Fill(LOST, bytes)]));
+            world.run_for(ms(400));
+            world.inflict(Fault::Disconnect(worker));
+            world.run_for(ms(8000));
+            let has_ended = ends_within(world, ms(1000), worker, &[Fill(BESIDE_A, bytes)]);
+            assert!(has_ended, "{count} commits in doubt kept another call from ending");
+            Ok(())
+        });
+    }
+}

@@ -197,16 +197,6 @@ impl Coordinator {
         self.poll_forgetting(transport, now);
     }
 
-    /// The requests whose commits have not been sent, and have a participant that is lost.
-    pub fn unsent_to_lost(&self, transport: &Transport, now: Time) -> impl Iterator<Item = Caller> {
-        let rounds = self.unsent.iter().filter_map(|id| self.rounds.get(id));
-        let is_held_up = move |round: &&Round| {
-            matches!(round.phase, Phase::Unsent { .. })
-                && round.hosts.iter().any(|&host| transport.is_lost(host, now))
-        };
-        rounds.filter(is_held_up).flat_map(|round| &round.callers).copied()
-    }
-
     /// Fails a commit with `response`, unless it may have been sent. Returns whether it did.
     pub fn hand_back(
         &mut self,

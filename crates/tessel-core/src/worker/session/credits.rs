@@ -11,7 +11,8 @@
 //!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
 //!   hold up the others.
 //! - A query that the gateway has handed back as stuck is **set aside**, and uses no credit. After a
-//!   pause it takes turns with the new calls. Its call holds no locks meanwhile.
+//!   pause it takes turns with the new calls. Its call holds no locks meanwhile. A request to resolve a
+//!   commit is set aside in the same way.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;

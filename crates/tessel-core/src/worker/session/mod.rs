@@ -308,7 +308,7 @@ impl Session {
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
-                open.stage = Stage::Unsent;
+                open.unsend();
                 self.unsent.push_back(id);
             }
         }
@@ -362,7 +362,7 @@ impl Session {
             self.credits.reserve(now);
         }
         open.need.inspect(|&need| self.room.give_back(need));
-        let (park, is_commit) = (open.is_park(), open.left.is_some());
+        let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());
         *self.tally(park) -= 1;
         if let Response::Committed(timestamp) = response {
             self.names.clock.observe(timestamp, now);
@@ -375,7 +375,7 @@ impl Session {
                 return Ok(());
             }
             Response::Stuck if !is_commit => {
-                self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
+                self.open.get_mut(&id).expect("it is open").unsend();
                 self.credits.set_aside(id, now);
                 return Ok(());
             }
@@ -392,7 +392,10 @@ impl Session {
         let open = self.open.get_mut(&id).expect("only an open request advances");
         open.stage = stage;
         match open.stage {
-            Stage::Unsent => self.unsent.push_back(id),
+            Stage::Unsent => {
+                open.unsend();
+                self.unsent.push_back(id)
+            }
             _ if open.wanted => self.woken.extend(open.waker.take()),
             _ => drop(self.retire(id, now)),
         }

@@ -19,7 +19,7 @@ pub struct Open {
     /// The hosts at which it gets or stores references, and where its connection must be enrolled.
     enrolled_at: Vec<HostId>,
     pub stage: Stage,
-    /// The room that it takes while it is sent. A commit keeps this when it becomes a `Resolve`.
+    /// The room that it takes while it is sent. A commit's `Resolve` takes only its own.
     pub need: Option<Need>,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Vec<HostId>)>,
@@ -108,6 +108,19 @@ impl Open {
         mem::replace(&mut self.request, Request::Resolve { id, hosts })
     }
 
+    /// Notes that it is to be sent again. It must not be taking any room.
+    pub fn unsend(&mut self) {
+        self.stage = Stage::Unsent;
+        if self.left.is_some() {
+            self.need = Need::of(&self.request, false);
+        }
+    }
+
+    /// Whether what was last sent is a commit itself, and not a request to resolve it.
+    pub fn was_sent_as_commit(&self) -> bool {
+        self.left.is_some() && !self.resolving
+    }
+
     /// Whether a correct gateway could give this response.
     pub fn suits(&self, response: &Response) -> bool {
         match (&self.request, response) {
@@ -136,11 +149,10 @@ impl Open {
             )
             | (
                 Request::Commit { .. } | Request::Resolve { .. },
-                Response::Committed(_) | Response::Refused(_),
+                Response::Committed(_) | Response::Refused(_) | Response::Stuck,
             ) => true,
             // "Nothing was done" says nothing of a commit sent on an earlier connection.
             (_, Response::Unreachable(_) | Response::Invalid(_)) => !self.resolving,
-            (_, Response::Stuck) => self.left.is_some() && !self.resolving,
             _ => false,
         }
     }

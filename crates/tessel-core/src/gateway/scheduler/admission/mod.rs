@@ -253,8 +253,9 @@ impl Admission {
     }
 
     /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
-    pub fn on_resolve(&mut self, caller: Caller, now: Time) {
-        let started = Started { at: now, ..Started::default() };
+    pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
+        let hosts = hosts.iter().map(|&host| (host, None)).collect();
+        let started = Started { at: now, hosts, ..Started::default() };
         self.record(caller, State::Started(started), Use::Stuck);
     }
 
@@ -297,20 +298,6 @@ impl Admission {
             State::Waiting(..) => Response::Stuck,
         };
         Some((caller, response))
-    }
-
-    /// Notes that a commit which was admitted has not been sent, because one of its hosts is lost.
-    pub fn on_unsent(&mut self, caller: Caller) {
-        if let Some(Entry { state: State::Started(started), .. }) = self.entries.get(&caller)
-            && may_hand_back_commit(caller, started.bytes, &self.accounts)
-        {
-            self.stuck.add(caller, started.bytes);
-        }
-    }
-
-    /// Notes that a commit which was stuck has been sent after all, and so cannot be handed back.
-    pub fn on_sent(&mut self, caller: Caller) {
-        self.stuck.remove(caller);
     }
 
     /// Notes that a request has been answered or cancelled.
@@ -399,7 +386,10 @@ impl Admission {
             let is_stalled =
                 *is_query && now - *at > timing::STUCK_AFTER && !self.is_moving(started);
             let is_stuck = is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now));
-            if is_stuck && *is_query && hosts.iter().any(|it| transport.is_lost(it.0, now)) {
+            if is_stuck
+                && (*is_query || may_hand_back_commit(caller, started.bytes, &self.accounts))
+                && hosts.iter().any(|it| transport.is_lost(it.0, now))
+            {
                 self.stuck.add(caller, started.bytes);
             }
             match usage {
@@ -612,8 +602,8 @@ impl Admission {
     }
 }
 
-/// To hand back a commit costs its call an attempt. So small ones stay for as long as their connection
-/// has room to spare.
+/// To hand back a commit costs its call an attempt, or delays its outcome. So small commits, and requests
+/// to resolve one, stay for as long as their connection has room to spare.
 fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bool {
     bytes >= LARGE_BYTES || accounts.is_nearly_full(caller.conn)
 }

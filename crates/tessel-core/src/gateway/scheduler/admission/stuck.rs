@@ -2,8 +2,8 @@
 //!
 //! Each of them takes up some of its connection's limits on open requests, which the connection's
 //! other calls need. So only a connection's oldest few stay, and the rest are **handed back** to
-//! wait in the worker. Only a request that has had no effect can be handed back: a query, or a commit
-//! that has not been sent to any host.
+//! wait in the worker. A commit that has not been sent to any host is dropped, and its call reruns. Any
+//! other commit goes on, and what waits in its worker is a request to resolve it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
