@@ -4,8 +4,8 @@
 those failed, up to 6 s later. If it reconnected meanwhile, the commits were in doubt and could not fail, so its other
 calls waited for the whole outage. A few large commits did the same to its other large requests.
 
-**The cause.** A gateway [handed back](bug-blocked-calls-stop-their-process.md) only queries, and commits that it had not admitted. It
-refused those as conflicts, so one that had nothing to read on the lost host was rerun and refused again and again.
+**The cause.** A gateway [handed back](bug-blocked-calls-stop-their-process.md) only queries, and commits that it had not admitted. To
+refuse the others as conflicts would not do, since a call that had nothing to read on the lost host would rerun again and again.
 
 **The fix.** Every request that waits for a lost host can now be handed back (`hand_back` in `gateway/mod.rs`).
 

@@ -84,4 +84,5 @@ to its key is purged, or when its session ends. For the last of these the sessio
 The first version enrolled a session without telling its gateway, so the session counted as silent and 26 seeds in 4,000 kept garbage.
 
 One window is left, and by the argument above only logging every read of a missing key could close it. A call may be held up for over 30 s between its read and the logging of its pin,
-while the map purges a later tombstone. It is not parked yet, and reruns as a `conflict`.
+while the map purges a later tombstone. It is not parked yet, and reruns as a `conflict`, unless the leader
+[remembers that purge](bug-late-pin-reruns-a-call.md).

@@ -224,18 +224,22 @@ fn more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
 /// A large commit that only creates a variable has nothing to read or lock on the lost host.
 #[test]
 fn a_commit_that_is_handed_back_does_not_rerun_while_its_host_is_lost() {
-    during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
-        let value = Content::Value(Value::new(&vec![0; limits::VALUE_BYTES / 2], Vec::new()));
-        let create = [Create(LOST.host(), Shape::One(value))];
-        assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
-        world.call(worker, [Read(LOST)]);
-        world.run_for(ms(500));
-        let calls = Vec::from_iter((0..40).map(|_| world.call(worker, create.clone())));
-        world.run_for(ms(3000));
-        let attempts = calls.iter().map(|&call| the_call(world, call).attempts.len()).max();
-        assert_eq!(attempts, Some(1), "a call reran while its host was lost");
-        Ok(())
-    });
+    let mut world = World::ready(5, 5, 0).unwrap();
+    let value = Content::Value(Value::new(&vec![0; limits::VALUE_BYTES / 2], Vec::new()));
+    let create = [Create(B.host(), Shape::One(value))];
+    assert!(ends_within(&mut world, ms(500), 4, &create));
+    [2, 3].into_iter().for_each(|node| world.inflict(Fault::Pause(NodeId(node))));
+    world.call(4, [Read(B)]);
+    world.run_for(ms(500));
+    let calls = Vec::from_iter((0..40).map(|_| world.call(4, create.clone())));
+    world.run_for(ms(3000));
+    let attempts = calls.iter().map(|&call| the_call(&world, call).attempts.len()).max();
+    assert_eq!(attempts, Some(1), "a call reran while its host was lost");
+    [2, 3].into_iter().for_each(|node| world.inflict(Fault::Resume(NodeId(node))));
+    world.run_for(ms(3000));
+    let ends = calls.iter().map(|&call| the_call(&world, call).end.map(|(_, end)| end));
+    assert!(ends.eq(vec![Some(End::Done); 40]));
+    assert!(calls.iter().any(|&call| the_call(&world, call).attempts.len() == 2));
 }
 
 /// A worker that reconnects cannot know that its commits were never sent, so they stay in doubt.

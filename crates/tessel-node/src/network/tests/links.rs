@@ -559,10 +559,11 @@ fn among_many_dials_each_is_repeated_a_tenth_as_often() {
     assert!(began.elapsed() >= Duration::from_millis(500));
 }
 
-/// Node 1 of 1,000, which since `began` has had no route to any peer, and has tried each of them once.
-fn cut_off_from_a_thousand(began: Instant) -> Rig {
+/// Node 1 of 1,000, which has no route to any peer. Its dials `began` at one time, and were `tried` at another.
+fn cut_off_from_a_thousand(began: Instant, tried: Instant) -> Rig {
     let mut rig = Rig::first(&["255.255.255.255:1"; 999]);
-    poll_while_sending_to_all(&mut rig, 2, began);
+    (2..=1000).for_each(|it| rig.network.send_to_peer(NodeId(it), &PeerMessage::Epoch(1), began));
+    poll_while_sending_to_all(&mut rig, 2, tried);
     assert!(rig.network.links.tries().eq([1; 999]));
     rig
 }
@@ -575,10 +576,10 @@ fn poll_while_sending_to_all(rig: &mut Rig, first: u32, now: Instant) {
 
 #[test]
 fn of_a_thousand_dials_one_is_repeated_every_tenth_of_a_second() {
-    let began = Instant::now();
-    let mut rig = cut_off_from_a_thousand(began + PATIENCE);
+    let began = Instant::now() + 10 * PATIENCE;
+    let mut rig = cut_off_from_a_thousand(began, began);
     for tenths in 1..=20 {
-        let now = began + PATIENCE + Duration::from_millis(100) * tenths;
+        let now = began + Duration::from_millis(100) * tenths;
         assert!(rig.network.links.next_timer(now).is_some_and(|at| at <= now), "it sleeps on");
         poll_while_sending_to_all(&mut rig, 2, now);
     }
@@ -589,10 +590,9 @@ fn of_a_thousand_dials_one_is_repeated_every_tenth_of_a_second() {
 /// The node's parked calls have a second to wake once the network is mended.
 #[test]
 fn each_of_a_thousand_dials_is_repeated_within_a_second_of_the_first_link() {
-    let mut rig = cut_off_from_a_thousand(Instant::now() - Duration::from_millis(400));
-    // The rig's own turns must not find the dials unwanted, however slow this machine is.
-    let later = Instant::now() + PATIENCE;
-    (2..=1000).for_each(|it| rig.network.send_to_peer(NodeId(it), &PeerMessage::Epoch(1), later));
+    // No dial falls due by itself, however slow this machine is.
+    let now = Instant::now();
+    let mut rig = cut_off_from_a_thousand(now - Duration::from_secs(1), now + 10 * PATIENCE);
     let (_link, greeting) = rig.greet_as_two(1, 1);
     assert!(matches!(greeting, Greeting::Peer(_)));
     poll_while_sending_to_all(&mut rig, 3, Instant::now() + Duration::from_millis(600));
