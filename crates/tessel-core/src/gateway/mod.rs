@@ -135,7 +135,7 @@ impl Gateway {
             }
             Request::Resolve { id, hosts } => {
                 sessions.open(caller, Open::Resolve(id));
-                self.scheduler.admission.on_resolve(caller, now);
+                self.scheduler.admission.on_resolve(caller, &hosts, now);
                 self.coordinator.resolve(Some(caller), id, hosts, transport, now);
                 self.drain_coordinator(now);
             }
@@ -755,14 +755,35 @@ impl Gateway {
         while let Some((caller, response)) =
             self.scheduler.admission.next_to_hand_back(&self.transport, now)
         {
-            let open = self.sessions.get(caller);
-            self.answer_early(caller, response, now);
-            if let Some(Open::Query { priority, .. }) = open {
-                self.revoke_locks(priority);
-            }
+            self.hand_back(caller, response, now);
         }
         for conn in self.scheduler.admission.take_short_sessions() {
             self.sessions.notify(conn, Response::Credits, &self.transport, now);
+        }
+    }
+
+    /// Answers a request that is stuck. `response` is given only if the request has had no effect.
+    fn hand_back(&mut self, caller: Caller, response: Response, now: Time) {
+        match self.sessions.get(caller) {
+            Some(Open::Query { priority, .. }) => {
+                self.answer_early(caller, response, now);
+                self.revoke_locks(priority);
+            }
+            Some(Open::Commit { priority, id, .. }) => {
+                if self.coordinator.hand_back(id, response, &mut self.transport, now) {
+                    self.drain_coordinator(now);
+                    self.revoke_locks(priority);
+                } else {
+                    // The commit goes on, and its worker asks for the outcome instead.
+                    self.cancel(caller, now);
+                    self.respond(caller.conn, caller.id, Response::Again, now);
+                }
+            }
+            Some(Open::Resolve(_)) => {
+                self.cancel(caller, now);
+                self.respond(caller.conn, caller.id, Response::Stuck, now);
+            }
+            _ => self.answer(caller, response, now),
         }
     }
 

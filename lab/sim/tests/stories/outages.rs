@@ -1,6 +1,6 @@
 //! An outage of one host stops only the calls that need that host, or a key of an undecided commit.
 
-use tessel_wire::limits;
+use tessel_wire::{Value, limits};
 
 use super::*;
 
@@ -210,8 +210,7 @@ fn reruns_that_leave_a_batch_for_an_undecided_key_do_not_each_hold_up_a_queue() 
 
 /// These commits rely on reads, so they are admitted at once, and then wait to be sent.
 #[test]
-#[should_panic(expected = "the unsent commits kept another call from starting")]
-fn known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
+fn more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
     during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
         assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
         (0..9000).for_each(|_| _ = world.call(worker, [Read(A), Set(LOST)]));
@@ -220,4 +219,44 @@ fn known_issue_more_unsent_commits_than_a_connection_has_requests_stop_no_other_
         assert!(has_ended, "the unsent commits kept another call from starting");
         Ok(())
     });
+}
+
+/// A large commit that only creates a variable has nothing to read or lock on the lost host.
+#[test]
+fn a_commit_that_is_handed_back_does_not_rerun_while_its_host_is_lost() {
+    let mut world = World::ready(5, 5, 0).unwrap();
+    let value = Content::Value(Value::new(&vec![0; limits::VALUE_BYTES / 2], Vec::new()));
+    let create = [Create(B.host(), Shape::One(value))];
+    assert!(ends_within(&mut world, ms(500), 4, &create));
+    [2, 3].into_iter().for_each(|node| world.inflict(Fault::Pause(NodeId(node))));
+    world.call(4, [Read(B)]);
+    world.run_for(ms(500));
+    let calls = Vec::from_iter((0..40).map(|_| world.call(4, create.clone())));
+    world.run_for(ms(3000));
+    let attempts = calls.iter().map(|&call| the_call(&world, call).attempts.len()).max();
+    assert_eq!(attempts, Some(1), "a call reran while its host was lost");
+    [2, 3].into_iter().for_each(|node| world.inflict(Fault::Resume(NodeId(node))));
+    world.run_for(ms(3000));
+    let ends = calls.iter().map(|&call| the_call(&world, call).end.map(|(_, end)| end));
+    assert!(ends.eq(vec![Some(End::Done); 40]));
+    assert!(calls.iter().any(|&call| the_call(&world, call).attempts.len() == 2));
+}
+
+/// A worker that reconnects cannot know that its commits were never sent, so they stay in doubt.
+#[test]
+fn commits_that_are_in_doubt_for_a_whole_outage_stop_no_other_call() {
+    for (count, bytes) in [(9000, 8), (150, 700_000)] {
+        during_outage(&[], |world, Outage { workers: [worker, _], .. }| {
+            assert!(ends_within(world, ms(100), worker, &[Append(BESIDE_A)]));
+            world.call(worker, [Read(LOST)]);
+            world.run_for(ms(300));
+            (0..count).for_each(|_| _ = world.call(worker, [Fill(LOST, bytes)]));
+            world.run_for(ms(400));
+            world.inflict(Fault::Disconnect(worker));
+            world.run_for(ms(8000));
+            let has_ended = ends_within(world, ms(1000), worker, &[Fill(BESIDE_A, bytes)]);
+            assert!(has_ended, "{count} commits in doubt kept another call from ending");
+            Ok(())
+        });
+    }
 }

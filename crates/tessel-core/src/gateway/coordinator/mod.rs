@@ -197,6 +197,22 @@ impl Coordinator {
         self.poll_forgetting(transport, now);
     }
 
+    /// Fails a commit with `response`, unless it may have been sent. Returns whether it did.
+    pub fn hand_back(
+        &mut self,
+        id: TxId,
+        response: Response,
+        transport: &mut Transport,
+        now: Time,
+    ) -> bool {
+        let is_unsent =
+            matches!(self.rounds.get(&id), Some(Round { phase: Phase::Unsent { .. }, .. }));
+        if is_unsent {
+            self.fail(id, None, response, transport, now);
+        }
+        is_unsent
+    }
+
     pub fn next_timer(&self) -> Time {
         let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
         check.unwrap_or(Time::NEVER).min(self.forgetting.next_timer())

@@ -253,8 +253,9 @@ impl Admission {
     }
 
     /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
-    pub fn on_resolve(&mut self, caller: Caller, now: Time) {
-        let started = Started { at: now, ..Started::default() };
+    pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
+        let hosts = hosts.iter().map(|&host| (host, None)).collect();
+        let started = Started { at: now, hosts, ..Started::default() };
         self.record(caller, State::Started(started), Use::Stuck);
     }
 
@@ -294,11 +295,7 @@ impl Admission {
                 let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
                 lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
             }
-            State::Waiting(gate, place) => match self.queues[gate][place].request {
-                // A commit is never sent twice. Its rerun will wait, when it asks for its locks.
-                Request::Commit { .. } => Response::Refused(Refusal::Conflict),
-                _ => Response::Stuck,
-            },
+            State::Waiting(..) => Response::Stuck,
         };
         Some((caller, response))
     }
@@ -389,7 +386,10 @@ impl Admission {
             let is_stalled =
                 *is_query && now - *at > timing::STUCK_AFTER && !self.is_moving(started);
             let is_stuck = is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now));
-            if is_stuck && *is_query && hosts.iter().any(|it| transport.is_lost(it.0, now)) {
+            if is_stuck
+                && (*is_query || may_hand_back_commit(caller, started.bytes, &self.accounts))
+                && hosts.iter().any(|it| transport.is_lost(it.0, now))
+            {
                 self.stuck.add(caller, started.bytes);
             }
             match usage {
@@ -403,12 +403,9 @@ impl Admission {
         }
         for (gate, queue) in &self.queues {
             if matches!(*gate, Gate::Leader(host) if transport.is_lost(host, now)) {
-                // To hand back a commit costs its call an attempt. So small ones stay for as long as
-                // their connection has room to spare.
                 let may_go_back = |it: &&Waiting| {
                     matches!(it.request, Request::Query { .. })
-                        || it.large.is_some()
-                        || self.accounts.is_nearly_full(it.caller.conn)
+                        || may_hand_back_commit(it.caller, it.bytes, &self.accounts)
                 };
                 queue
                     .values()
@@ -603,6 +600,12 @@ impl Admission {
         let new = || Destination { window: Window::new(NODE_WINDOW), reruns: 0, max_reruns };
         self.nodes.entry(node).or_insert_with(new)
     }
+}
+
+/// To hand back a commit costs its call an attempt, or delays its outcome. So small commits, and requests
+/// to resolve one, stay for as long as their connection has room to spare.
+fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bool {
+    bytes >= LARGE_BYTES || accounts.is_nearly_full(caller.conn)
 }
 
 fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
