@@ -296,6 +296,8 @@ rules! {
     SilentKeepsHorizon,
     /// A collection reads every page of a host's enrolments.
     EveryEnrolmentIsRead,
+    /// A collection tells a host of all its silent sessions before it validates, however many there are.
+    EverySilentWorkerIsReported,
     /// A host takes a collection's snapshot only while its counts of references are exact.
     SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.

@@ -207,6 +207,8 @@ pub const RELEASE_LINGER: Duration = WAKE_DEADLINE;
 pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 /// If a node still reaches hosts this long after a commit, it has passed the release on.
 pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
+/// A host that answers a worker this long after its commit has been there to take the release.
+pub const RELEASE_DELIVERED: Duration = times(RELEASE_LINGER, 2);
 /// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
 pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
 /// The longest that the watermark waits for that rerun.

@@ -124,6 +124,8 @@ pub enum Request {
     NodesOn(String),
     /// Gives a node's deposit to another to keep, or returns it to that node. Gets `Done` at once.
     Deposit(NodeId, Deposit),
+    /// Gives a host, ahead of its validation, the sessions that do not fit in that. Gets `Done`.
+    Report(CollectionId, Missing),
 }
 
 /// What a gateway knew of its workers when it stopped. None of it can ever become false.
@@ -152,12 +154,27 @@ pub struct Questions {
 pub struct Missing {
     /// The host retires these.
     pub ended: Vec<SessionId>,
-    /// The host revokes the registrations of these. They are in order.
+    /// The host revokes the registrations of these.
     pub silent: Vec<SessionId>,
     /// The silent sessions of the host's sponsors, if those were asked. It keeps a horizon for each.
     pub silent_sponsored: Option<Vec<SessionId>>,
     /// The sponsors that have no sessions left. The host unlists these.
     pub vacant: Vec<Sponsors>,
+}
+
+impl Missing {
+    pub fn session_count(&self) -> usize {
+        self.ended.len() + self.silent.len() + self.silent_sponsored.as_ref().map_or(0, Vec::len)
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.ended.extend(later.ended);
+        self.silent.extend(later.silent);
+        if let Some(sessions) = later.silent_sponsored {
+            self.silent_sponsored.get_or_insert_default().extend(sessions);
+        }
+        self.vacant.extend(later.vacant);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -311,11 +311,10 @@ fn nothing_is_forgotten_during_a_backup() {
     }
 }
 
-/// Host 2 is away when the worker releases a commit. The worker goes on using host 1, and so stops
-/// repeating that release. Its node is the only one that still knows of it.
+/// Host 2 is away when the worker releases a commit. The worker goes on using host 1, and its node
+/// then dies.
 #[test]
-#[should_panic(expected = "the record of a released commit is kept")]
-fn known_issue_a_release_outlasts_its_node_while_its_host_is_away() {
+fn a_release_outlasts_its_node_while_its_host_is_away() {
     let world = &mut World::ready(2, 3, 0).unwrap();
     world.complete(0, [Append(B)]).unwrap();
     let id = last_commit(world);

@@ -262,6 +262,7 @@ pub fn key_count(request: &Request) -> usize {
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 conditions.len()
             }
+            Query::Enrol(enrolment) => enrolment.adopted.len(),
             other => other.asks().len(),
         },
         Request::Commit(proposal) => {

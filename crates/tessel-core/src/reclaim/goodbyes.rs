@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessel_wire::reclaim::{Party, Request};
-use tessel_wire::{HostId, SessionId, limits};
+use tessel_wire::{HostId, SessionId};
 
 use super::exchange::{Exchange, Urgency};
 use super::{Outbox, Site};
+use crate::state::HOLDERS_AT_ONCE;
 use crate::{Time, timing};
 
 /// The most goodbyes that wait for one host. It learns of any others when it asks.
@@ -55,7 +56,7 @@ impl Goodbyes {
         }
         for (&host, untold) in self.untold.iter_mut().filter(|(_, it)| it.due <= site.now) {
             untold.due = Time::NEVER;
-            let sessions = untold.sessions.iter().take(limits::BATCH).copied().collect();
+            let sessions = untold.sessions.iter().take(HOLDERS_AT_ONCE).copied().collect();
             self.exchange.ask(Party::Host(host), Request::Goodbyes(sessions));
         }
         self.exchange.poll(Urgency::Due, site, out);

@@ -8,7 +8,7 @@
 //! - No snapshot is taken during a recount, when the counts of references may be too low.
 //! - Each request is a bounded amount of work, since commits wait meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use imbl::OrdMap;
 use tessel_wire::log::{Mutation, Suspicion};
@@ -48,6 +48,8 @@ pub struct Server {
     replies: Vec<(Position, Caller, Reply)>,
     /// The requests for a snapshot that wait for a recount to end.
     postponed: Vec<(Caller, Request)>,
+    /// The enrolments whose adoptions of unborn variables are being logged, a slice in each poll.
+    adopting: VecDeque<(Caller, Request)>,
 }
 
 struct Snapshot {
@@ -56,6 +58,8 @@ struct Snapshot {
     heap: Heap,
     exports: OrdMap<VarId, u64>,
     timers: TimerSnapshot,
+    /// The horizon of the firm registrations that the collection does not know of, so far.
+    horizon: Timestamp,
     expires: Time,
 }
 
@@ -88,8 +92,10 @@ impl Server {
                 let examined = Examined { enrolled, ..snapshot.answer(&questions) };
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }
+            Request::Report(collection, missing) => {
+                self.note_missing(collection, &missing, leader, step).map(|()| Reply::Done)
+            }
             Request::Validate(collection, missing) => {
-                leader.participant().retire(&missing.ended, step);
                 match self.validate(host, collection, &missing, leader, step, out) {
                     reply if !Rule::ValidationProvesLead.kept() => return out.reply(caller, reply),
                     reply => reply,
@@ -98,6 +104,9 @@ impl Server {
             Request::Sweep(sweep) => {
                 carry_out(sweep, leader, step);
                 Some(Reply::Done)
+            }
+            Request::Enrol(ref all) if !leader.participant().log_unborn_slice(all, step) => {
+                return self.adopting.push_back((caller, request));
             }
             Request::Enrol(all) => {
                 all.iter().for_each(|it| _ = leader.participant().enrol(it, step));
@@ -137,7 +146,9 @@ impl Server {
     }
 
     pub fn poll(&mut self, host: HostId, site: &mut Site, out: &mut Outbox) {
-        for (caller, request) in std::mem::take(&mut self.postponed) {
+        for (caller, request) in
+            std::mem::take(&mut self.postponed).into_iter().chain(self.adopting.pop_front())
+        {
             self.handle(host, caller, request, site, out);
         }
         let now = site.now;
@@ -164,12 +175,14 @@ impl Server {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.snapshots.values().map(|snapshot| snapshot.expires).fold(Time::NEVER, Time::min)
+        let adopting = if self.adopting.is_empty() { Time::NEVER } else { Time(0) };
+        self.snapshots.values().map(|snapshot| snapshot.expires).fold(adopting, Time::min)
     }
 
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         self.replies.drain(..).for_each(|(_, caller, _)| out.reply(caller, None));
-        self.postponed.drain(..).for_each(|(caller, _)| out.reply(caller, None));
+        let waiting = self.postponed.drain(..).chain(self.adopting.drain(..));
+        waiting.for_each(|(caller, _)| out.reply(caller, None));
     }
 
     fn must_postpone(&self, collection: CollectionId, step: &Step) -> bool {
@@ -200,9 +213,26 @@ impl Server {
                 heap,
                 exports,
                 timers: TimerSnapshot::new(state.timers().clone(), leader.wall_time(step.now)),
+                horizon: Timestamp::NEVER,
                 expires: Time::NEVER,
             }
         })
+    }
+
+    /// Acts on some of what a collection has learnt from gateways, if its snapshot still lasts.
+    fn note_missing(
+        &mut self,
+        collection: CollectionId,
+        missing: &Missing,
+        leader: &mut Leader,
+        step: &mut Step,
+    ) -> Option<()> {
+        leader.participant().retire(&missing.ended, step);
+        let snapshot =
+            self.snapshots.get_mut(&collection.0).filter(|it| it.collection == collection)?;
+        let horizon = leader.participant().note_missing(snapshot.id, missing, step);
+        snapshot.horizon = snapshot.horizon.max(horizon);
+        Some(())
     }
 
     fn validate(
@@ -214,9 +244,12 @@ impl Server {
         step: &mut Step,
         out: &mut Outbox,
     ) -> Option<Reply> {
-        self.snapshots.get(&collection.0).filter(|it| it.collection == collection)?;
+        self.note_missing(collection, missing, leader, step)?;
         let snapshot = self.snapshots.remove(&collection.0)?;
-        let horizon = leader.participant().note_missing(snapshot.id, missing, step);
+        let horizon = leader.participant().revoke_late(snapshot.id, step).max(snapshot.horizon);
+        if missing.silent_sponsored.is_some() {
+            leader.participant().drop_spare_horizons(snapshot.id, step);
+        }
         let (id, used) = (snapshot.id, VarSet::from_iter(snapshot.end(leader, out)?));
         let clock = leader.participant().log_time(step);
         let (used, epoch) = (used.blocks(..).collect(), epoch(host, step.speculative.state()));

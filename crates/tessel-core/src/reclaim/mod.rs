@@ -52,7 +52,8 @@
 //! # Why what is deleted is garbage
 //!
 //! Let `G` be the variables that a collection deletes, and `T` a moment after its last `Roots`
-//! reply and before its first `Validate`. A collection that keeps a variable also keeps all that
+//! reply and before its first `Validate`. (The `Report`s that go ahead of a long `Validate` count as part
+//! of it.) A collection that keeps a variable also keeps all that
 //! the variable refers to. Every host of a member of `G` took one snapshot before the first `Roots`
 //! request, and proved that it had the same leader from then until after `T`. Otherwise the
 //! collection would have kept that member.
@@ -272,6 +273,8 @@ pub(crate) struct Reclaimer {
     led: BTreeMap<HostId, Led>,
     /// The hosts that have had an override since this node last became their leader.
     overridden: BTreeSet<HostId>,
+    /// The hosts for which this node was given an override, and has seen no leader since.
+    leaderless: BTreeSet<HostId>,
     enrolling: Enrolling,
     goodbyes: Goodbyes,
     machines: Machines,
@@ -296,6 +299,7 @@ impl Reclaimer {
             machine,
             led,
             overridden: BTreeSet::new(),
+            leaderless: BTreeSet::new(),
             enrolling,
             goodbyes,
             machines,
@@ -318,6 +322,7 @@ impl Reclaimer {
     pub fn note_override(&mut self, host: HostId, gateway: &Gateway) {
         if gateway.map().hosts.contains_key(&host) && Rule::OverridesVoidHorizons.kept() {
             self.overridden.insert(host);
+            self.leaderless.insert(host);
             let me = self.out.me;
             for node in gateway.map().holders(host).filter(|&node| node != me) {
                 self.out.send(node, RequestId::default(), Body::Overridden(host));
@@ -340,6 +345,7 @@ impl Reclaimer {
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
+        self.repeat_overrides(site);
         self.void_horizons(site);
         let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
@@ -349,10 +355,8 @@ impl Reclaimer {
             while let Some((from, message)) =
                 self.inbox.pop_front_if(|_| asked_about < HOLDERS_AT_ONCE)
             {
-                if let Body::Request(_, request) = &message.body
-                    && let Request::Roots(holders, _) = &**request
-                {
-                    asked_about += holders.len();
+                if let Body::Request(_, request) = &message.body {
+                    asked_about += size(request);
                 }
                 self.deliver(from, message, site);
             }
@@ -453,6 +457,21 @@ impl Reclaimer {
         }
     }
 
+    /// Repeats the word of an override to the first leader that this node follows, which may have been
+    /// cut off the first time. That is ahead of the acknowledgement that lets the leader serve.
+    fn repeat_overrides(&mut self, site: &Site) {
+        self.leaderless.retain(|&host| {
+            match site.replicas.get(&host).map(|it| it.replica.lead()) {
+                Some(Lead::Elsewhere(None)) => true,
+                Some(Lead::Elsewhere(Some(leader))) => {
+                    self.out.send(leader, RequestId::default(), Body::Overridden(host));
+                    false
+                }
+                _ => false,
+            }
+        });
+    }
+
     /// Has each leader that follows an override void its horizons, before any collection reads them.
     fn void_horizons(&mut self, site: &mut Site) {
         for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
@@ -523,7 +542,11 @@ impl Reclaimer {
                     exchange.handle(id, reply.map(|reply| *reply));
                 }
             }
-            Body::Overridden(host) => _ = self.overridden.insert(host),
+            Body::Overridden(host) => {
+                self.overridden.insert(host);
+                self.led.entry(host).and_modify(|led| led.is_overridden = true);
+                self.void_horizons(site);
+            }
             Body::RunsOn(machine) => self.machines.register(origin, machine),
             Body::Condemned(machine) => {
                 site.gateway.condemn(&machine, site.now);
@@ -544,5 +567,16 @@ impl Reclaimer {
             }
         }
         Reply::Roots(roots)
+    }
+}
+
+/// How many sessions and adoptions a request names.
+fn size(request: &Request) -> usize {
+    match request {
+        Request::Roots(holders, _) => holders.len(),
+        Request::Report(_, missing) | Request::Validate(_, missing) => missing.session_count(),
+        Request::Goodbyes(sessions) => sessions.len(),
+        Request::Enrol(all) => all.iter().map(|it| 1 + it.adopted.len()).sum(),
+        _ => 0,
     }
 }

@@ -90,24 +90,26 @@ fn deliver_slow_commit(world: &mut World) -> Verdict {
 
 /// A dead worker's last commit is slow, and its gateway stops answering collectors. Host 2, where it
 /// got the reference, has retired it. Host 1 has not, but last heard from it before the variable was made.
+pub fn outlive_silent_worker(world: &mut World) -> Verdict {
+    make(world, 2, 1)?;
+    transact(world, 2, [Discard(0)])?;
+    share_through_b(world)?;
+    let asks_gateway = |packet: &Packet| is_request(packet, Party::Gateway(THREE), |_| true);
+    let is_from_one = |packet: &Packet| matches!(&packet.message, PeerMessage::Reclaim(message) if message.origin == ONE);
+    world.hold(move |it| is_slow_commit(it) || asks_gateway(it) && is_from_one(it));
+    world.call(2, [Pass(0, A)]);
+    world.run_for(ms(20));
+    world.inflict(Fault::KillWorker(2));
+    world.run_for(2 * MINUTE);
+    world.hold(move |it| is_slow_commit(it) || asks_gateway(it));
+    transact(world, 0, [Set(B)])?;
+    world.run_for(2 * MINUTE);
+    deliver_slow_commit(world)
+}
+
 #[test]
 fn silent_are_revoked() {
-    needs(Rule::SilentAreRevoked, 3, |world| {
-        make(world, 2, 1)?;
-        transact(world, 2, [Discard(0)])?;
-        share_through_b(world)?;
-        let asks_gateway = |packet: &Packet| is_request(packet, Party::Gateway(THREE), |_| true);
-        let is_from_one = |packet: &Packet| matches!(&packet.message, PeerMessage::Reclaim(message) if message.origin == ONE);
-        world.hold(move |it| is_slow_commit(it) || asks_gateway(it) && is_from_one(it));
-        world.call(2, [Pass(0, A)]);
-        world.run_for(ms(20));
-        world.inflict(Fault::KillWorker(2));
-        world.run_for(2 * MINUTE);
-        world.hold(move |it| is_slow_commit(it) || asks_gateway(it));
-        transact(world, 0, [Set(B)])?;
-        world.run_for(2 * MINUTE);
-        deliver_slow_commit(world)
-    });
+    needs(Rule::SilentAreRevoked, 3, outlive_silent_worker);
 }
 
 /// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives up

@@ -42,10 +42,11 @@ fn hands_over(packet: &Packet) -> bool {
 }
 
 /// An override loses the end of host 1's log, where a silent worker's horizon was withdrawn. Only node 1
-/// is given the order. If its disk is older than node 2's, then node 2 is elected, and stays.
+/// is given the order. If its disk is older than node 2's, then node 2 is elected, and stays. Node 2 may
+/// still be cut off when the order is given.
 #[test]
 fn overrides_void_horizons() {
-    let story = |is_older| {
+    let story = |is_older, is_cut_off: bool| {
         let world = &mut World::ready(5, 5, 0)?;
         make(world, 3, 1)?;
         world.hold(|it| is_request(it, Party::Gateway(NodeId(4)), |_| true) || hands_over(it));
@@ -61,10 +62,16 @@ fn overrides_void_horizons() {
         world.inflict(Fault::PauseWorker(3));
         [THREE, ONE].into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
         world.inflict(Fault::Restart(ONE, Comeback::OldAnyway));
-        world.inflict(Fault::Heal);
+        if !is_cut_off {
+            world.inflict(Fault::Heal);
+        }
         world.run_for(ms(2000));
         for host in (0..=5).map(HostId) {
             world.tell_node(ONE, &tessel_wire::worker::Request::Override { host, gone: THREE });
+        }
+        if is_cut_off {
+            world.run_for(MINUTE);
+            world.inflict(Fault::Heal);
         }
         world.run_for(ms(5000));
         assert!(!is_older || world.leader(A.host()) == Some(TWO));
@@ -72,9 +79,9 @@ fn overrides_void_horizons() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
-    for is_older in [false, true] {
-        assert_eq!(story(is_older).unwrap(), Residence::Dormant);
-        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(is_older));
+    for (is_older, is_cut_off) in [(false, false), (true, false), (true, true)] {
+        assert_eq!(story(is_older, is_cut_off).unwrap(), Residence::Dormant);
+        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(is_older, is_cut_off));
         assert_eq!(broken.unwrap(), Residence::Gone);
     }
 }

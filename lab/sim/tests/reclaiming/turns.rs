@@ -71,8 +71,7 @@ fn a_sponsor_lists_only_so_many_workers_in_one_turn() {
 
 /// Host 2's garbage is listed for host 1, which goes through the validation's lists in one turn.
 #[test]
-#[should_panic(expected = "one validation named")]
-fn known_issue_a_validation_names_only_so_many_workers() {
+fn a_validation_names_only_so_many_workers() {
     let world = &mut World::ready(2, 2, 0).unwrap();
     enrol_unheard(world, 3 * HOLDERS_AT_ONCE as u64, None);
     make(world, 1, 2).unwrap();
@@ -85,6 +84,91 @@ fn known_issue_a_validation_names_only_so_many_workers() {
     hold_next(world, move |packet| named(packet) > 0);
     let named = named(&world.held()[0]);
     assert!(named <= HOLDERS_AT_ONCE, "one validation named {named} workers");
+}
+
+/// The workers are silent and sponsored, so host 1 keeps a horizon for each. Every message between the
+/// two hosts is looked at, and the garbage is younger than all those horizons.
+#[test]
+fn no_message_of_a_collection_names_every_silent_worker() {
+    let world = &mut World::ready(2, 2, 0).unwrap();
+    enrol_unheard(world, 3 * HOLDERS_AT_ONCE as u64, Some(Sponsors([HostId(1), HostId(2)])));
+    let most = Rc::new(Cell::new(0));
+    let noted = most.clone();
+    world.hold(move |packet| {
+        let PeerMessage::Reclaim(message) = &packet.message else { return false };
+        let named = match (packet.collecting(), &message.body) {
+            (Some(reclaim::Request::Validate(_, it) | reclaim::Request::Report(_, it)), _) => {
+                it.session_count()
+            }
+            (_, Body::Reply(Some(reply))) if let reclaim::Reply::Examined(it) = &**reply => {
+                it.enrolled.as_ref().map_or(0, |(page, _)| page.horizons.len())
+            }
+            _ => 0,
+        };
+        noted.set(noted.get().max(named));
+        false
+    });
+    let garbage = [(); 2].map(|()| {
+        let var = make(world, 1, 2).unwrap();
+        transact(world, 1, [Pass(0, A)]).unwrap();
+        transact(world, 1, [Set(A), Discard(0)]).unwrap();
+        world.run_for(2 * MINUTE);
+        var
+    });
+    assert_eq!(most.get(), HOLDERS_AT_ONCE);
+    assert_eq!(world.residence(garbage[1]), Residence::Gone);
+}
+
+/// The story of `silent_are_revoked`, with enough later sessions for the dead worker's to be reported
+/// ahead of the validation.
+#[test]
+fn every_silent_worker_is_reported() {
+    needs(Rule::EverySilentWorkerIsReported, 3, |world| {
+        world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+        let process = Arc::<Process>::default();
+        for node in [ONE, TWO, THREE] {
+            for session in (0..2 * HOLDERS_AT_ONCE as u64).map(|it| SessionId(u64::MAX - it)) {
+                let holder = Holder { session, connection: 1, node: ONE, process: process.clone() };
+                world.tamper(node, HostId(1), Mutation::Holder(session, Some(holder)));
+            }
+            world.inflict(Fault::Restart(node, Comeback::Intact));
+        }
+        world.run_for(ms(5000));
+        for (worker, node) in [ONE, TWO, THREE].into_iter().enumerate() {
+            world.direct(worker, node);
+            world.inflict(Fault::Disconnect(worker));
+        }
+        world.run_for(ms(5000));
+        late_commits::outlive_silent_worker(world)?;
+        world.condemn("");
+        Ok(())
+    });
+}
+
+/// Worker 1 adopts variables that host 1 lacks. The host hears of them from its gateway, or else from
+/// a call.
+#[test]
+fn missing_variables_are_adopted_in_slices() {
+    for is_by_call in [false, true] {
+        let world = &mut World::ready(2, 2, 0).unwrap();
+        let var = |serial| VarId { host: HostId(1), maker: 7, serial };
+        let missing = Vec::from_iter((0..tessel_wire::limits::BATCH as u32).map(var));
+        if is_by_call {
+            world.hold(|it| matches!(it.collecting(), Some(reclaim::Request::Enrol(_))));
+        }
+        let _holds = world.adopt(1, &missing);
+        let call = is_by_call.then(|| world.call(1, [Read(A)]));
+        let (mut logged, limit) = (0, world.now() + ms(2000));
+        while logged < missing.len() {
+            assert!(world.step(limit), "only {logged} adoptions were logged");
+            let unborn = state(world).unborn();
+            let now = missing.partition_point(|&var| unborn.covering(var).is_some());
+            let added = now - std::mem::replace(&mut logged, now);
+            assert!(added <= missing.len() / 4, "one turn logged {added} adoptions");
+        }
+        world.run_for(ms(200));
+        assert!(call.is_none_or(|call| world.history().calls[call].end.is_some()));
+    }
 }
 
 /// A worker is paused while its node restarts. Its enrolment is not on the host's first page.

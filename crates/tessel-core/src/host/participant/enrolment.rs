@@ -16,7 +16,7 @@
 //! - A body may send another process a handle on a variable that it has yet to commit. The host logs
 //!   the adoption of such an *unborn* variable, and dates the variable's birth back to it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Proposal;
@@ -35,18 +35,33 @@ const MAX_FIRM: usize = 256;
 /// How many ranges of unborn variables a host keeps apart. Most of those that stay were made by
 /// attempts that never committed, or have been deleted already.
 const MAX_UNBORN: usize = 1 << 18;
+/// How many adoptions of unborn variables are logged for one request in one turn.
+const UNBORN_AT_ONCE: usize = 4096;
 
 /// What this leader knows of the enrolments, besides what is logged.
 #[derive(Clone, Debug, Default)]
 pub struct Enrolments {
     direct: FxHashMap<SessionId, Direct>,
+    /// The sessions that have enrolled under this leader, by their [`Direct::snapshots_before`].
+    by_age: BTreeSet<(u64, SessionId)>,
     /// Each session's firm registrations in order, and how many snapshots had been taken at the last.
     firm: BTreeMap<SessionId, (VecDeque<Timestamp>, u64)>,
     /// How many snapshots had been taken when a session of these sponsors last enrolled.
     sponsors: BTreeMap<Sponsors, u64>,
-    /// The horizons of the sponsored sessions that are silent. Any other sponsored session may have
-    /// obtained any reference.
-    silent: BTreeMap<SessionId, Timestamp>,
+    /// The horizons of the sponsored sessions that are silent, each with the count of snapshots at the
+    /// last collection that found it so. Any other sponsored session may have obtained any reference.
+    silent: BTreeMap<SessionId, (Timestamp, u64)>,
+    /// Where to go on looking for those of them that are no longer silent.
+    next_to_review: SessionId,
+}
+
+impl Enrolments {
+    fn remove_direct(&mut self, session: SessionId) {
+        self.firm.remove(&session);
+        if let Some(direct) = self.direct.remove(&session) {
+            self.by_age.remove(&(direct.snapshots_before, session));
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,12 +102,24 @@ impl Participant {
         Answer::Holds { clock, term: self.term }
     }
 
+    /// Logs a slice of these enrolments' adoptions of unborn variables, if they have more than a slice.
+    /// Returns whether the rest are few enough to enrol now. An adoption that is logged ahead of its
+    /// enrolment only makes its variable look older.
+    pub fn log_unborn_slice(&self, enrolments: &[Enrolment], step: &mut Step) -> bool {
+        let adopted = enrolments.iter().flat_map(|it| &it.adopted).copied();
+        let unlogged = adopted.filter(|&var| is_unborn_and_unlogged(var, step));
+        let slice = Vec::from_iter(unlogged.take(UNBORN_AT_ONCE));
+        let is_full = slice.len() == UNBORN_AT_ONCE;
+        if is_full {
+            slice.into_iter().for_each(|var| self.note_if_unborn(var, step));
+        }
+        !is_full
+    }
+
     /// Logs the adoption of `var` if it does not exist, so that it will be born within the horizon of
     /// the connection that has adopted it.
     fn note_if_unborn(&self, var: VarId, step: &mut Step) {
-        let state = step.state();
-        let is_absent = !var.is_inborn() && state.heap().residence(var) == Residence::Gone;
-        if is_absent && state.unborn().covering(var).is_none() {
+        if is_unborn_and_unlogged(var, step) {
             let adoption = EarlyAdoption { last: var, at: self.clock.last() };
             step.speculative.mutation(Mutation::Unborn(var, Some(adoption)));
             for mutation in step.state().unborn().join_beyond(MAX_UNBORN).into_iter().flatten() {
@@ -127,12 +154,13 @@ impl Participant {
         let (session, known) = (holder.session, step.state().holders().get(&holder.session));
         if known.is_none_or(|known| known.connection < holder.connection) {
             let is_new = known.is_none();
-            self.enrolments.firm.remove(&session);
+            self.enrolments.remove_direct(session);
             step.speculative.mutation(Mutation::Holder(session, Some(holder.clone())));
             let (snapshots_before, since) = (self.barrier.taken(), self.next_registration(step));
             if is_new {
                 step.speculative.mutation(Mutation::EnrolledAt(session, Some(since)));
             }
+            self.enrolments.by_age.insert((snapshots_before, session));
             self.enrolments
                 .direct
                 .insert(session, Direct { snapshots_before, since, horizon: since });
@@ -158,8 +186,7 @@ impl Participant {
     pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
         super::purge::drop_pins_of(sessions, step);
         for &session in sessions {
-            self.enrolments.direct.remove(&session);
-            self.enrolments.firm.remove(&session);
+            self.enrolments.remove_direct(session);
             withdraw_horizon(session, step);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
@@ -174,18 +201,25 @@ impl Participant {
     /// A page of the enrolments, and where the next one starts. They may change between pages. But a
     /// session that was enrolled before the first page is on one of them, unless it has ended.
     pub fn enrolled(&self, first: SessionId, step: &Step) -> (Enrolled, Option<SessionId>) {
-        let (holders, next) = step.state().holders_from(first);
-        let holders = holders.into_iter().map(|it| (it.clone(), self.direct(it.session).horizon));
-        let mut page = Enrolled { holders: holders.collect(), ..Enrolled::default() };
-        if first == SessionId(0) {
-            page.sponsors.extend(step.state().sponsors());
-            page.horizons.extend(self.enrolments.silent.iter().map(|(&it, &at)| (it, at)));
-        }
+        let (holders, next_holder) = step.state().holders_from(first);
+        let silent = self.enrolments.silent.range(first..).map(|(&session, it)| (session, it.0));
+        let next_silent = silent.clone().nth(HOLDERS_AT_ONCE).map(|it| it.0);
+        let next = next_holder.into_iter().chain(next_silent).min();
+        let is_on_page = |session| next.is_none_or(|next| session < next);
+        let holders = holders.into_iter().take_while(|it| is_on_page(it.session));
+        let page = Enrolled {
+            holders: holders.map(|it| (it.clone(), self.direct(it.session).horizon)).collect(),
+            sponsors: match first {
+                SessionId(0) => step.state().sponsors().iter().copied().collect(),
+                _ => Vec::new(),
+            },
+            horizons: silent.take_while(|it| is_on_page(it.0)).collect(),
+        };
         (page, next)
     }
 
-    /// Acts on what the collection with this snapshot has learnt from gateways and sponsors. Returns
-    /// the horizon of the firm registrations that it does not know of.
+    /// Acts on some of what the collection with this snapshot has learnt from gateways and sponsors.
+    /// Returns the horizon of the silent sessions' firm registrations that it does not know of.
     pub fn note_missing(
         &mut self,
         snapshot: RequestId,
@@ -193,19 +227,14 @@ impl Participant {
         step: &mut Step,
     ) -> Timestamp {
         let opened = self.barrier.taken_at(snapshot);
-        let unknown = self.revoke_unreported(opened, &missing.silent, step);
-        let Enrolments { direct, sponsors, silent, .. } = &mut self.enrolments;
-        if let Some(sessions) = &missing.silent_sponsored {
-            let horizon = |session| {
-                let known = silent.get(session).or(step.state().horizons().get(session));
-                known.copied().unwrap_or(self.clock.last())
-            };
-            let new = sessions.iter().map(|session| (*session, horizon(session))).collect();
-            for session in std::mem::replace(silent, new).into_keys() {
-                if !silent.contains_key(&session) && !direct.contains_key(&session) {
-                    withdraw_horizon(session, step);
-                }
-            }
+        let revoked = if Rule::SilentAreRevoked.kept() { &missing.silent[..] } else { &[] };
+        let unknown = self.revoke(opened, revoked, step);
+        let Enrolments { sponsors, silent, .. } = &mut self.enrolments;
+        for &session in missing.silent_sponsored.iter().flatten() {
+            let horizon = step.state().horizons().get(&session).copied();
+            let (_, found_by) =
+                silent.entry(session).or_insert((horizon.unwrap_or(self.clock.last()), opened));
+            *found_by = opened.max(*found_by);
         }
         for vacant in &missing.vacant {
             if sponsors.get(vacant).is_none_or(|&at| at < opened) || !Rule::SponsorsInUseStay.kept()
@@ -225,7 +254,7 @@ impl Participant {
         let Enrolments { direct, silent, .. } = &self.enrolments;
         let record = |session| {
             let horizon =
-                direct.get(&session).map(|it| it.horizon).or(silent.get(&session).copied());
+                direct.get(&session).map(|it| it.horizon).or(silent.get(&session).map(|it| it.0));
             Some(Mutation::Horizon(session, Some(horizon?)))
         };
         let page = sessions.into_iter().take(HOLDERS_AT_ONCE);
@@ -241,24 +270,41 @@ impl Participant {
         logged.keys().for_each(|&session| self.note_contact(session, step));
     }
 
-    /// Revokes the registrations of the connections whose commits in flight a collection cannot know
-    /// of: those that enrolled after its snapshot, and those of the `silent` sessions. Returns their
-    /// latest firm registration since the snapshot. The horizons in the snapshot cover earlier ones.
-    fn revoke_unreported(
-        &mut self,
-        opened: u64,
-        silent: &[SessionId],
-        step: &mut Step,
-    ) -> Timestamp {
-        let (since, mut latest) = (self.next_registration(step), Timestamp::NEVER);
-        for (session, direct) in &mut self.enrolments.direct {
-            if direct.snapshots_before >= opened && Rule::LateEnrolmentsAreRevoked.kept()
-                || silent.binary_search(session).is_ok() && Rule::SilentAreRevoked.kept()
-            {
-                direct.since = since;
-                let firm = self.enrolments.firm.get(session).filter(|it| it.1 >= opened);
-                latest = firm.and_then(|it| it.0.back()).map_or(latest, |&at| latest.max(at));
+    /// Drops the horizons of the sponsored sessions that the collection with this snapshot did not find
+    /// silent. It looks at the next page of them, since a horizon stays true for as long as it is kept.
+    pub fn drop_spare_horizons(&mut self, snapshot: RequestId, step: &mut Step) {
+        let opened = self.barrier.taken_at(snapshot);
+        let Enrolments { direct, silent, next_to_review, .. } = &mut self.enrolments;
+        let mut rest = silent.range(*next_to_review..);
+        let page = rest.by_ref().take(HOLDERS_AT_ONCE);
+        let spare = Vec::from_iter(page.filter(|(_, it)| it.1 < opened).map(|it| *it.0));
+        *next_to_review = rest.next().map_or(SessionId(0), |it| *it.0);
+        for session in spare {
+            silent.remove(&session);
+            if !direct.contains_key(&session) {
+                withdraw_horizon(session, step);
             }
+        }
+    }
+
+    /// As [`Self::revoke`], for the connections that have enrolled since this snapshot.
+    pub fn revoke_late(&mut self, snapshot: RequestId, step: &mut Step) -> Timestamp {
+        let opened = self.barrier.taken_at(snapshot);
+        let late = self.enrolments.by_age.range((opened, SessionId(0))..).map(|it| it.1);
+        let late = Vec::from_iter(late.filter(|_| Rule::LateEnrolmentsAreRevoked.kept()));
+        self.revoke(opened, &late, step)
+    }
+
+    /// Revokes the registrations of sessions whose commits in flight a collection cannot know of.
+    /// Returns their latest firm registration since its snapshot. The horizons in the snapshot cover
+    /// earlier ones.
+    fn revoke(&mut self, opened: u64, sessions: &[SessionId], step: &mut Step) -> Timestamp {
+        let (since, mut latest) = (self.next_registration(step), Timestamp::NEVER);
+        for session in sessions {
+            let Some(direct) = self.enrolments.direct.get_mut(session) else { continue };
+            direct.since = since;
+            let firm = self.enrolments.firm.get(session).filter(|it| it.1 >= opened);
+            latest = firm.and_then(|it| it.0.back()).map_or(latest, |&at| latest.max(at));
         }
         latest
     }
@@ -289,8 +335,10 @@ impl Participant {
         }
         if Rule::ContactMovesHorizon.kept() {
             let Enrolments { direct, silent, .. } = &mut self.enrolments;
-            let horizons =
-                [direct.get_mut(&session).map(|it| &mut it.horizon), silent.get_mut(&session)];
+            let horizons = [
+                direct.get_mut(&session).map(|it| &mut it.horizon),
+                silent.get_mut(&session).map(|it| &mut it.0),
+            ];
             horizons.into_iter().flatten().for_each(|horizon| *horizon = self.clock.last());
         }
     }
@@ -302,7 +350,7 @@ impl Participant {
         for (&session, &horizon) in step.state().horizons() {
             match self.enrolments.direct.get_mut(&session) {
                 Some(direct) => direct.horizon = horizon,
-                None => _ = self.enrolments.silent.insert(session, horizon),
+                None => _ = self.enrolments.silent.insert(session, (horizon, 0)),
             }
         }
         // The last leader's node may have been the gateway of any of them.
@@ -314,6 +362,11 @@ impl Participant {
         let inherited = Direct { snapshots_before: 0, since: first, horizon: first };
         self.enrolments.direct.get(&session).copied().unwrap_or(inherited)
     }
+}
+
+fn is_unborn_and_unlogged(var: VarId, step: &Step) -> bool {
+    let is_absent = !var.is_inborn() && step.state().heap().residence(var) == Residence::Gone;
+    is_absent && step.state().unborn().covering(var).is_none()
 }
 
 fn withdraw_horizon(session: SessionId, step: &mut Step) {

@@ -66,6 +66,13 @@ impl Participant {
         policy: &mut impl ReadPolicy,
         step: &mut Step,
     ) -> Result<(), Wait> {
+        if let Query::Enrol(enrolment) = query
+            && !self.log_unborn_slice(std::slice::from_ref(enrolment), step)
+        {
+            // The gateway asks again, and the next slice is logged then.
+            self.outbox.now(asker, Reply::Busy);
+            return Ok(());
+        }
         let answer = self.answer(query, policy, step)?;
         let is_conflict = matches!(answer, Answer::Conflict);
         let reply = Reply::Answer(answer);

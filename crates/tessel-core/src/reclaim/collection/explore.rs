@@ -98,7 +98,11 @@ impl Collection {
     ) {
         let peer = self.peers.entry(host).or_default();
         peer.snapshot = Some(reply.snapshot);
-        if let Some((page, next)) = reply.enrolled {
+        if let Some((mut page, next)) = reply.enrolled {
+            // The sponsored sessions' horizons are kept together, to be searched.
+            if let Some(first) = peer.enrolled.first_mut() {
+                first.horizons.append(&mut page.horizons);
+            }
             peer.enrolled.push(page);
             peer.next_enrolled = next.filter(|_| Rule::EveryEnrolmentIsRead.kept());
         }

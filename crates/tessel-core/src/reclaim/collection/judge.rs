@@ -84,25 +84,21 @@ impl Collection {
         let size = match page {
             Page::Enrolled(number) => {
                 let page = &peer.enrolled[number];
-                match (self.stage, &mut peer.missing) {
-                    (Stage::List, _) => self.roots.list(page.holders.iter().map(|it| &it.0)),
-                    (Stage::Tally, None) => peer.missing = Some(self.roots.missing_from(page)),
-                    (Stage::Tally, Some(missing)) => {
-                        let Missing { ended, silent, .. } = self.roots.missing_from(page);
-                        missing.ended.extend(ended);
-                        missing.silent.extend(silent);
-                    }
+                let size = page.holders.len();
+                match self.stage {
+                    Stage::List => self.roots.list(page.holders.iter().map(|it| &it.0)),
+                    Stage::Tally => peer.tally(self.roots.missing_from(page)),
                     _ => absentees = self.roots.absentees_among(page),
                 }
-                page.holders.len()
+                size
             }
             Page::Sponsored(sponsors, number) => {
                 let page = &self.roots.account(sponsors).expect("it has this page")[number];
                 if self.stage == Stage::Horizons {
                     absentees = self.roots.sponsored_absentees(page, &peer.enrolled[0]);
-                } else if let Some(Missing { silent_sponsored: Some(all), .. }) = &mut peer.missing
-                {
-                    all.extend(self.roots.silent_on(page));
+                } else if self.stage == Stage::Tally {
+                    let silent_sponsored = Some(self.roots.silent_on(page).collect());
+                    peer.tally(Missing { silent_sponsored, ..Missing::default() });
                 }
                 page.others.len()
             }
@@ -125,7 +121,7 @@ impl Collection {
         for (&host, peer) in
             self.peers.iter_mut().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
         {
-            let missing = peer.missing.take().unwrap_or_default();
+            let missing = peer.missing.pop_back().unwrap_or_default();
             exchange.ask(Party::Host(host), Request::Validate(self.id, missing));
         }
     }

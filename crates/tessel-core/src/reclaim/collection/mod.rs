@@ -1,7 +1,7 @@
 //! One collection, from its first question to its last deletion. It works in slices.
 //!
-//! - No gateway is asked until every snapshot has been taken, and no host is asked to validate until
-//!   every gateway has responded.
+//! - No gateway is asked until every snapshot has been taken, and no host is sent a report or asked to
+//!   validate until every gateway has responded.
 //! - A host that fails to respond, or responds from another snapshot, is *lost*. The collection goes
 //!   on, and keeps every variable that the host owns or is listed for.
 
@@ -40,6 +40,7 @@ enum Stage {
     List,
     Roots,
     Tally,
+    Report,
     Validate,
     Horizons,
     Judge,
@@ -246,7 +247,8 @@ impl Collection {
                 Stage::Roots
             }
             Stage::Roots => Stage::Tally,
-            Stage::Tally => {
+            Stage::Tally if Rule::EverySilentWorkerIsReported.kept() => Stage::Report,
+            Stage::Tally | Stage::Report => {
                 self.ask_to_validate(exchange);
                 Stage::Validate
             }
@@ -267,7 +269,10 @@ impl Collection {
     fn handle(&mut self, response: Response, exchange: &mut Exchange) -> usize {
         let (
             Party::Host(host),
-            request @ (Request::Examine(..) | Request::Validate(..) | Request::Sweep(_)),
+            request @ (Request::Examine(..)
+            | Request::Report(..)
+            | Request::Validate(..)
+            | Request::Sweep(_)),
             reply,
         ) = response
         else {
@@ -295,7 +300,7 @@ impl Collection {
                     peer.horizons.insert(Mark::Unsure, it.horizon);
                 }
             }
-            (Request::Sweep(_), Some(Reply::Done)) => {}
+            (Request::Report(..) | Request::Sweep(_), Some(Reply::Done)) => {}
             _ => {
                 self.is_interrupted |= peer.snapshot.is_some();
                 peer.lose();
@@ -313,6 +318,9 @@ impl Collection {
             let request = match self.stage {
                 Stage::Examine if peer.unasked() >= least => {
                     peer.questions(&self.graph, size).map(|it| Request::Examine(self.id, it))
+                }
+                Stage::Report if peer.missing.len() > 1 => {
+                    peer.missing.pop_front().map(|it| Request::Report(self.id, it))
                 }
                 Stage::Sweep => peer.sweep(self.clock, size).map(Request::Sweep),
                 Stage::Forget => next_slice(&mut peer.forget, size * PASS_SPEED)

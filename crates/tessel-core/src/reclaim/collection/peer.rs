@@ -11,6 +11,7 @@ use tessel_wire::{RequestId, SessionId, Timestamp, VarId};
 
 use super::{MAX_SLICE, MIN_SLICE};
 use crate::reclaim::graph::{Graph, Index, Mark};
+use crate::state::HOLDERS_AT_ONCE;
 
 /// How many times a host is asked about only a few variables before prefetching starts.
 const ROUNDS_BEFORE_PREFETCH: u32 = 4;
@@ -30,8 +31,9 @@ pub struct Peer {
     /// The pages of the host's enrolments, and where the next one starts if more are to be read.
     pub enrolled: Vec<Enrolled>,
     pub next_enrolled: Option<SessionId>,
-    /// What the pages that have been tallied say to the host's validation.
-    pub missing: Option<Missing>,
+    /// What the host is yet to be told of the pages that have been tallied. The last part goes with its
+    /// validation, and any others are reported first.
+    pub missing: VecDeque<Missing>,
     pub is_lost: bool,
     /// What must be kept for the sake of absentees. A variable that this host may refer to gets at
     /// least each mark here, if it was born no later than that mark's timestamp.
@@ -48,6 +50,16 @@ impl Peer {
     /// Gives up on the host for the rest of the collection.
     pub fn lose(&mut self) {
         *self = Self { is_lost: true, snapshot: self.snapshot, ..Self::default() };
+    }
+
+    /// Adds to what the host is to be told, in parts of at most a page.
+    pub fn tally(&mut self, new: Missing) {
+        let fits =
+            |last: &&mut Missing| last.session_count() + new.session_count() <= HOLDERS_AT_ONCE;
+        match self.missing.back_mut().filter(fits) {
+            Some(last) => last.append(new),
+            None => self.missing.push_back(new),
+        }
     }
 
     /// How many things it is yet to be asked while the collection examines.

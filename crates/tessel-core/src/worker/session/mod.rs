@@ -317,7 +317,7 @@ impl Session {
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
         let ToWorker { id, clock, credits, response } = message;
         if let Response::Committed(_) | Response::Answers(_) = response {
-            self.releases.note_service(now);
+            self.releases.note_service(self.open.get(&id).into_iter().flat_map(Open::hosts), now);
         }
         if id == NO_ID && matches!(response, Response::Pong) {
             self.health.ponged();

@@ -54,6 +54,13 @@ impl Open {
         matches!(self.request, Request::Park(_))
     }
 
+    /// The hosts that it is a query or a commit for, once it has been sent.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        let queries =
+            if let Request::Query { queries, .. } = &self.request { &queries[..] } else { &[] };
+        queries.iter().map(|it| it.0).chain(self.left.iter().flat_map(|it| it.1.iter().copied()))
+    }
+
     /// Whether a call that gets this response usually goes on to make another request.
     pub fn leads_to_another(&self, response: &Response) -> bool {
         match (&self.request, response) {
