@@ -16,5 +16,12 @@ have to examine even the suspects that workers hold, and learn which connection 
 union. It would validate the listed host first, and then unlist it at the variable's own host, if that host's barrier is still
 open and has not recorded the variable.
 
-**The test.** `known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to` in
-`lab/sim/tests/reclaiming/leaks.rs`.
+A second design keeps the deletion's own path as it is. The listed host takes a snapshot at both hosts, asks only about the
+connections that are not enrolled at the variable's own host with a late enough horizon, validates itself, and then unlists. It
+was not built either, for a reason that every way of unlisting shares. A host that has lost its majority may be forced back from
+older disks, which have the reference again. Today its variable is then still there, if anything held it until the host went away.
+Unlisting would delete it, and so trade garbage that waits for the host against a variable that is in use. Nor can it be complete,
+since the other hosts cannot learn of a reference that was removed just before the host went away.
+
+**The tests.** `known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to` in
+`lab/sim/tests/reclaiming/leaks.rs`, and after it `an_absent_host_that_is_forced_back_finds_what_it_once_referred_to`.

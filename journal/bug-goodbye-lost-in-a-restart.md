@@ -22,9 +22,13 @@ happen at any moment after the goodbye. A session never speaks again after its g
 new request. A node can take a second longer to stop. In a program that is a node, `close` can take 1.5 seconds if
 other nodes are down.
 
-**Still open.** A goodbye is still lost if its node crashes within a round trip of it, or while one of those hosts is
-away. A worker cannot outwait an absent host, so it would have to wait for the goodbye to reach some other disk. A program that is its
+**A crash while a host is away.** A goodbye that a host refuses, or has not taken in 250 ms, is also logged by the hosts that have
+replicas on the gateway's node (`Mutation::Goodbye`). After a crash the node finds it there when it is asked about that session.
+A goodbye never becomes false, so the record needs no upkeep. Each host keeps up to 65,536, and then replaces them at random.
+
+**Still open.** A goodbye is still lost if its node crashes before any host has logged it. To end that, every exit would have to
+wait for a host. A program that is its
 own node also sends none if it closes while it has handles, or drops its connection without `close`.
 
-**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the five after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
-of those is `known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away`.
+**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the seven after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
+of those is `known_issue_a_goodbye_outlasts_a_crash_that_follows_it_at_once`.

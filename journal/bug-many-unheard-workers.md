@@ -13,13 +13,18 @@ page. A collection reads all of a host's pages before it asks any gateway (`Ever
 Sponsors answer in pages too, and count as absent unless they give the last. A
 limit on enrolments was rejected, since one worker could then keep all new workers out.
 
-**What is still open.** A validation names all the silent and ended sessions in one message, and the host
-goes through its enrolments in that turn. A new leader also goes through them once. Neither copies a
-session's record, so they are much cheaper than the passes that were sliced, but nothing bounds them.
+A validation still named all the silent sessions in one message, and the host went through all its enrolments in that
+turn. Now a collection sends all but the last page of them in `Report`s, after its last `Roots` reply and before it
+validates (`EverySilentWorkerIsReported`). The host revokes just those that are named, and finds the late enrolments by
+an index. The horizons of silent sponsored sessions are read, added and dropped by pages too.
 
-**What it cost.** A collection takes one more round trip for each further page. The collectors' messages
-changed format.
+**Why that is safe.** A revocation had to come after every gateway had answered, and before the validation was answered.
+It still does. A collection that loses a report gives the host up, and keeps all that the host may refer to.
+
+**What it cost.** A collection takes two more round trips for each further page. The collectors' messages
+changed format. A new leader still builds its index of the enrolments in one turn, as it does its other indexes.
 
 **The tests.** `a_collection_lists_only_so_many_workers_in_one_turn`, its like for a sponsor,
-`every_enrolment_is_read`, `every_page_of_a_sponsor_is_read` and
-`known_issue_a_validation_names_only_so_many_workers`, in `lab/sim/tests/reclaiming/turns.rs`.
+`every_enrolment_is_read`, `every_page_of_a_sponsor_is_read`, `a_validation_names_only_so_many_workers`,
+`no_message_of_a_collection_names_every_silent_worker` and `every_silent_worker_is_reported`, in
+`lab/sim/tests/reclaiming/turns.rs`.

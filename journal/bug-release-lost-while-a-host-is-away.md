@@ -4,11 +4,16 @@
 seconds, and then its node died. Once both were back, the host kept that commit's record for as long as the worker ran.
 That costs only memory, and no answer is wrong.
 
-**The cause.** Releases are not acknowledged. A worker stops repeating one once its node has delivered any host's answer
-three seconds later (`Releases::note_service`). By then only that node's memory has the release.
+**The cause.** Releases are not acknowledged. A worker stopped repeating one once its node had delivered any host's answer
+three seconds later (`Releases::note_service`). By then only that node's memory had the release.
 
-**Open.** No fix was built. Waiting for an answer from the commit's own hosts would need no new message. But a worker that
-never uses such a host again would then keep 65,536 releases, and repeat them at every reconnection. The gateway should
-instead tell each worker up to when its releases have been logged, which changes the workers' protocol.
+**The fix.** The worker also waits until each of the commit's own hosts has answered it, at least two seconds after the commit.
 
-**The test.** `known_issue_a_release_outlasts_its_node_while_its_host_is_away` in `lab/sim/tests/forgetting.rs`.
+**What it cost.** A worker keeps the last two seconds' releases for a host that it never uses again, and repeats them at every
+reconnection, as an idle worker always did. It notes the time of each host's answer. No message changed.
+
+**Still open.** A worker keeps at most 65,536 releases, so a flood on other hosts can push one out. Only an acknowledgement from
+the gateway would end that.
+
+**The tests.** `a_release_outlasts_its_node_while_its_host_is_away` in `lab/sim/tests/forgetting.rs`, and those in
+`worker/session/releases.rs`.

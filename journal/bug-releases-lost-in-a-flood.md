@@ -12,8 +12,7 @@ answer was wrong.
 **The fix.** A worker keeps up to 65,536. In 30 more runs, most of them with seeds that had failed, no replica kept over 263.
 
 **What it cost.** A worker that commits over 1,300 times a second keeps more receipts, up to about 5 MB, and sends them
-all again when it reconnects. A release can still be lost, if its host is down for over three seconds and its node then
-dies. Only an acknowledgement would end that.
+all again when it reconnects. A release could [still be lost](bug-release-lost-while-a-host-is-away.md) if its host was down.
 
 The repeats are not paced. If all 65,536 are of commits across hosts, they take 0.2 to 0.5 s of the gateway's time. Three
 such workers at once can fill a host's backlog, so that it answers `Busy` until that has drained.

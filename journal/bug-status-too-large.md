@@ -7,7 +7,7 @@
 
 **The fix.** A status lists at most 4,096, and `tessel status` says when there may be more. Each
 session now also needs a connection of its own.
-That many sessions [still slow the node down](bug-many-unheard-workers.md).
+That many sessions [also slowed the node down](bug-many-unheard-workers.md).
 
 **What it cost.** With that many unheard workers, the counts are too low, and a machine may not be
 listed. `tessel gone` then gives its order once, and fails because it cannot confirm it.

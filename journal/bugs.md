@@ -109,7 +109,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection, and shortened for many, for which it is **Open.**
 - [The demo's test failed on a busy machine](bug-demo-test-and-backlog.md)
 - [A test expected that a commit is never refused](bug-raw-commit-refused-in-a-test.md)
-- [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md). **Open.**
+- [Very many unheard workers stall a node in each collection](bug-many-unheard-workers.md).
 
 ### Starting, joining and removing nodes
 
@@ -172,12 +172,14 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A hurried collection ran in one turn](bug-hurried-collection-in-one-turn.md).
 - [Deleting a large collection deposed its leader](bug-large-deletion-in-one-turn.md).
 - [A full queue with a due timer is never reclaimed](bug-full-queue-with-a-due-timer.md).
-- [A goodbye was lost when its node restarted](bug-goodbye-lost-in-a-restart.md), and still is in a crash. **Open.**
+- [A goodbye was lost when its node restarted](bug-goodbye-lost-in-a-restart.md), and still is in a crash at that moment. **Open.**
 - [With `--machine` names, a killed worker's variables are reclaimed late](bug-renamed-machines.md).
 - [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md), now only after a crash. **Open.**
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
-- [A release is lost if its host is away and its node dies](bug-release-lost-while-a-host-is-away.md). **Open.**
+- [A release is lost if its host is away and its node dies](bug-release-lost-while-a-host-is-away.md), now only in a flood. **Open.**
+- [The notice of an override was lost on a broken link, and a held variable was deleted](bug-override-notice-lost.md).
+- [Adopting many missing variables took one long turn](bug-missing-adoptions-in-one-turn.md).
 - [Garbage left memory late under overload](bug-late-eviction-under-overload.md), by torture's limit and not by the promise's.
 
 ### Checks and suspicions

@@ -203,6 +203,8 @@ pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 pub const FORGET_INTERVAL: Duration = HEARTBEAT;
 /// How long a worker's release of a commit waits for a message to travel with.
 pub const RELEASE_LINGER: Duration = WAKE_DEADLINE;
+/// A goodbye that a host has not taken in this long is logged elsewhere, in case its gateway crashes.
+pub const GOODBYE_PATIENCE: Duration = times(HEARTBEAT, 5);
 /// How long a decided round waits for its release. After that, a release repeats the decision.
 pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 /// If a node still reaches hosts this long after a commit, it has passed the release on.

@@ -70,6 +70,8 @@ pub enum Mutation {
     /// Sets or withdraws the horizon of a session that may be silent. While it is set, the session
     /// has obtained no reference here to a variable that was born later.
     Horizon(SessionId, Option<Timestamp>),
+    /// Keeps or drops the record that a session has said goodbye, which some other host could not be told.
+    Goodbye(SessionId, bool),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),

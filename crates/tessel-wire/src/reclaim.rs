@@ -126,6 +126,9 @@ pub enum Request {
     Deposit(NodeId, Deposit),
     /// Gives a host, ahead of its validation, the sessions that do not fit in that. Gets `Done`.
     Report(CollectionId, Missing),
+    /// Has a host keep these sessions' goodbyes for the asker's node, which has a replica of it, because
+    /// another host has not taken them. Gets `Done` once that is durable.
+    KeepGoodbyes(Vec<SessionId>),
 }
 
 /// What a gateway knew of its workers when it stopped. None of it can ever become false.

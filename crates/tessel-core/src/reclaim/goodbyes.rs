@@ -2,20 +2,26 @@
 //!
 //! A goodbye may be the only proof that a worker has gone, and a gateway keeps it only in memory. So
 //! it does not wait for the hosts to ask. A host that is told ends the enrolment just as if it had asked.
+//!
+//! A host may be away, and this node may crash meanwhile. So a goodbye that is not taken promptly is also
+//! logged by the hosts that have replicas here. The restarted node finds it there when it is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Party, Request};
 use tessel_wire::{HostId, SessionId};
 
 use super::exchange::{Exchange, Urgency};
 use super::{Outbox, Site};
-use crate::state::HOLDERS_AT_ONCE;
+use crate::state::{HOLDERS_AT_ONCE, SpeculativeState};
 use crate::{Time, timing};
 
 /// The most goodbyes that wait for one host. It learns of any others when it asks.
 const MAX_UNTOLD: usize = 1 << 16;
+/// The most goodbyes that one host keeps for the sake of others.
+const MAX_KEPT: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Goodbyes {
@@ -31,11 +37,17 @@ struct Untold {
     due: Time,
     /// How long was waited after the last failure. It doubles with each.
     pause: Duration,
+    /// How many of the sessions have been given to the hosts here to keep, and when to give them the rest.
+    kept: usize,
+    keep_at: Option<Time>,
 }
 
 impl Goodbyes {
     pub fn next_timer(&self) -> Time {
-        self.untold.values().map(|it| it.due).fold(self.exchange.next_timer(), Time::min)
+        self.untold
+            .values()
+            .map(|it| it.due.min(it.keep_at.unwrap_or(Time::NEVER)))
+            .fold(self.exchange.next_timer(), Time::min)
     }
 
     /// Whether every goodbye has been logged, except at hosts that have been failing for a while.
@@ -51,7 +63,8 @@ impl Goodbyes {
 
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
         for (host, session) in site.gateway.holds_mut().take_goodbyes() {
-            let sessions = &mut self.untold.entry(host).or_default().sessions;
+            let Untold { sessions, keep_at, .. } = self.untold.entry(host).or_default();
+            keep_at.get_or_insert(site.now + timing::GOODBYE_PATIENCE);
             sessions.extend((sessions.len() < MAX_UNTOLD).then_some(session));
         }
         for (&host, untold) in self.untold.iter_mut().filter(|(_, it)| it.due <= site.now) {
@@ -59,6 +72,7 @@ impl Goodbyes {
             let sessions = untold.sessions.iter().take(HOLDERS_AT_ONCE).copied().collect();
             self.exchange.ask(Party::Host(host), Request::Goodbyes(sessions));
         }
+        self.have_late_ones_kept(site);
         self.exchange.poll(Urgency::Due, site, out);
         while let Some((party, request, reply)) = self.exchange.take() {
             let (Party::Host(host), Request::Goodbyes(told)) = (party, request) else { continue };
@@ -66,7 +80,10 @@ impl Goodbyes {
             if reply.is_some() {
                 untold.sessions.drain(..told.len());
                 untold.pause = Duration::ZERO;
+                untold.kept = untold.kept.saturating_sub(told.len());
+                untold.keep_at = Some(site.now + timing::GOODBYE_PATIENCE);
             } else {
+                untold.keep_at = Some(site.now);
                 let longest = site.pace().0.max(timing::GOODBYE_LIMIT * 2);
                 untold.pause = (untold.pause * 2).clamp(timing::SWEEP_INTERVAL, longest);
             }
@@ -76,4 +93,40 @@ impl Goodbyes {
             }
         }
     }
+
+    /// Asks once, since the goodbyes are still in memory and still on their way to their own hosts.
+    fn have_late_ones_kept(&mut self, site: &Site) {
+        let mut late = BTreeSet::new();
+        for untold in self.untold.values_mut() {
+            if untold.keep_at.take_if(|at| *at <= site.now).is_some() {
+                let first = std::mem::replace(&mut untold.kept, untold.sessions.len());
+                late.extend(&untold.sessions[first..]);
+            }
+        }
+        for sessions in Vec::from_iter(late).chunks(HOLDERS_AT_ONCE) {
+            for &host in site.replicas.keys() {
+                self.exchange.ask(Party::Host(host), Request::KeepGoodbyes(sessions.into()));
+            }
+        }
+    }
+}
+
+/// Logs goodbyes at a host. Beyond the limit each replaces the next in order, and so one at random.
+pub fn keep(sessions: Vec<SessionId>, speculative: &mut SpeculativeState) {
+    for session in sessions {
+        let kept = speculative.state().goodbyes();
+        if kept.contains(&session) {
+            continue;
+        }
+        let next = kept.get_next(&session).or(kept.get_min()).copied();
+        if let Some(next) = next.filter(|_| kept.len() >= MAX_KEPT) {
+            speculative.mutation(Mutation::Goodbye(next, false));
+        }
+        speculative.mutation(Mutation::Goodbye(session, true));
+    }
+}
+
+/// Whether a replica here has this session's goodbye. That is true whether or not it is committed.
+pub fn is_kept(session: SessionId, site: &Site) -> bool {
+    site.replicas.values().any(|it| it.replica.speculative().state().goodbyes().contains(&session))
 }

@@ -21,7 +21,7 @@ use tessel_wire::{
 };
 
 use super::blocked::TimerSnapshot;
-use super::{Outbox, Site, outcomes};
+use super::{Outbox, Site, goodbyes, outcomes};
 use crate::Time;
 use crate::host::{Leader, Step, wake_dormant};
 use crate::rules::Rule;
@@ -135,6 +135,10 @@ impl Server {
                 leader.participant().retire(&sessions, step);
                 // A deposed leader may not know of an enrolment, and would then have nothing to log.
                 leader.participant().log_time(step);
+                Some(Reply::Done)
+            }
+            Request::KeepGoodbyes(sessions) => {
+                goodbyes::keep(sessions, step.speculative);
                 Some(Reply::Done)
             }
             Request::Roots(..) | Request::NodesOn(_) | Request::Deposit(..) => None,

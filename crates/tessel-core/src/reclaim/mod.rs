@@ -559,8 +559,11 @@ impl Reclaimer {
     /// and on this machine, the driver is asked to look for its process, so a later answer may
     /// report that its session has ended.
     fn report_roots(&mut self, holders: Vec<Holder>, hosts: Vec<HostId>, site: &mut Site) -> Reply {
-        let roots = site.gateway.roots(&holders, &hosts, site.now);
-        for (holder, status) in holders.into_iter().zip(&roots.statuses) {
+        let mut roots = site.gateway.roots(&holders, &hosts, site.now);
+        for (holder, status) in holders.into_iter().zip(&mut roots.statuses) {
+            if *status == Status::Unknown && goodbyes::is_kept(holder.session, site) {
+                *status = Status::Ended;
+            }
             let is_unheard = matches!(status, Status::Unheard | Status::Unknown);
             if is_unheard && holder.process.machine == self.machine {
                 self.out.effects.push(Effect::Suspect(holder));
@@ -575,7 +578,7 @@ fn size(request: &Request) -> usize {
     match request {
         Request::Roots(holders, _) => holders.len(),
         Request::Report(_, missing) | Request::Validate(_, missing) => missing.session_count(),
-        Request::Goodbyes(sessions) => sessions.len(),
+        Request::Goodbyes(sessions) | Request::KeepGoodbyes(sessions) => sessions.len(),
         Request::Enrol(all) => all.iter().map(|it| 1 + it.adopted.len()).sum(),
         _ => 0,
     }

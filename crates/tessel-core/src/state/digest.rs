@@ -34,6 +34,7 @@ impl State {
             sponsored,
             sponsors,
             horizons,
+            goodbyes,
             exports,
             pins,
             unborn,
@@ -60,6 +61,7 @@ impl State {
         let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(horizons.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(goodbyes.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
@@ -158,6 +160,7 @@ mod tests {
             Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
             Mutation::Unborn(var(5), Some(EarlyAdoption { last: var(6), at: Timestamp(4) })),
             Mutation::Horizon(SessionId(1), Some(Timestamp(4))),
+            Mutation::Goodbye(SessionId(2), true),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

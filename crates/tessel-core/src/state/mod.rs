@@ -70,6 +70,7 @@ pub struct State {
     sponsored: OrdMap<SessionId, Sponsors>,
     sponsors: OrdSet<Sponsors>,
     horizons: OrdMap<SessionId, Timestamp>,
+    goodbyes: OrdSet<SessionId>,
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
     unborn: Unborn,
@@ -215,6 +216,11 @@ impl State {
         &self.horizons
     }
 
+    /// See [`Mutation::Goodbye`].
+    pub fn goodbyes(&self) -> &OrdSet<SessionId> {
+        &self.goodbyes
+    }
+
     /// See [`Mutation::Export`].
     pub fn exports(&self) -> &OrdMap<VarId, u64> {
         &self.exports
@@ -302,6 +308,7 @@ impl State {
         .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
         .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
         .chain(self.horizons.into_iter().map(|(id, at)| Mutation::Horizon(id, Some(at))))
+        .chain(self.goodbyes.into_iter().map(|id| Mutation::Goodbye(id, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
         .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
@@ -390,6 +397,12 @@ impl State {
                 Some(Mutation::Horizon(id, self.horizons.insert(id, new)))
             }
             Mutation::Horizon(id, None) => Some(Mutation::Horizon(id, self.horizons.remove(&id))),
+            Mutation::Goodbye(id, true) => {
+                Some(Mutation::Goodbye(id, self.goodbyes.insert(id).is_some()))
+            }
+            Mutation::Goodbye(id, false) => {
+                Some(Mutation::Goodbye(id, self.goodbyes.remove(&id).is_some()))
+            }
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }

@@ -145,12 +145,38 @@ fn a_node_that_waits_for_a_goodbye_to_be_logged_goes_on_serving() {
 }
 
 #[test]
-#[should_panic(expected = "the garbage is still Dormant")]
-fn known_issue_a_goodbye_outlasts_a_crash_while_a_host_is_away() {
+fn a_goodbye_outlasts_a_crash_while_a_host_is_away() {
     let (world, garbage) = &mut say_goodbye_to_an_absent_host();
     crash(world, ONE);
     world.inflict(Fault::Restart(TWO, Comeback::Intact));
     assert_goes_with(world, 1, *garbage);
+}
+
+/// Host 2's node is cut off, so its silence is all that shows it to be away.
+#[test]
+fn a_goodbye_outlasts_a_crash_while_a_host_is_silent() {
+    let world = &mut ready(2);
+    let garbage = make(world, 1, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 2).unwrap();
+    world.hold(|it| matches!(it.collecting(), Some(reclaim::Request::Goodbyes(_))));
+    world.inflict(Fault::ExitWorker(worker));
+    world.run_for(ms(500));
+    world.held().clear();
+    crash(world, ONE);
+    assert_goes_with(world, 1, garbage);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_a_goodbye_outlasts_a_crash_that_follows_it_at_once() {
+    let world = &mut ready(2);
+    let garbage = make(world, 1, 2).unwrap();
+    let worker = world.start_worker_on("app".into(), ONE);
+    make(world, worker, 2).unwrap();
+    world.inflict(Fault::ExitWorker(worker));
+    crash(world, ONE);
+    assert_goes_with(world, 1, garbage);
 }
 
 /// Every node has been given a name with `--machine`. A worker on each other machine uses node 1.
@@ -264,6 +290,33 @@ fn known_issue_an_absent_host_keeps_nothing_that_it_stopped_referring_to() {
     world.inflict(Fault::Kill(FOUR));
     world.inflict(Fault::Kill(NodeId(5)));
     assert_goes_with(world, 0, garbage);
+}
+
+/// The same, but host 4 is then forced back from disks that still have the reference. The variable is
+/// there only because host 4 was never unlisted.
+#[test]
+fn an_absent_host_that_is_forced_back_finds_what_it_once_referred_to() {
+    let (world, key) = (&mut ready(6), VarId::root(HostId(4)).at(0));
+    let (var, [lost, other]) = (make(world, 0, 1).unwrap(), [5, 6].map(NodeId));
+    transact(world, 0, [Pass(0, key)]).unwrap();
+    world.run_for(MINUTE);
+    [FOUR, other].into_iter().for_each(|node| world.inflict(Fault::BackUp(node)));
+    transact(world, 0, [Set(key)]).unwrap();
+    world.run_for(PROMISED);
+    [FOUR, lost, other].into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world.inflict(Fault::ExitWorker(0));
+    world.run_for(PROMISED);
+    for node in [FOUR, other] {
+        world.inflict(Fault::Restart(node, Comeback::OldAnyway));
+    }
+    world.run_for(ms(2000));
+    for host in (0..=6).map(HostId) {
+        world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: lost });
+    }
+    world.run_for(PROMISED);
+    let state = world.node(FOUR).and_then(|node| node.state(key.host())).unwrap().state();
+    assert_eq!(state.cell(key).unwrap().content.refs(), [var]);
+    assert_ne!(world.residence(var), Residence::Gone);
 }
 
 /// The timer waits for room, which no one can make once the queue has lost its name.

@@ -121,3 +121,20 @@ fn a_release_is_repeated_until_its_own_host_has_answered_later() {
         assert_eq!(releases.take_unsent().count(), repeated, "after {seconds} s");
     }
 }
+
+#[test]
+#[should_panic(expected = "the release was dropped")]
+fn known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another() {
+    use tessel_wire::{Secret, Timestamp, TxId};
+
+    let (mut releases, secret, [away, up]) = (Releases::default(), Secret(1), [1, 2].map(HostId));
+    for number in 0..2 * MAX_KEPT as u32 {
+        let now = Time(0) + std::time::Duration::from_micros(10) * number;
+        let (timestamp, hosts) = (Timestamp(number.into()), [if number == 0 { away } else { up }]);
+        let id = TxId::new(timestamp, secret.session(), hosts);
+        releases.note_service([up].into_iter(), now);
+        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
+        releases.take_unsent().for_each(drop);
+    }
+    assert!(releases.recent.iter().any(|it| it.hosts[0] == away), "the release was dropped");
+}
