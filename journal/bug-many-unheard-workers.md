@@ -23,6 +23,7 @@ It still does. A collection that loses a report gives the host up, and keeps all
 
 **What it cost.** A collection takes two more round trips for each further page. The collectors' messages
 changed format. A new leader still builds its index of the enrolments in one turn, as it does its other indexes.
+With 500,000 unheard workers, the longest step of a simulated collection took about 70 ms of CPU on a busy machine.
 
 **The tests.** `a_collection_lists_only_so_many_workers_in_one_turn`, its like for a sponsor,
 `every_enrolment_is_read`, `every_page_of_a_sponsor_is_read`, `a_validation_names_only_so_many_workers`,
