@@ -203,10 +203,14 @@ pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 pub const FORGET_INTERVAL: Duration = HEARTBEAT;
 /// How long a worker's release of a commit waits for a message to travel with.
 pub const RELEASE_LINGER: Duration = WAKE_DEADLINE;
+/// A goodbye that a host has not taken in this long is logged elsewhere, in case its gateway crashes.
+pub const GOODBYE_PATIENCE: Duration = times(HEARTBEAT, 5);
 /// How long a decided round waits for its release. After that, a release repeats the decision.
 pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 /// If a node still reaches hosts this long after a commit, it has passed the release on.
 pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
+/// A host that answers a worker this long after its commit has been there to take the release.
+pub const RELEASE_DELIVERED: Duration = times(RELEASE_LINGER, 2);
 /// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
 pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
 /// The longest that the watermark waits for that rerun.
