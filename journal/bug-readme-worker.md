@@ -6,7 +6,7 @@ then ran out, and the job ended the next worker too.
 **Cause.** The example returned any error of a job but `LeaseLost`.
 
 **Fix.** It prints the error and goes on. The job comes again when its lease runs out, and becomes a
-dead letter after its last try. A lost connection still ends the worker, at its next claim.
+dead letter after its last try. [An outage](bug-readme-worker-in-an-outage.md) was a second way to end it.
 
 **Cost.** None.
 

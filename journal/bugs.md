@@ -76,6 +76,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [An asyncio branch that awaited a read from outside it hung past its timeout](bug-branch-awaits-outside.md).
 - [An internal `Retry` ended a Node.js process](bug-retry-ends-node.md).
 - [One bad job ended the README's worker](bug-readme-worker.md).
+- [An outage ended the README's worker](bug-readme-worker-in-an-outage.md).
 
 ### Values and commands
 
