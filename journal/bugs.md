@@ -119,6 +119,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
+- [A cluster stopped if a node died just after `tessel init`](bug-init-returns-too-soon.md).
 - [A joiner that dies at once leaves its new host waiting for it](bug-joiner-dies-at-once.md). **Open.**
 - [A stop by systemd skipped the handover of `--nodes`](bug-sigterm-to-every-process.md).
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).

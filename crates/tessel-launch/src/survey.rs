@@ -79,6 +79,14 @@ impl Survey {
         self.map.hosts.keys().all(|&host| self.leader(host).is_some())
     }
 
+    /// Whether every replica of every host takes part, so that a host with three can lose any one.
+    pub fn is_whole(&self) -> bool {
+        self.map.hosts.iter().all(|(&host, nodes)| {
+            let mut replicas = nodes.iter().map(|&node| self.replica(host, node));
+            replicas.all(|hosted| hosted.is_some_and(|it| takes_part(&it.replica.role)))
+        })
+    }
+
     /// Whether the nodes that answered have fully recovered: every host has a leader and is not
     /// moving, all their replicas take part, and each home among them leads.
     pub fn is_settled(&self) -> bool {

@@ -22,6 +22,7 @@ use self::leaders::{Cut, is_forbidden};
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
+use crate::init::wait_until_whole;
 use crate::output::{counted, note, say};
 
 /// The pause before another attempt. A failed cut may have paused commits, so they need time to
@@ -110,7 +111,7 @@ pub struct Restore {
     /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]
     check: bool,
-    /// How long to wait for nodes that are still starting
+    /// How long to wait for nodes that are still starting, and then for them to reach each other
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     timeout: Duration,
     /// Print JSON
@@ -136,6 +137,7 @@ impl Restore {
             }?);
         }
         let map = restore(&self.file, &self.nodes, self.timeout)?;
+        wait_until_whole(&map, &self.nodes, self.timeout);
         let (cluster, nodes) = (map.cluster.to_string(), map.members.len() as u64);
         Ok(if self.json {
             say(json!({ "cluster": cluster, "nodes": nodes }))

@@ -141,6 +141,29 @@ fn nodes_set_up_by_flags_the_environment_and_a_file_are_founded_once() {
 }
 
 #[test]
+fn a_new_cluster_can_lose_a_node_as_soon_as_init_or_restore_has_returned() {
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    for founding in [&["init"][..], &["restore", text(&backup)]] {
+        let ports = Claim::any(3).unwrap();
+        let [a, b, c] = [0, 1, 2].map(|index| ports[index].address());
+        let [_first, _second, third] = [&a, &b, &c].map(|address| {
+            let folder = dir.path().join(founding[0]).join(address);
+            tessel(&["node", "--dir", text(&folder), "--listen", address])
+        });
+        tessel(&[founding, &[&a, &b, &c, "--timeout", "90"]].concat()).ok();
+        drop(third);
+        eventually("two nodes serve", || {
+            let status = tessel(&["status", "--json", "--address", &a]).json();
+            (status["served"] == true).then_some(())
+        });
+        if !backup.exists() {
+            tessel(&["backup", text(&backup), "--address", &a, "--timeout", "90"]).ok();
+        }
+    }
+}
+
+#[test]
 fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let output = command(&["demo"]).env("TMPDIR", dir.path()).output().unwrap();
