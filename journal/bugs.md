@@ -340,7 +340,8 @@ Two things are left. A pop in a later branch, on another host than the first, st
 ## The model check and fuzzing
 
 The [model check](model-check.md) found no bug. None is on record for the fuzzing of the decoders or of a node's
-requests, either.
+requests, either. At `d87681b3`, three real nodes with debug assertions took 15 million random worker requests,
+in two runs of ten minutes with kills and pauses. None panicked, hung or diverged.
 
 ## Reading the code
 
@@ -420,17 +421,17 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 
 | what was seen | what is known |
 | --- | --- |
-| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. |
-| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed. The check now gives the exit code. |
-| `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. |
+| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. With one node down, each such stall leaves the hosts without a majority, so P4's second does not run. Pausing two real nodes for those times, just after a commit, made 1 wake in 14 take 1.73 s, which was 0.02 s after the second pause. So the stalls explain the wake. Why they stood still is **open**. |
+| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed, and again at `d87681b3`, with 50 s of faults. The signal need not have come as they were resumed: a stopped worker that was sent SIGTERM lived until it was resumed, and then ended without a word. Only those ten have `sleep` on their command lines, so another user's `pkill -f sleep` would fit, but that cannot be shown now. The check now gives the exit code. |
+| `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. At `d87681b3` it was watched on 12 busy cores, at 12,000 and 20,000 a second, which was 1.2 and 1.8 times what they carried. Commits never stopped, no call took over 11 attempts, and the backlogs drained in 4 and 18 s. A run at five times their capacity was cut off before it could drain. The full rate needs a whole machine, and was not tried again. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
-| On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
-| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. |
+| On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. [One cause](bug-late-wakes-under-overload.md) of such wakes is now known, and is a known issue. |
+| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. [A third cause](bug-late-eviction-under-overload.md) was torture's own limit. |
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and [1,000 nodes kept up with 100,000 a second](tail.md#1000-nodes-on-250-machines) for 71 s. **Open** until they have been overloaded, and a run has reached its checks. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. At `7ec88c0` they took up to 1.75 s. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
 | On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | Enrolments [no longer grow as workers times hosts](sponsors.md), but four such bursts were seen afterwards, at no regular interval. [A starved gateway](overload.md#twice-the-capacity-on-80-machines) is now suspected. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
-| `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
-| With 520,000 a second offered to 8 nodes and 2,400 workers on one machine, 632 wakes were late at `e0d36fe` (P4). Only one of those workers had lacked a core. | **Open.** They were not traced. At 260,000 none was. |
-| One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |
+| `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again, nor did three at `d87681b3`, at about 90. The first has since been seen to fail under load because [its workers were starved](bug-benchmark-starved-its-workers.md), which is fixed. |
+| With 520,000 a second offered to 8 nodes and 2,400 workers on one machine, 632 wakes were late at `e0d36fe` (P4). Only one of those workers had lacked a core. | **Open.** They were not traced, but [one cause](bug-late-wakes-under-overload.md) is now known. At 260,000 none was. |
+| One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. At `d87681b3`, 29 short runs with TLS, of 3 to 7 nodes and 24 to 216 workers, all passed at a load average of about 130. |
