@@ -23,6 +23,14 @@ runs no code at exit, and its runtime's own exit hooks are internal. `Close` can
 another client may use the handle later. Nor can a node take a closed socket for a goodbye, since a
 proxy may have closed it while the worker lives.
 
+Three other ways were tried, each in a small program:
+
+| way | result |
+| --- | --- |
+| Add to the runtime's exit hooks with `go:linkname`. | Go's linker refuses the reference, unless every user turns that check off. |
+| Leave a goodbye in a corked socket, for the kernel to send at exit. | The kernel sends it after 200 ms, while the program lives. |
+| Fork a process that waits for the program to end, and then says goodbye. | It works on a plain machine. In a container, which is where a worker usually has no node, the kernel kills it as the program ends. |
+
 **Cost.** A Python child's exit waits up to a second for each connection's node. The hook has
 [costs of its own](bug-goodbye-aborts.md). Go keeps a weak pointer for each handle. Once collections
 have taken a second, it skips those that would take over a hundredth of its time.

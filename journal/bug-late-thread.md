@@ -19,6 +19,28 @@ is waited for now. It also missed the timers of uvloop.
 **Cost.** Those two methods, and `Thread.__init__`, are wrapped. A body whose thread or timer keeps `tx` for five seconds is
 refused, even if that would never have used it.
 
+**Fix, in TypeScript and Java.** These cannot see what work was given `tx`, so they never refuse a body
+for leaving work. They only keep its attempt open, for up to 500 ms or a quarter of the call's timeout,
+until that work has ended. A use of `tx` meanwhile fails the attempt. TypeScript waits for the timers
+and the file and DNS requests that the body's tasks have made, which an async hook shows (`run.ts`).
+Java waits for the platform threads that the body has made, which an inheritable thread local shows
+(`NewThreads`). The wait can cause a conflict, so once it has found the work harmless, that call's
+reruns do not wait.
+
+**Cost.** A correct body that leaves a short timer or a lasting thread commits up to 500 ms later, and
+keeps any locks meanwhile. An abort or an interrupt may come in that time. The hook runs for every
+promise in the process, which was not measured. It reads three private fields of Node's timers.
+
+**What that misses.** Work that takes longer, or that only a rerun starts. In TypeScript, a task that
+waits for a socket or for another task's promise: an unsettled promise is no sign, since a
+`Promise.race` leaves one too. In Java, a pool's existing threads, and virtual threads, which cannot be
+listed. A thread is known by its id, so it is also missed if another is made in the same instant.
+
+**The same wait in Go failed.** Only a profile of all goroutines shows which have the body's label. A
+trial took one only if the number of goroutines had risen during the body. In a quiet program that
+worked. In a server with 10,000 goroutines, on a busy machine, it took a profile in 302 calls of 2,000,
+at 173 ms each. It still missed 92 of 200 mistakes, because other goroutines had ended meanwhile.
+
 **What is open, and why.** Take a body that stores `tx` in a shared object, and wakes a thread that
 can reach that object. After the commit, the thread either takes through `tx` or only writes a log.
 The second program is correct, and must commit (`keep_tx` in the conformance suite). Up to the commit
@@ -35,8 +57,10 @@ on a heap of a million objects:
 | Java | an inheritable thread local | keeps `tx`, and lazily starts a pool | a pool that is running already | 70 to 160 ms to collect |
 | TypeScript | an async hook | uses `tx` in one closure and sets a timer with another, since V8 shares their variables | none was found | 52 to 54 ms to collect |
 
-Each would refuse correct programs, and cost far more than a transaction.
+To refuse on those signs would refuse correct programs, and cost far more than a transaction.
 
 **Tests.** `test_a_thread_that_uses_a_tx_after_its_body_applies_nothing`, and
 `python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing`
-is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages.
+is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages. Their
+waits are tested by "a helper that is not awaited applies nothing, though it first waits for a timer" in
+TypeScript, and by Java's `ThreadsTest`.

@@ -67,7 +67,12 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
 - [anyio hides the doubt of a call that it has cancelled](bug-anyio-hides-doubt.md). Fixed except in task groups. **Open.**
 - [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
-- [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in Python, in part. **Open.**
+- [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in part, except in Go. **Open.**
+- [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).
+- [A task of an earlier attempt left its action in a later one](bug-action-of-an-earlier-attempt.md).
+- [A Node.js program could hang at its end](bug-node-js-never-exits.md).
+- [Java's `as` could let go of a variable before it held it again](bug-java-as-lets-go-early.md).
+- [Go and Java did not read some values as they were written](bug-go-and-java-change-values.md).
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).
 - [An action outlived its abandoned branch, or was dropped from one that stood](bug-action-in-wrong-branch.md).
 - [Takes that added up to more than a counter can hold failed as an overflow](bug-huge-take.md).

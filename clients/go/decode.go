@@ -102,6 +102,9 @@ func assign(v reflect.Value, scalar any) error {
 	case from.Kind() == reflect.Slice && v.Kind() == reflect.Array && from.Len() == v.Len() && from.CanConvert(v.Type()):
 		v.Set(from.Convert(v.Type()))
 		return nil
+	case from.Kind() == reflect.Slice && v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		v.SetBytes(from.Bytes())
+		return nil
 	case isText && v.Kind() == reflect.Struct:
 		if unmarshaler, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
 			return unmarshaler.UnmarshalText([]byte(text))

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 	"unicode/utf8"
+
+	"github.com/vmihailenco/msgpack/v5/msgpcode"
 )
 
 // The msgpack package reads and writes the format, but this package walks Go's values itself. That
@@ -161,6 +163,22 @@ func checkText(v reflect.Value, text []byte) error {
 	return nil
 }
 
+// exactText returns a struct's text, or moves it to UTC if it is that of a time whose offset has
+// seconds. RFC 3339 leaves those seconds out, which would change the instant.
+func exactText(v reflect.Value, text []byte) []byte {
+	if f, ok := v.Type().FieldByName("Time"); ok && f.Anonymous {
+		v, _ = v.FieldByIndexErr(f.Index)
+	}
+	if v = reflect.Indirect(v); !v.IsValid() || v.Type() != reflect.TypeFor[time.Time]() {
+		return text
+	}
+	instant := v.Interface().(time.Time)
+	if _, offset := instant.Zone(); offset%60 == 0 || instant.Format(time.RFC3339Nano) != string(text) {
+		return text
+	}
+	return instant.UTC().AppendFormat(nil, time.RFC3339Nano)
+}
+
 // unknownFields returns the field of a struct that has the unknownTag, or the zero Value.
 func unknownFields(v reflect.Value) reflect.Value {
 	for _, f := range fieldsOf(v.Type()) {
@@ -202,8 +220,13 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 	switch kind := v.Kind(); {
 	case kind == reflect.Invalid:
 		return e.encoder.EncodeNil()
-	case kind == reflect.Pointer && v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil():
-		return fmt.Errorf("%w: a %v that points to nil would be read back as nil", ErrBadValue, v.Type())
+	case kind == reflect.Pointer && !v.IsNil():
+		start := e.request.Len()
+		err := e.encodeValue(v.Elem(), depth+1)
+		if err == nil && e.request.Bytes()[start] == msgpcode.Nil {
+			return fmt.Errorf("%w: a %v that points to nil would be read back as nil", ErrBadValue, v.Type())
+		}
+		return err
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		return e.encodeValue(v.Elem(), depth+1)
 	case kind == reflect.Bool:
@@ -287,7 +310,7 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		if e.isInKey {
 			e.encodeMark(v)
 		}
-		return e.encodeText(string(text))
+		return e.encodeText(string(exactText(v, text)))
 	}
 	if err := checkFields(v.Type()); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadValue, err)

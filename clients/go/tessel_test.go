@@ -170,7 +170,28 @@ func TestARecordOfAnotherTypeIsNotReadAsZeros(t *testing.T) {
 }
 
 func TestAPointerToANilPointerIsNotStoredAsNil(t *testing.T) {
-	expectError(t, errorOf(readAs[**int](t, connect(t), new(*int))), ErrBadValue)
+	c := connect(t)
+	expectError(t, errorOf(readAs[**int](t, c, new(*int))), ErrBadValue)
+	expectError(t, errorOf(readAs[*any](t, c, new(any))), ErrBadValue)
+	expectError(t, errorOf(readAs[*Counter](t, c, new(Counter))), ErrBadValue)
+}
+
+func TestATimeKeepsItsInstantThoughItsOffsetHasSeconds(t *testing.T) {
+	type Stamp struct{ time.Time }
+	// This was Liberia's offset until 1972. Most zones have such an offset for the zero time.
+	c, born := connect(t), time.Date(1970, 2, 3, 12, 0, 0, 0, time.FixedZone("MMT", -2670))
+	for _, value := range []any{born, &born, Stamp{born}} {
+		if read := must(readAs[time.Time](t, c, value)); !read.Equal(born) {
+			t.Errorf("a %T was written as %v and read as %v", value, born.UTC(), read.UTC())
+		}
+	}
+}
+
+func TestASliceOfAProgramsOwnByteTypeIsReadBack(t *testing.T) {
+	type Colour uint8
+	if read := must(readAs[[]Colour](t, connect(t), []Colour{1, 2})); !reflect.DeepEqual(read, []Colour{1, 2}) {
+		t.Errorf("got %v", read)
+	}
 }
 
 type deweyDecimal struct{ text string }

@@ -1,21 +1,22 @@
 // One transaction's loop. It uses callbacks, because each promise costs about a microsecond.
 
-import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
+import { AsyncResource } from "node:async_hooks";
 import { inspect } from "node:util";
 import { TesselError } from "./errors.js";
 import type { Connection, Waiter } from "./native.js";
+import { Run, runs } from "./run.js";
 import { type Ending, Scope } from "./scope.js";
 import { type Body, type Reason, Tx } from "./tx.js";
 
-/** The attempt whose body the current task is in, or was started from. */
-const bodies = new AsyncLocalStorage<{ isRunning: boolean }>();
+/** The longest wait for the work that a body has left behind. The attempt may be holding locks. */
+const PATIENCE_MS = 500;
 
 /**
  * Throws inside a body. A transaction that was started there would commit again each time that the
  * body reran.
  */
 export function refuseNesting(): void {
-  if (bodies.getStore()?.isRunning) {
+  if (runs.getStore()?.isRunning) {
     throw new TesselError("Misuse", "a transaction was started inside another; use its `tx`");
   }
 }
@@ -25,13 +26,17 @@ export class Call<T> implements Waiter {
   /** Bodies and actions see the caller's `AsyncLocalStorage`, and not that of whoever woke them. */
   readonly #context = new AsyncResource("tessel");
   #last?: { ending: Ending<T>; actions: (() => unknown)[] };
+  #patience: number;
 
   constructor(
     private readonly connection: Connection,
     private readonly token: number,
     private readonly body: Body<T>,
     private readonly caller: Waiter,
-  ) {}
+    timeout = Infinity,
+  ) {
+    this.#patience = Math.min(PATIENCE_MS, timeout / 4);
+  }
 
   resolve(next: [scope: number, attempt: number, reason: Reason] | null): void {
     if (next) return this.#context.runInAsyncScope(this.#attempt, this, ...next);
@@ -48,13 +53,24 @@ export class Call<T> implements Waiter {
 
   #attempt(number: number, attempt: number, reason: Reason): void {
     const scope = new Scope(this.connection, this.token, number);
-    const state = { isRunning: true };
+    const run = new Run();
+    const end = (ending: Ending<T>) => {
+      this.#last = { ending, actions: scope.actions };
+      this.connection.start(["end", this.token, number, ending.outcome], this);
+    };
     scope.run(
-      () => bodies.run(state, this.body, new Tx(scope, attempt, reason)),
+      () => runs.run(run, this.body, new Tx(scope, attempt, reason)),
       (ending) => {
-        state.isRunning = false;
-        this.#last = { ending, actions: scope.actions };
-        this.connection.start(["end", this.token, number, ending.outcome], this);
+        run.isRunning = false;
+        const hasReturned = (scope.isLingering = ending.outcome === "returned");
+        const isSpoilt = () => !hasReturned || scope.forgotten;
+        run.awaitWork(this.#patience, isSpoilt, (hadWork) => {
+          scope.isLingering = false;
+          if (hasReturned && scope.forgotten) return end({ outcome: "unawaited", error: null });
+          // The wait may cause a conflict, so a rerun does not wait for the same harmless work.
+          if (hadWork) this.#patience = 0;
+          end(ending);
+        });
       },
     );
   }

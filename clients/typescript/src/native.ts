@@ -45,6 +45,12 @@ export const decoding = { handle: (packed: Uint8Array): unknown => packed };
 const spareWriters: Writer[] = [];
 const PENDING = Symbol("pending");
 
+/**
+ * A reply that does not fit its buffer is delivered later. `var.reread` must be answered at once,
+ * so its reply has a buffer with room for any value. Decoding never makes that request.
+ */
+const valueBuffer = Buffer.allocUnsafeSlow(2 << 20);
+
 /** Returns the reply, or `PENDING` if it will come under `token`. */
 function submit(client: number, token: number, request: readonly unknown[]): unknown {
   const writer = spareWriters.pop() ?? new Writer();
@@ -52,8 +58,9 @@ function submit(client: number, token: number, request: readonly unknown[]): unk
     writer.arrayHeader(request.length);
     for (let i = 0; i < request.length; i++) writer.value(request[i]);
     const { bytes, length } = writer;
-    const replied = checked(abi.submit(client, token, bytes, length, bytes, bytes.length));
-    return replied ? readReply(bytes, 0) : PENDING;
+    const reply = request[0] === "var.reread" ? valueBuffer : bytes;
+    const replied = checked(abi.submit(client, token, bytes, length, reply, reply.length));
+    return replied ? readReply(reply, 0) : PENDING;
   } finally {
     writer.length = 0;
     if (writer.bytes.length <= BUFFER_BYTES) spareWriters.push(writer);
@@ -92,6 +99,7 @@ export class Connection {
   #tokens = 0;
 
   constructor() {
+    this.#socket.unref();
     this.#socket.on("data", () => this.#deliver());
     this.#closed = new Promise((resolve) => {
       this.#socket.on("close", () => resolve(this.#deliver()));
@@ -104,7 +112,9 @@ export class Connection {
 
   /** Makes a request that never waits. */
   now<T>(request: readonly unknown[]): T {
-    return submit(this.#client, this.newToken(), request) as T;
+    const reply = submit(this.#client, this.newToken(), request);
+    if (reply === PENDING) throw new Error(`Tessel did not answer \`${request[0]}\` at once`);
+    return reply as T;
   }
 
   /** Makes a request, and gives its reply to `waiter`, now or later. */

@@ -23,6 +23,8 @@ export class Scope {
    * stop quietly.
    */
   forgotten = false;
+  /** Whether the body has returned, and its attempt is waiting for the work that it left behind. */
+  isLingering = false;
   #requests = 0;
   #hasFailed = false;
   readonly #floats: FloatsRead;
@@ -38,7 +40,7 @@ export class Scope {
 
   /** Makes a request that never waits. */
   now<T>(verb: string, ...args: unknown[]): T {
-    this.#requests++;
+    this.#count();
     try {
       const sent = this.#floats.restore(verb, args);
       return this.connection.now([verb, this.call, this.number, ...sent]);
@@ -104,8 +106,13 @@ export class Scope {
     }
   }
 
-  #begin<T>(convert?: (reply: any) => T): Operation<T> {
+  #count(): void {
     this.#requests++;
+    this.forgotten ||= this.isLingering;
+  }
+
+  #begin<T>(convert?: (reply: any) => T): Operation<T> {
+    this.#count();
     this.unfinished++;
     return new Operation(this, convert);
   }

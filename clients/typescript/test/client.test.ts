@@ -3,7 +3,9 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { stat } from "node:fs/promises";
 import { after, test } from "node:test";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { type Body, Tessel, type Tx } from "../src/index.js";
 
 const tessel = await Tessel.connect();
@@ -26,6 +28,29 @@ test("a helper that is not awaited applies nothing, wherever it has got to", asy
     await appliesNothing((tx) => void tx.orElse(helper, helper));
     await appliesNothing((tx) => tx.orElse((tx) => void helper(tx), helper));
   }
+});
+
+test("a helper that is not awaited applies nothing, though it first waits for a timer", async () => {
+  for (const pause of [() => sleep(20), () => setImmediate()]) {
+    const helper = async (tx: Tx) => (await pause(), source.take(tx));
+    await appliesNothing((tx) => (helper(tx), target.add(tx)));
+  }
+});
+
+test("a body that leaves work with no tx commits, even if that work changes what it read", async () => {
+  const [count, started] = [await tessel.atomically((tx) => tx.var(0)), [] as Promise<unknown>[]];
+  const increase = () => tessel.atomically((tx) => count.modify(tx, (it) => it + 1));
+  let isPolling = true;
+  const poll = async () => {
+    while (isPolling) await Promise.all([sleep(5), stat(".")]);
+  };
+  await tessel.atomically(async (tx) => {
+    await count.modify(tx, (it) => it + 100);
+    started.push(poll(), tx.attempt === 1 ? sleep(1).then(increase) : poll());
+  });
+  isPolling = false;
+  await Promise.all(started);
+  assert.equal(await tessel.atomically((tx) => count.read(tx)), 101);
 });
 
 test("an operation whose result is ignored applies nothing, even if it has finished", async () => {
@@ -94,6 +119,16 @@ test("modify sees a write that is made while it waits, and runs its change once"
     return variable.read(tx);
   });
   assert.deepEqual([result, seen], [11, [10]]);
+});
+
+test("modify gives its change the value, however large that is", async () => {
+  for (const length of [5_000, 100_000, 1_000_000]) {
+    const order = { notes: "x".repeat(length), stock: source, isPaid: false };
+    const variable = await tessel.atomically((tx) => tx.var(order));
+    await tessel.atomically((tx) => variable.modify(tx, (it) => ({ ...it, isPaid: true })));
+    const { notes, stock, isPaid } = await tessel.atomically((tx) => variable.read(tx));
+    assert.deepEqual([notes?.length, source.equals(stock), isPaid], [length, true, true]);
+  }
 });
 
 /** Runs a module in a process of its own, and returns what it printed. */
@@ -188,4 +223,12 @@ test("an idle connection does not keep the process alive", () => {
     console.log(await t.atomically((tx) => tx.counter(7).get(tx)))`;
   const output = execFileSync(process.execPath, ["--input-type=module", "-e", program]);
   assert.equal(output.toString(), "7\n");
+});
+
+test("nor does a connection that has never had to wait for a reply", () => {
+  // On a busy machine, even `connect` can be answered at once.
+  const native = new URL("../src/native.js", import.meta.url);
+  const program = `new (await import("${native}")).Connection();
+    setTimeout(() => process.exit(1), 10_000).unref();`;
+  run(program);
 });

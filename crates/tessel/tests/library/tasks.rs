@@ -1,12 +1,14 @@
 //! Joined futures, tasks and threads in one body. The call applies all that they did, as if in one
 //! sequence, or it is refused.
 
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use tessel::{Attempt, Error, Failure, TVar, Tessel, Tx};
+use tokio::sync::{Notify, watch};
 
 use crate::support::*;
 
@@ -164,6 +166,32 @@ async fn abandoning_a_branch_never_drops_the_action_of_another_thread() {
         outer.optional(branch).await.map(drop)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_task_of_an_earlier_attempt_leaves_no_action_in_a_later_one() {
+    let (tessel, _folder) = alone().await;
+    let stock = tessel.counter(0).await.unwrap();
+    let ((sent, receipts), (restocked, is_restocked)) = (mpsc::channel(), watch::channel(false));
+    let (is_short, tasks) = (Notify::new(), Mutex::new(Vec::new()));
+    let order = async |tx: &Tx| {
+        let (lent, sent, mut ready) = (tx.on(tx.home()), sent.clone(), is_restocked.clone());
+        tasks.lock().unwrap().push(tokio::spawn(async move {
+            ready.wait_for(|&it| it).await.unwrap();
+            lent.after_commit(move || sent.send("shipped").unwrap());
+        }));
+        stock.take(tx, 1).await.inspect_err(|_| is_short.notify_one())?;
+        restocked.send_replace(true);
+        let tasks = std::mem::take(&mut *tasks.lock().unwrap());
+        Ok(try_join_all(tasks).await?.len())
+    };
+    let restock = async {
+        is_short.notified().await;
+        tessel.atomically(async |tx| stock.add(tx, 1)).await
+    };
+    let (attempts, ()) = tokio::try_join!(tessel.atomically(order), restock).unwrap();
+    assert!(attempts > 1);
+    assert_eq!(Vec::from_iter(receipts.try_iter()), ["shipped"]);
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ final class Attempt {
   private final List<Runnable> actions = new ArrayList<>();
   private final long bodyScope;
   private long scope;
+  private volatile boolean wasRefused;
 
   /** {@code reply} is the native library's {@code [scope, attempt, reason]}. */
   Attempt(Connection connection, long call, List<Object> reply) {
@@ -77,6 +78,11 @@ final class Attempt {
         : result;
   }
 
+  /** Whether another thread has tried to use it. */
+  boolean wasRefused() {
+    return wasRefused;
+  }
+
   void afterCommit(Runnable action) {
     ask(Object.class, "admit");
     actions.add(action);
@@ -108,6 +114,7 @@ final class Attempt {
   /** Fails the attempt as well as the operation, whose exception a {@code Future} may swallow. */
   private void refuseOtherThreads() {
     if (Thread.currentThread() != owner) {
+      wasRefused = true;
       String why = "a tx may be used only by the thread that runs its body";
       connection.ask(call, connection.newToken(), Object.class, "refuse", call, bodyScope, why);
     }

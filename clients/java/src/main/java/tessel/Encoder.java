@@ -5,6 +5,8 @@ import static tessel.TesselException.Kind.BAD_VALUE;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.AbstractMap.SimpleEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -110,8 +112,10 @@ final class Encoder {
     packer.utf8(bytes);
   }
 
-  private void items(Collection<?> items, int depth) {
-    packer.array(items.size());
+  /** The length comes from a copy, since another thread may change a concurrent collection. */
+  private void items(Collection<?> collection, int depth) {
+    Object[] items = collection.toArray();
+    packer.array(items.length);
     for (Object item : items) {
       value(item, depth);
     }
@@ -124,9 +128,11 @@ final class Encoder {
   }
 
   private void entries(Map<?, ?> map, int depth) {
-    packer.map(map.size());
+    List<Map.Entry<?, ?>> entries = new ArrayList<>();
+    map.forEach((key, value) -> entries.add(new SimpleEntry<>(key, value)));
+    packer.map(entries.size());
     boolean isOrdered = map instanceof SequencedMap;
-    for (var entry : isOrdered ? map.entrySet() : sorted(map.entrySet(), e -> e.getKey(), depth)) {
+    for (var entry : isOrdered ? entries : sorted(entries, e -> e.getKey(), depth)) {
       value(entry.getKey(), depth);
       value(entry.getValue(), depth);
     }
@@ -152,7 +158,7 @@ final class Encoder {
   }
 
   /** In an order that every process agrees on, so that equal values are equal bytes. */
-  private static <T> List<T> sorted(Set<T> items, Function<T, Object> key, int depth) {
+  private static <T> List<T> sorted(Collection<T> items, Function<T, Object> key, int depth) {
     record Keyed<T>(byte[] key, T item) {}
     return items.stream()
         .map(item -> new Keyed<>(encode(key.apply(item), depth, null), item))

@@ -4,6 +4,7 @@ import static tessel.TesselException.Kind.BAD_VALUE;
 import static tessel.TesselException.Kind.MISUSE;
 
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -77,7 +78,11 @@ public abstract sealed class Handle implements AutoCloseable
   /** Another handle on the same variable, which reads its values as {@code type} says. */
   @SuppressWarnings("unchecked")
   public <H extends Handle> H as(TypeOf<H> type) {
-    return (H) of(packed().bytes(), type.type);
+    try {
+      return (H) of(packed().bytes(), type.type);
+    } finally {
+      Reference.reachabilityFence(this); // This keeps the variable until the other handle does.
+    }
   }
 
   /** Its name in logs and commands. */

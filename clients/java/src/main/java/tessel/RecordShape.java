@@ -1,10 +1,13 @@
 package tessel;
 
+import static tessel.TesselException.Kind.BAD_VALUE;
+
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** How one class of record is taken apart and made. It is stored as a map from names to values. */
 record RecordShape(List<String> names, List<Method> accessors, Constructor<?> constructor) {
@@ -21,6 +24,10 @@ record RecordShape(List<String> names, List<Method> accessors, Constructor<?> co
             Constructor<?> constructor = type.getDeclaredConstructor(types);
             constructor.trySetAccessible();
             List<String> names = parts.stream().map(RecordShape::storedName).toList();
+            if (Set.copyOf(names).size() < names.size()) {
+              throw new TesselException(
+                  BAD_VALUE, "a " + type.getSimpleName() + " stores two components under one name");
+            }
             return new RecordShape(names, accessors, constructor);
           } catch (NoSuchMethodException e) {
             throw new AssertionError("every record has a canonical constructor", e);

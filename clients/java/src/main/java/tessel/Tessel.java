@@ -80,12 +80,14 @@ public final class Tessel implements AutoCloseable {
     long call = newJob();
     List<Object> next =
         connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode());
+    Duration patience = NewThreads.patienceWithin(timeout);
     while (true) {
       Attempt attempt = new Attempt(connection, call, next);
+      NewThreads threads = new NewThreads();
       T result;
       try {
         IN_BODY.set(true);
-        result = body.run(new Tx(attempt, null));
+        result = threads.watch(body, new Tx(attempt, null));
       } catch (Throwable failure) {
         IN_BODY.set(false);
         if ((next = attempt.end("failed")) == null) {
@@ -94,6 +96,10 @@ public final class Tessel implements AutoCloseable {
         continue;
       }
       IN_BODY.set(false);
+      if (threads.await(patience) && !attempt.wasRefused()) {
+        // The wait may cause a conflict, so a rerun does not wait for the same harmless work.
+        patience = Duration.ZERO;
+      }
       if ((next = attempt.end("returned")) == null) {
         attempt.runActions();
         return result;

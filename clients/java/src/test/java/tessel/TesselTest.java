@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -80,6 +82,41 @@ class TesselTest {
     assertEquals(part, tessel.atomically(read.parts()::take));
     Map<String, Object> stored = readAs(order, new TypeOf<>() {});
     assertEquals(List.of(7L, "FRIDAY"), List.of(stored.get("order_id"), stored.get("day")));
+  }
+
+  @Test
+  void aRecordCannotStoreTwoComponentsUnderOneName() {
+    record Price(long amount, @Field("amount") long tax) {}
+    assertFails(BAD_VALUE, () -> tessel.atomically(tx -> tx.var(new Price(100, 19)).read(tx)));
+    var type = new TypeOf<TVar<Price>>() {};
+    assertFails(BAD_VALUE, () -> readAs(Map.of("amount", 100), type));
+  }
+
+  @Test
+  void collectionsThatChangeWhileTheyAreWrittenKeepTheirOwnItems() {
+    // Each changes just after it is measured, as if another thread had moved an item.
+    var growing =
+        new ConcurrentLinkedQueue<Object>() {
+          @Override
+          public int size() {
+            int size = super.size();
+            add("moved");
+            return size;
+          }
+        };
+    var shrinking =
+        new ConcurrentHashMap<>(Map.of("key", 1)) {
+          @Override
+          public int size() {
+            int size = super.size();
+            clear();
+            return size;
+          }
+        };
+    for (Object changing : List.of(growing, shrinking)) {
+      List<Object> read = readAs(List.of(changing, "last"), new TypeOf<TVar<List<Object>>>() {});
+      assertEquals("last", read.getLast());
+    }
   }
 
   @Test

@@ -1,14 +1,58 @@
 package tessel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Tests which threads the client depends on. These need a node at $TESSEL_ADDRESS. */
 class ThreadsTest {
+  @Test
+  void aThreadThatIsNotJoinedFailsTheAttemptIfItSoonUsesTheTx() {
+    Duration usual = NewThreads.longestWait;
+    NewThreads.longestWait = Duration.ofMinutes(1); // A busy machine may be slow to run the thread.
+    try (Tessel tessel = Tessel.connect()) {
+      TCounter source = tessel.atomically(tx -> tx.counter(5));
+      Body.Statement<RuntimeException> body =
+          tx -> {
+            source.add(tx, 1);
+            Runnable take =
+                () -> {
+                  LockSupport.parkNanos(50_000_000);
+                  source.take(tx, 1);
+                };
+            new Thread(new FutureTask<>(take, null)).start();
+          };
+      TesselException refusal = assertThrows(TesselException.class, () -> tessel.run(body));
+      assertEquals(TesselException.Kind.MISUSE, refusal.kind());
+      assertEquals(5, tessel.atomically(source::get));
+    } finally {
+      NewThreads.longestWait = usual;
+    }
+  }
+
+  @Test
+  void aBodyCommitsThoughItsThreadIsWaitingForTheCommit() throws Exception {
+    CountDownLatch hasCommitted = new CountDownLatch(1);
+    try (Tessel tessel = Tessel.connect();
+        ExecutorService pool = Executors.newSingleThreadExecutor()) {
+      Future<Boolean> logged =
+          tessel.atomically(tx -> pool.submit(() -> hasCommitted.await(1, TimeUnit.MINUTES)));
+      hasCommitted.countDown();
+      assertEquals(true, logged.get());
+    }
+  }
+
   @Test
   void aCallEndsWhileEveryCarrierOfVirtualThreadsIsBusy() throws InterruptedException {
     int carriers = Runtime.getRuntime().availableProcessors();
