@@ -29,7 +29,8 @@ reruns do not wait.
 
 **Cost.** A correct body that leaves a short timer or a lasting thread commits up to 500 ms later, and
 keeps any locks meanwhile. An abort or an interrupt may come in that time. The hook runs for every
-promise in the process, which was not measured. It reads three private fields of Node's timers.
+promise in the process: in one run on a busy machine, an `await` took 330 ns and not 235. It reads
+three private fields of Node's timers.
 
 **What that misses.** Work that takes longer, or that only a rerun starts. In TypeScript, a task that
 waits for a socket or for another task's promise: an unsettled promise is no sign, since a
