@@ -8,12 +8,12 @@ before either write was made. A plain write could be lost in the same gap.
 
 **Fix.** TypeScript reads only to fetch the value. It then rereads, changes and writes without
 yielding, by the new request `var.reread`. Go holds a lock for each variable across `Modify`, and
-`Write` takes it too. A change that would wait for a `Modify` could deadlock, so it fails the
+`Write` takes it too. A change whose wait for a `Modify` would deadlock fails the
 attempt. A compare-and-set below the ABI was rejected, because it would run a change twice in one
 attempt.
 
 **Cost.** TypeScript decodes the value twice, and each Go write takes a lock. Neither was measured.
-A Go change that writes a variable that is being modified is now `ErrMisuse`. One that waits for
+A Go change that writes its own variable is now `ErrMisuse`. One that waits for
 another goroutine to write its variable waits until the call's context ends.
 
 **Test.** "changes to one variable that run together are all applied" in

@@ -20,21 +20,22 @@ is waited for now. It also missed the timers of uvloop.
 refused, even if that would never have used it.
 
 **Fix, in TypeScript and Java.** These cannot see what work was given `tx`, so they never refuse a body
-for leaving work. They only keep its attempt open, for up to 500 ms or a quarter of the call's timeout,
-until that work has ended. A use of `tx` meanwhile fails the attempt. TypeScript waits for the timers
+for leaving work. They only keep its attempt open, for up to 100 ms or a quarter of the call's remaining
+time, until that work has ended. A use of `tx` meanwhile fails the attempt. TypeScript waits for the timers
 and the file and DNS requests that the body's tasks have made, which an async hook shows (`run.ts`).
 Java waits for the platform threads that the body has made, which an inheritable thread local shows
 (`NewThreads`). The wait can cause a conflict, so once it has found the work harmless, that call's
-reruns do not wait.
+reruns do not wait. A longer wait [harmed correct programs](bug-wait-harms-correct-bodies.md).
 
-**Cost.** A correct body that leaves a short timer or a lasting thread commits up to 500 ms later, and
-keeps any locks meanwhile. An abort or an interrupt may come in that time. The hook runs for every
-promise in the process: in one run on a busy machine, an `await` took 330 ns and not 235. It reads
-three private fields of Node's timers.
+**Cost.** A correct body that leaves a short timer, a file request or a busy thread commits up to
+100 ms later, and keeps any locks meanwhile. In Java an interrupt may come in that time. The hook runs
+for every promise in the process: an `await` took 172 ns of CPU and not 111 on Node.js 20, and 127 ns
+and not 45 on Node.js 24. It reads three private fields of Node's timers.
 
-**What that misses.** Work that takes longer, or that only a rerun starts. In TypeScript, a task that
-waits for a socket or for another task's promise: an unsettled promise is no sign, since a
-`Promise.race` leaves one too. In Java, a pool's existing threads, and virtual threads, which cannot be
+**What that misses.** Work that takes longer, or that only a rerun starts. In TypeScript, all work
+of a call that has a `signal`, and a task that waits for a socket or for another task's promise: an unsettled promise is no sign, since a
+`Promise.race` leaves one too. In Java, a thread that is waiting for another, a pool's existing threads,
+and virtual threads, which cannot be
 listed. A thread is known by its id, so it is also missed if another is made in the same instant.
 
 **The same wait in Go failed.** Only a profile of all goroutines shows which have the body's label. A

@@ -14,4 +14,5 @@ answered at once when it should be now throws.
 **Cost.** 2 MiB of address space for each thread that loads the package.
 
 **Test.** "modify gives its change the value, however large that is", in
-`clients/typescript/test/client.test.ts`.
+`clients/typescript/test/client.test.ts`. `clients/conformance/test_sizes.py` tries the operations of
+all five languages with values on either side of each buffer's size.

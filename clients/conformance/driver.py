@@ -206,6 +206,7 @@ FUNCTIONS = {
     "after_commit": lambda tx, note: tx.after_commit(Driver.notes.append, note),
     "failing_action": lambda tx: tx.after_commit(fail, tx),
     "increase": lambda tx, var, amount: var.modify(tx, lambda value: value + amount),
+    "wrap": lambda tx, var: var.modify(tx, lambda value: [value]),
     "older": older,
     "wait_out": lambda tx, delay: delay.wait(tx),
     "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),

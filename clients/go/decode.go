@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"reflect"
 	"slices"
 	"time"
@@ -95,7 +96,8 @@ func assign(v reflect.Value, scalar any) error {
 		from.CanInt() && v.CanUint() && from.Int() >= 0 && !v.OverflowUint(uint64(from.Int())),
 		from.CanUint() && v.CanUint() && !v.OverflowUint(from.Uint()),
 		from.CanFloat() && v.CanFloat() && !v.OverflowFloat(from.Float()),
-		(from.CanInt() || from.CanUint()) && v.CanFloat(),
+		from.CanInt() && v.CanFloat() && holdsExactly(v, new(big.Float).SetInt64(from.Int())),
+		from.CanUint() && v.CanFloat() && holdsExactly(v, new(big.Float).SetUint64(from.Uint())),
 		from.Kind() == v.Kind() && !from.CanFloat() && from.CanConvert(v.Type()):
 		v.Set(from.Convert(v.Type()))
 		return nil
@@ -111,6 +113,14 @@ func assign(v reflect.Value, scalar any) error {
 		}
 	}
 	return fmt.Errorf("found %.40v in place of a %v", fmt.Sprint(scalar), v.Type())
+}
+
+// holdsExactly reports whether the float v has enough bits of precision for an integer.
+func holdsExactly(v reflect.Value, integer *big.Float) bool {
+	if v.Kind() == reflect.Float32 {
+		return integer.MinPrec() <= 24
+	}
+	return integer.MinPrec() <= 53
 }
 
 // decodeAny gives a map as a map[string]any if all its keys are strings, and else as a map[any]any.

@@ -43,8 +43,8 @@ func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
 	if err != nil {
 		return err
 	}
-	lock.beginModify()
-	defer lock.endModify()
+	lock.beginModify(v.Handle)
+	defer lock.endModify(v.Handle)
 	value, err := v.Read(tx)
 	if err != nil {
 		return err

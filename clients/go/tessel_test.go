@@ -140,6 +140,18 @@ func TestAValueThatDoesNotFitIsAnError(t *testing.T) {
 	}
 }
 
+func TestAnIntegerIsReadAsAFloatOnlyIfThatIsExact(t *testing.T) {
+	c := connect(t)
+	for _, number := range []any{1<<53 + 1, -1<<53 - 1, 1<<63 - 1, uint64(1<<64 - 1)} {
+		expectError(t, errorOf(readAs[float64](t, c, number)), ErrWrongType)
+	}
+	expectError(t, errorOf(readAs[float32](t, c, 1<<24+1)), ErrWrongType)
+	read := must(readAs[[3]float64](t, c, []any{1<<53 + 2, -1 << 63, uint64(1 << 63)}))
+	if read != [3]float64{1<<53 + 2, -1 << 63, 1 << 63} {
+		t.Errorf("got %v", read)
+	}
+}
+
 func TestAValueThatCannotBeStoredIsAnError(t *testing.T) {
 	c := connect(t)
 	var loop any
@@ -358,6 +370,67 @@ func TestAChangeThatWritesItsOwnVariableCannotCommit(t *testing.T) {
 	expectError(t, c.Atomically(t.Context(), func(tx *Tx) error {
 		v := must(NewVar(tx, 0))
 		return v.Modify(tx, func(n int) int { _ = v.Write(tx, 10); return n + 1 })
+	}), ErrMisuse)
+}
+
+func TestAChangeMayWriteAVariableThatAnotherGoroutineIsModifying(t *testing.T) {
+	got := must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
+		own, shared, written := must(NewVar(tx, 0)), must(NewVar(tx, 0)), make(chan error, 1)
+		isWriting := make(chan struct{})
+		write := func(n int) int { close(isWriting); _ = shared.Write(tx, 10); return n }
+		err := shared.Modify(tx, func(n int) int {
+			go func() { written <- own.Modify(tx, write) }()
+			<-isWriting
+			time.Sleep(50 * time.Millisecond)
+			return n + 1
+		})
+		if err := errors.Join(err, <-written); err != nil {
+			return 0, err
+		}
+		return shared.Read(tx)
+	}))
+	if got != 10 {
+		t.Errorf("the write was lost: the variable holds %d", got)
+	}
+}
+
+func TestChangesMayAllModifyOneTotal(t *testing.T) {
+	got := must(Atomically(t.Context(), connect(t), func(tx *Tx) (int, error) {
+		total, increase := must(NewVar(tx, 0)), func(n int) int { return n + 1 }
+		var group sync.WaitGroup
+		for range 20 {
+			own := must(NewVar(tx, 0))
+			group.Go(func() {
+				for range 50 {
+					_ = own.Modify(tx, func(n int) int { _ = total.Modify(tx, increase); return n })
+				}
+			})
+		}
+		group.Wait()
+		return total.Read(tx)
+	}))
+	if got != 1000 {
+		t.Errorf("the total is %d", got)
+	}
+}
+
+func TestChangesThatWaitForEachOtherCannotCommit(t *testing.T) {
+	expectError(t, connect(t).Atomically(t.Context(), func(tx *Tx) error {
+		vars, outer := []Var[int]{must(NewVar(tx, 0)), must(NewVar(tx, 0))}, must(NewVar(tx, 0))
+		var group, begun sync.WaitGroup
+		begun.Add(2)
+		modify := func(i int) error {
+			return vars[i].Modify(tx, func(n int) int {
+				begun.Done()
+				begun.Wait()
+				_ = vars[1-i].Write(tx, 10)
+				return n
+			})
+		}
+		group.Go(func() { _ = modify(0) })
+		group.Go(func() { _ = outer.Modify(tx, func(n int) int { _ = modify(1); return n }) })
+		group.Wait()
+		return nil
 	}), ErrMisuse)
 }
 

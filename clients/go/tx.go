@@ -32,7 +32,7 @@ type attempt struct {
 	number  int
 	reason  string
 	ended   atomic.Bool
-	locks   sync.Map // From a variable's packed handle to its *variableLock.
+	writes  writeLock
 	unknown unknown
 }
 

@@ -362,6 +362,8 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     for name in found:
         if not fields[name].init:
             object.__setattr__(made, name, found[name])
+    if hasattr(kind, "__pydantic_validator__"):
+        _unrounded(found, {name: getattr(made, name, None) for name in found})
     if len(found) == len(stored):
         return made
     return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
@@ -384,9 +386,32 @@ def _revive_model(value: Any, kind: Any) -> Any:
         value = {name: prepared(it, name) for name, it in stored.items()}
         note_model(kind, stored)
     try:
-        return kind.model_validate(value, by_alias=False, by_name=True)
+        made = kind.model_validate(value, by_alias=False, by_name=True)
     except ValueError as error:
         raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+    return _unrounded(value, made)
+
+
+def _unrounded(stored: Any, made: Any) -> Any:
+    """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
+    parts: list[tuple[Any, Any]] = []
+    if isinstance(made, float):
+        if type(stored) is int and made != stored and made == float(stored):
+            raise WrongType(f"{stored} would be rounded if it were read as a float")
+    elif made is stored:
+        pass
+    elif _is_model(type(made)):
+        _unrounded(stored, made.root if made.__pydantic_root_model__ else vars(made))
+    elif isinstance(stored, dict) and isinstance(made, dict):
+        parts = [(it, made.get(key)) for key, it in stored.items()]
+        parts.append((set(stored), set(made)))
+    elif isinstance(stored, (set, frozenset)) and isinstance(made, (set, frozenset)):
+        parts = [(it, float(it)) for it in stored - made if type(it) is int and float(it) in made]
+    elif isinstance(stored, (list, tuple)) and isinstance(made, (list, tuple)):
+        parts = list(zip(stored, made, strict=False))
+    for part in parts:
+        _unrounded(*part)
+    return made
 
 
 def _entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[Any, Any]]:
@@ -410,7 +435,7 @@ def _revive_dict(stored: dict[Any, Any], kind: Any, parts: tuple[Any, ...]) -> A
 def _revive_other(value: Any, kind: Any) -> Any:
     """Reads a class that has no stored form of its own, such as a subclass of `str`."""
     if _is_made_from(kind, value):
-        return _make(kind, value)
+        return _unrounded(value, _make(kind, value))
     # Pydantic makes its own types, such as `EmailStr`, from whatever is stored.
     if kind in type(value).__mro__ or hasattr(kind, "__get_pydantic_core_schema__"):
         return value

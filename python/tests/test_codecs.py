@@ -212,3 +212,27 @@ def test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks(t):
     var = t.var(newer)
     t.atomically(lambda tx: var.of().write(tx, var.of(old).read(tx).model_dump()))
     assert t.atomically(var.of(old).modify, lambda it: it) == old(count=1)
+
+
+def test_an_integer_is_read_as_a_float_only_if_that_is_exact(t):
+    class Metres(float):
+        pass
+
+    class Route(pydantic.BaseModel):
+        length: float = 0
+        legs: dict[str, list[float | None]] = {}
+        serial: int = 0
+
+    @pydantic.dataclasses.dataclass
+    class Stops:
+        at: set[float]
+
+    odd = 2**53 + 1
+    assert read_as(t, odd, float) == odd
+    assert read_as(t, odd + 1, Metres) == odd + 1
+    route = read_as(t, {"length": odd + 1, "serial": odd}, Route)
+    assert (route.length, route.serial) == (odd + 1, odd)
+    rounded = [({"length": odd}, Route), ({"legs": {"a": [odd]}}, Route), ({"at": [odd]}, Stops)]
+    for value, kind in [(odd, Metres), *rounded]:
+        with pytest.raises(tessel.WrongType):
+            read_as(t, value, kind)

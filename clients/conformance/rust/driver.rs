@@ -227,6 +227,10 @@ impl<'a> Place<'a> {
                 let (var, amount): (TVar<i64>, i64) = (args.handle()?.cast()?, args.number()?);
                 nil(var.modify(self.tx(), |value| value + amount).await?)
             }
+            "wrap" => {
+                let var: TVar<Dynamic> = args.handle()?.cast()?;
+                nil(var.modify(self.tx(), |value| Dynamic::Array(vec![value])).await?)
+            }
             "drop_unknown_fields" => nil(self.tx().drop_unknown_fields()),
             "older" => {
                 let (tx, from, to) = (self.tx(), args.handle()?, args.handle()?);

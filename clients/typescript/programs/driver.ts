@@ -123,6 +123,7 @@ const functions: Table = {
   after_commit: ({ tx }, note) => tx.afterCommit(() => notes.push(note)),
   failing_action: ({ tx }) => tx.afterCommit(() => Promise.reject(Object.create(null))),
   increase: ({ tx }, variable, amount) => variable.modify(tx, (value: number) => value + amount),
+  wrap: ({ tx }, variable) => variable.modify(tx, (value: unknown) => [value]),
   older: async ({ tx }, from, to) => {
     const old = await (from.read?.(tx) ?? from.waitFor?.(tx, 0) ?? from.take(tx));
     const stock = { ...old, count: old.count + 1 };

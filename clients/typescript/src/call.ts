@@ -9,7 +9,7 @@ import { type Ending, Scope } from "./scope.js";
 import { type Body, type Reason, Tx } from "./tx.js";
 
 /** The longest wait for the work that a body has left behind. The attempt may be holding locks. */
-const PATIENCE_MS = 500;
+const PATIENCE_MS = 100;
 
 /**
  * Throws inside a body. A transaction that was started there would commit again each time that the
@@ -26,16 +26,20 @@ export class Call<T> implements Waiter {
   /** Bodies and actions see the caller's `AsyncLocalStorage`, and not that of whoever woke them. */
   readonly #context = new AsyncResource("tessel");
   #last?: { ending: Ending<T>; actions: (() => unknown)[] };
-  #patience: number;
+  /** When its timeout ends, by `performance.now`. */
+  readonly #deadline: number;
+  #mayWait: boolean;
 
   constructor(
     private readonly connection: Connection,
     private readonly token: number,
     private readonly body: Body<T>,
     private readonly caller: Waiter,
-    timeout = Infinity,
+    options?: { timeout?: number; signal?: AbortSignal },
   ) {
-    this.#patience = Math.min(PATIENCE_MS, timeout / 4);
+    this.#deadline = performance.now() + (options?.timeout ?? Infinity);
+    // No one knows when an abort will come, so any wait could cancel a call that would commit.
+    this.#mayWait = !options?.signal;
   }
 
   resolve(next: [scope: number, attempt: number, reason: Reason] | null): void {
@@ -64,11 +68,12 @@ export class Call<T> implements Waiter {
         run.isRunning = false;
         const hasReturned = (scope.isLingering = ending.outcome === "returned");
         const isSpoilt = () => !hasReturned || scope.forgotten;
-        run.awaitWork(this.#patience, isSpoilt, (hadWork) => {
+        const patience = Math.min(PATIENCE_MS, (this.#deadline - performance.now()) / 4);
+        run.awaitWork(this.#mayWait ? patience : 0, isSpoilt, (hadWork) => {
           scope.isLingering = false;
           if (hasReturned && scope.forgotten) return end({ outcome: "unawaited", error: null });
           // The wait may cause a conflict, so a rerun does not wait for the same harmless work.
-          if (hadWork) this.#patience = 0;
+          if (hadWork) this.#mayWait = false;
           end(ending);
         });
       },

@@ -74,7 +74,7 @@ export class Tessel {
         resolve: (value: T) => (stopWatching?.(), resolve(value)),
         reject: (error: unknown) => (stopWatching?.(), reject(withCause(error, options))),
       };
-      const call = new Call(this.#connection, token, body, caller, options?.timeout);
+      const call = new Call(this.#connection, token, body, caller, options);
       this.#connection.start(["begin", seconds(options), codeOf(body)], call, token);
     });
   }

@@ -5,7 +5,13 @@
 // it. The wait is short and ends in a commit, since a correct body may leave work that has no `tx`.
 
 import { AsyncLocalStorage, createHook } from "node:async_hooks";
-import { clearTimeout, setImmediate, setTimeout } from "node:timers";
+import timers from "node:timers";
+
+// A program's tests may replace these with fakes that never fire. If they have done so already,
+// then no attempt waits.
+const { clearTimeout, setImmediate, setTimeout } = timers;
+const samples = [setTimeout(() => {}), setImmediate(() => {})];
+const areTimersReal = samples.every((it) => (it as Partial<Timer>)._destroyed === false);
 
 /** Node's names for the requests that call back exactly once: for files, and for DNS. */
 const REQUESTS = ["FSREQCALLBACK", "FSREQPROMISE", "FILEHANDLECLOSEREQ", "GETADDRINFOREQWRAP"];
@@ -48,7 +54,8 @@ export class Run {
         ? unanswered.has(it)
         : !it._destroyed && !it._repeat && it.hasRef() && (it._idleTimeout ?? 0) < patience;
     const look = () => {
-      if (patience > 0 && this.#made!.some(isComing) && !isLate && !isSpoilt()) {
+      const mayWait = areTimersReal && patience > 0 && !isLate && !isSpoilt();
+      if (mayWait && this.#made!.some(isComing)) {
         // Unlike a look at the clock, this comes after all that was due, even if the loop has stalled.
         limit ??= setTimeout(() => setImmediate(() => (isLate = true)), patience);
         return void setTimeout(look, 1);

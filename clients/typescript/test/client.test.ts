@@ -53,6 +53,32 @@ test("a body that leaves work with no tx commits, even if that work changes what
   assert.equal(await tessel.atomically((tx) => count.read(tx)), 101);
 });
 
+test("a body does not wait for its own time limit, nor for any timer if it can be aborted", async () => {
+  // The attempt ends before the event loop's next turn, so this needs no clock.
+  const hasEndedAtOnce = async (milliseconds: number, options?: { signal: AbortSignal }) => {
+    let late!: Promise<unknown>;
+    const body = (tx: Tx) => {
+      setTimeout(() => {}, milliseconds);
+      late = setImmediate(0, { ref: false }).then(() => source.get(tx));
+      late.catch(() => {});
+    };
+    await tessel.atomically(body, options); // The late read would fail an attempt that had waited.
+    await assert.rejects(late, { code: "Misuse" });
+  };
+  await hasEndedAtOnce(100);
+  await hasEndedAtOnce(20, { signal: new AbortController().signal });
+});
+
+test("a body that leaves a file request commits under fake timers", () => {
+  const fake = `(await import("node:test")).mock.timers.enable();
+    (await import("node:module")).syncBuiltinESMExports();`;
+  const load = `const { Tessel } = await import("${new URL("../src/index.js", import.meta.url)}");`;
+  const call = `const [tessel, { stat }] = [await Tessel.connect(), await import("node:fs/promises")];
+    console.log(await tessel.atomically(() => (stat("."), "committed")));`;
+  assert.equal(run(fake + load + call, "--no-warnings"), "committed\n");
+  assert.equal(run(load + fake + call, "--no-warnings"), "committed\n");
+});
+
 test("an operation whose result is ignored applies nothing, even if it has finished", async () => {
   await appliesNothing(async (tx) => {
     source.take(tx);

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::limits::VALUE_BYTES;
 use tessel_wire::{ClusterId, HostId, Value, VarId};
 
+use crate::exact::Exact;
 use crate::handle::EXTENSION;
 use crate::key::marking::Marked;
 use crate::{AnyHandle, Error, Id, Result, bloat};
@@ -61,7 +62,8 @@ pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {
     if value.bytes().len() > DEPTH {
         handles_in(value.bytes()).map_err(|flaw| flaw.to_string())?;
     }
-    rmp_serde::from_slice(value.bytes()).map_err(|error| error.to_string())
+    let mut stored = rmp_serde::Deserializer::from_read_ref(value.bytes());
+    T::deserialize(Exact(&mut stored)).map_err(|error| error.to_string())
 }
 
 /// The same value, as a cluster that is restored from a backup stores it: each handle in it belongs
@@ -278,6 +280,40 @@ mod tests {
         let crafted = Value::from(&[0x91; VALUE_BYTES][..]);
         let error = decode::<Dynamic>(&crafted, handle().id()).unwrap_err();
         assert!(error.to_string().contains("nested"), "{error}");
+    }
+
+    /// Writes a value, and reads it as a `T`.
+    fn read_as<T: DeserializeOwned>(value: impl Serialize) -> Option<T> {
+        parse(&encode(&value, CLUSTER).unwrap()).ok()
+    }
+
+    /// The least positive integer that no `f64` holds.
+    const ODD: i64 = (1 << 53) + 1;
+
+    #[test]
+    fn an_integer_is_read_as_a_float_only_if_that_is_exact() {
+        assert_eq!(read_as(ODD + 1), Some((ODD + 1) as f64));
+        assert_eq!(read_as((i64::MIN, 7, 0.1)), Some((i64::MIN as f64, 7f32, 0.1f32)));
+        for number in [Dynamic::from(ODD), (-ODD).into(), i64::MAX.into(), u64::MAX.into()] {
+            assert_eq!(read_as::<f64>(number), None);
+        }
+        assert_eq!(read_as::<f32>((1 << 24) + 1), None);
+        assert_eq!(read_as::<f32>(1e300), None);
+        let nested = BTreeMap::from([(1, vec![Some(Ok::<_, ()>(ODD))])]);
+        assert_eq!(read_as::<BTreeMap<u8, Vec<Option<Result<f64, ()>>>>>(&nested), None);
+        assert_eq!(read_as(&nested), Some(nested));
+    }
+
+    #[test]
+    #[should_panic(expected = "the integer was rounded")]
+    fn known_issue_an_integer_in_a_tagged_enum_is_not_rounded() {
+        #[derive(Serialize, serde::Deserialize)]
+        #[serde(tag = "kind")]
+        enum Event<T> {
+            Paid { amount: T },
+        }
+        let read = read_as::<Event<f64>>(Event::Paid { amount: ODD });
+        assert!(read.is_none(), "the integer was rounded");
     }
 
     proptest! {

@@ -215,6 +215,9 @@ func (p place) functions() map[string]any {
 		"increase": func(v tessel.Var[any], amount int64) error {
 			return v.Modify(p.tx, func(value any) any { return value.(int64) + amount })
 		},
+		"wrap": func(v tessel.Var[any]) error {
+			return v.Modify(p.tx, func(value any) any { return []any{value} })
+		},
 		"drop_unknown_fields": func() { p.tx.DropUnknownFields() },
 		"older":               func(from, to any) error { return older(p.tx, untyped(from), untyped(to)) },
 		"name.register":       p.tx.Register,

@@ -124,11 +124,20 @@ final class Decoder {
           whole.shortValue();
       case Long whole when wanted == Byte.class && whole == whole.byteValue() -> whole.byteValue();
       case Long whole when wanted == BigInteger.class -> BigInteger.valueOf(whole);
+      case Long whole when isRounded(BigInteger.valueOf(whole), wanted) -> whole;
+      case BigInteger whole when isRounded(whole, wanted) -> whole;
       case Number _ when wanted == Double.class -> number.doubleValue();
       case Double real when Double.isFinite(real) && Float.isInfinite(real.floatValue()) -> real;
       case Number _ when wanted == Float.class -> number.floatValue();
       default -> number;
     };
+  }
+
+  /** Whether a float is wanted, and has too few bits of precision for this integer. */
+  private static boolean isRounded(BigInteger whole, Class<?> wanted) {
+    int bits = whole.abs().bitLength() - whole.getLowestSetBit();
+    return wanted == Double.class && bits > Double.PRECISION
+        || wanted == Float.class && bits > Float.PRECISION;
   }
 
   private static Object constant(Class<?> type, String name) {

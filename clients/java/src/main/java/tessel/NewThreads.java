@@ -3,20 +3,21 @@ package tessel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The threads that one run of a body makes.
  *
  * <p>Such a thread may have the body's {@code tx}. So the attempt stays open until the thread has
- * ended, and any use of {@code tx} meanwhile fails it. The wait is short and ends in a commit,
- * since a correct body may start a thread that lasts. Java cannot list virtual threads, so they are
- * missed.
+ * ended or is waiting for another, as an idle thread of a pool is. Any use of {@code tx} meanwhile
+ * fails the attempt. The wait is short and ends in a commit, since a correct body may start a
+ * thread that lasts. Java cannot list virtual threads, so they are missed.
  */
 final class NewThreads {
   /**
    * The longest wait. It is short because the attempt may be holding locks. Only tests change it.
    */
-  static volatile Duration longestWait = Duration.ofMillis(500);
+  static volatile Duration longestWait = Duration.ofMillis(100);
 
   private static final InheritableThreadLocal<NewThreads> OF_BODY =
       new InheritableThreadLocal<>() {
@@ -32,9 +33,10 @@ final class NewThreads {
 
   private final Set<Long> ids = new HashSet<>();
 
-  /** How long a call may wait, if it has this timeout, which may be null. */
-  static Duration patienceWithin(Duration timeout) {
-    Duration share = timeout == null ? longestWait : timeout.dividedBy(4);
+  /** How long a call may wait now, given its {@code nanoTime} at the start, and any timeout. */
+  static Duration patience(long start, Duration timeout) {
+    Duration share =
+        timeout == null ? longestWait : timeout.minusNanos(System.nanoTime() - start).dividedBy(4);
     return share.compareTo(longestWait) < 0 ? share : longestWait;
   }
 
@@ -49,8 +51,8 @@ final class NewThreads {
   }
 
   /**
-   * Waits up to {@code patience} for them to end, or for an interrupt. Returns whether there were
-   * any.
+   * Waits up to {@code patience} while any is busy, or until an interrupt. Returns whether there
+   * were any.
    */
   boolean await(Duration patience) {
     if (ids.isEmpty() || !patience.isPositive()) {
@@ -59,14 +61,24 @@ final class NewThreads {
     long deadline = System.nanoTime() + patience.toNanos();
     try {
       for (Thread thread : platformThreads()) {
-        if (thread != null && ids.contains(thread.threadId())) {
-          thread.join(Duration.ofNanos(deadline - System.nanoTime()));
+        boolean isNew = thread != null && ids.contains(thread.threadId());
+        while (isNew && isBusy(thread) && deadline - System.nanoTime() > 0) {
+          thread.join(1);
         }
       }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
     return true;
+  }
+
+  /** Whether it is running or sleeping, and so will go on without the help of another thread. */
+  private static boolean isBusy(Thread thread) {
+    return switch (thread.getState()) {
+      case RUNNABLE, BLOCKED -> true;
+      case TIMED_WAITING -> LockSupport.getBlocker(thread) == null;
+      case NEW, WAITING, TERMINATED -> false;
+    };
   }
 
   /** Every one that is alive, and then nulls. */

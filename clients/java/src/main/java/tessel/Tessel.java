@@ -78,9 +78,10 @@ public final class Tessel implements AutoCloseable {
       throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
     }
     long call = newJob();
+    long start = System.nanoTime();
     List<Object> next =
         connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode());
-    Duration patience = NewThreads.patienceWithin(timeout);
+    boolean mayWait = true;
     while (true) {
       Attempt attempt = new Attempt(connection, call, next);
       NewThreads threads = new NewThreads();
@@ -96,9 +97,9 @@ public final class Tessel implements AutoCloseable {
         continue;
       }
       IN_BODY.set(false);
-      if (threads.await(patience) && !attempt.wasRefused()) {
+      if (mayWait && threads.await(NewThreads.patience(start, timeout))) {
         // The wait may cause a conflict, so a rerun does not wait for the same harmless work.
-        patience = Duration.ZERO;
+        mayWait = attempt.wasRefused();
       }
       if ((next = attempt.end("returned")) == null) {
         attempt.runActions();

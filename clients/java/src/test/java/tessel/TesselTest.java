@@ -231,6 +231,19 @@ class TesselTest {
   }
 
   @Test
+  void anIntegerIsReadAsAFloatOnlyIfThatIsExact() {
+    long odd = (1L << 53) + 1;
+    var type = new TypeOf<TVar<Double>>() {};
+    var unsigned = new BigInteger("18446744073709551615");
+    for (Object number : List.of(odd, -odd, Long.MAX_VALUE, unsigned)) {
+      assertFails(WRONG_TYPE, () -> readAs(number, type));
+    }
+    assertFails(WRONG_TYPE, () -> readAs((1 << 24) + 1, new TypeOf<TVar<Float>>() {}));
+    assertEquals(0x1p53 + 2, readAs(odd + 1, type));
+    assertEquals(-0x1p63, readAs(Long.MIN_VALUE, type));
+  }
+
+  @Test
   void aWildcardIsReadAsItsBound() {
     record Some<T>(List<? extends T> items, List<? extends Set<Integer>> sets) {}
     var some = new Some<>(List.of(1), List.of(Set.of(2)));

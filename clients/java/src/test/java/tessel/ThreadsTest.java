@@ -2,12 +2,13 @@ package tessel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,14 +43,42 @@ class ThreadsTest {
   }
 
   @Test
-  void aBodyCommitsThoughItsThreadIsWaitingForTheCommit() throws Exception {
+  void aBodyCommitsThoughItsThreadNeverRests() {
+    AtomicBoolean hasCommitted = new AtomicBoolean();
+    try (Tessel tessel = Tessel.connect()) {
+      Runnable poll =
+          () -> {
+            while (!hasCommitted.get()) {
+              LockSupport.parkNanos(1_000_000);
+            }
+          };
+      tessel.run(tx -> new Thread(poll).start());
+    } finally {
+      hasCommitted.set(true);
+    }
+  }
+
+  @Test
+  void anAttemptDoesNotWaitForIdlePoolsNorForAThreadThatWaitsForTheCommit() throws Exception {
+    Duration usual = NewThreads.longestWait;
+    NewThreads.longestWait = Duration.ofHours(1);
     CountDownLatch hasCommitted = new CountDownLatch(1);
     try (Tessel tessel = Tessel.connect();
-        ExecutorService pool = Executors.newSingleThreadExecutor()) {
-      Future<Boolean> logged =
-          tessel.atomically(tx -> pool.submit(() -> hasCommitted.await(1, TimeUnit.MINUTES)));
+        ExecutorService fixed = Executors.newFixedThreadPool(2);
+        ExecutorService cached = Executors.newCachedThreadPool();
+        ExecutorService scheduled = Executors.newScheduledThreadPool(1);
+        ExecutorService stealing = Executors.newWorkStealingPool()) {
+      Body.Statement<Exception> body =
+          tx -> {
+            for (ExecutorService pool : List.of(fixed, cached, scheduled, stealing)) {
+              pool.submit(() -> 1).get();
+            }
+            fixed.submit(() -> hasCommitted.await(1, TimeUnit.MINUTES));
+          };
+      assertTimeoutPreemptively(Duration.ofSeconds(50), () -> tessel.run(body));
       hasCommitted.countDown();
-      assertEquals(true, logged.get());
+    } finally {
+      NewThreads.longestWait = usual;
     }
   }
 

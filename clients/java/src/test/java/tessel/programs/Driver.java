@@ -228,6 +228,7 @@ public final class Driver {
                 throw new NoClassDefFoundError();
               });
       case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
+      case "wrap" -> ((TVar<Object>) first).modify(tx, value -> List.of(value));
       case "drop_unknown_fields" -> tx.dropUnknownFields();
       case "older" -> older(tx, (Handle) first, (Handle) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);

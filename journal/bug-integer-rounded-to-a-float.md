@@ -1,0 +1,23 @@
+# An integer was rounded when it was read as a float
+
+**How it showed.** A variable held 9007199254740993, which is 2⁵³ + 1. Rust, Go and Java read it as a
+float with no error, and got 9007199254740992. So did a pydantic model and a subclass of `float` in
+Python. A 32-bit float did the same above 2²⁴, and Rust read 1e300 as an infinite `f32`. To write the
+record back then changed the number. TypeScript reads a `bigint`, and Python's plain `float` leaves an
+integer as it is.
+
+**Cause.** Each reader took any integer in place of a float, since TypeScript writes 2.0 as 2.
+
+**Fix.** An integer is read as a float only if that is exact, and is otherwise `WrongType`. Rust wraps
+its deserializer to check that (`exact.rs`). Python compares what a class has made with what was stored.
+
+**Cost.** A program that relied on the rounding must read an integer. Python walks each pydantic model
+that it has read. The time was not measured.
+
+**What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
+into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was
+wanted. To refuse every large integer there would refuse correct `u64` fields.
+
+**Tests.** "An integer is read as a float only if that is exact", under that name in each of the four
+languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is
+expected to fail.
