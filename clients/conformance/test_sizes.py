@@ -1,7 +1,7 @@
 """Every operation that carries a value works with one on either side of each buffer's size.
 
-A reply that does not fit its buffer takes another path through the client. Each test has a new
-driver, since buffers grow.
+A reply that does not fit its buffer takes another path through the client. A buffer grows when a
+request needs that. So each test has new drivers, and its reader writes nothing large until the end.
 """
 
 import pytest
@@ -28,8 +28,6 @@ def item(expression, *indexes):
 USES = [
     (["new.var", "$value"], None, READ),
     (["new.var", 0], ["var.write", "$it", "$value"], item(["read_vars", "$it", "$it"], 1)),
-    (["new.var", "$value"], None, item(["do", WRAP, READ], 0)),
-    (["new.var", "$value"], None, item(["do", ["together", WRAP, WRAP], READ], 0, 0)),
     (["new.array", 2, "$value"], None, ["var.read", ["at", "$it", 1]]),
     (
         ["new.spread_array", "$hosts", 2, "$value"],
@@ -58,6 +56,8 @@ USES = [
         item(["map.entries", "$it"], 0, 0),
     ),
     (["new.work_queue", 1], ["work-queue.put", "$it", "$value"], item(CLAIM, 2)),
+    (["new.var", "$value"], None, item(["do", ["together", WRAP, WRAP], READ], 0, 0)),
+    (["new.var", "$value"], None, item(["do", WRAP, READ], 0)),
 ]
 
 
@@ -77,8 +77,10 @@ def steps(size):
     for make, put, get in USES:
         makes = [["let", f"it{name}", using(make, name)] for name in values]
         puts, gets = (["together", *(using(it, name) for name in values)] for it in (put, get))
-        yield {"tx": ["do", *makes, puts, None]}
-        yield {"tx": gets, "gives": list(values.values())}
+        names = [["name.replace", f"~/{name}", f"$it{name}"] for name in values]
+        lookups = [["let", f"it{name}", ["name.lookup", f"~/{name}"]] for name in values]
+        yield {"tx": ["do", *makes, puts, *names, None]}
+        yield {"tx": ["do", *lookups, gets], "gives": list(values.values()), "by": "second"}
         # An attempt reads its own write without asking a host. A timer would never fire in it.
         if NOW not in (put or ()):
             yield {"tx": ["do", *makes, puts, gets], "gives": list(values.values())}
@@ -94,6 +96,7 @@ def cluster(tmp_path_factory):
 @pytest.mark.parametrize("size", SIZES)
 @pytest.mark.parametrize("language", LANGUAGES)
 def test_joined_operations_carry_a_value_of_any_size(language, size, cluster):
-    with Driver(language) as driver:
-        driver.ask("connect", cluster.address)
-        Run(cluster, [driver]).carry_out(steps(size))
+    with Driver(language) as writer, Driver(language) as reader:
+        for driver in writer, reader:
+            driver.ask("connect", cluster.address)
+        Run(cluster, [writer, reader]).carry_out(steps(size))
