@@ -159,8 +159,13 @@ func (p place) functions() map[string]any {
 		"release":    func(name string) error { value, _ := variables.Load(name); return untyped(value).Close() },
 		"plus":       func(a, b int64) int64 { return a + b },
 		"equal":      func(a, b any) bool { return reflect.DeepEqual(render(a), render(b)) },
-		"item":       func(items any, index int) any { return reflect.ValueOf(items).Index(index).Interface() },
-		"count":      func(items any) int { return reflect.ValueOf(items).Len() },
+		"item": func(items any, index int) any {
+			if entry, ok := items.(tessel.Entry[any, any]); ok {
+				items = []any{entry.Key, entry.Value}
+			}
+			return reflect.ValueOf(items).Index(index).Interface()
+		},
+		"count": func(items any) int { return reflect.ValueOf(items).Len() },
 		"await_notes": func(count int) {
 			for len(readNotes()) < count {
 				time.Sleep(5 * time.Millisecond)

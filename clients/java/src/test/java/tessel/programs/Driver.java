@@ -149,7 +149,9 @@ public final class Driver {
       }
       case "plus" -> (Long) first + (Long) args[1];
       case "equal" -> Objects.equals(first, args[1]);
-      case "item" -> ((List) first).get(((Long) args[1]).intValue());
+      case "item" ->
+          (first instanceof Map.Entry it ? Arrays.asList(it.getKey(), it.getValue()) : (List) first)
+              .get(((Long) args[1]).intValue());
       case "count" -> (long) ((List) first).size();
       case "notes" -> List.copyOf(notes);
 
