@@ -256,3 +256,27 @@ def test_a_computed_field_is_not_an_unknown_one(t):
 
     var = t.var(Square(side=1).model_dump()).of(Square)
     t.atomically(var.modify, lambda it: Square(side=it.side + 1))
+
+
+def test_an_integer_is_read_as_a_float_only_if_that_is_exact(t):
+    class Metres(float):
+        pass
+
+    class Route(pydantic.BaseModel):
+        length: float = 0
+        legs: dict[str, list[float | None]] = {}
+        serial: int = 0
+
+    @pydantic.dataclasses.dataclass
+    class Stops:
+        at: set[float]
+
+    odd = 2**53 + 1
+    assert read_as(t, odd, float) == odd
+    assert read_as(t, odd + 1, Metres) == odd + 1
+    route = read_as(t, {"length": odd + 1, "serial": odd}, Route)
+    assert (route.length, route.serial) == (odd + 1, odd)
+    rounded = [({"length": odd}, Route), ({"legs": {"a": [odd]}}, Route), ({"at": [odd]}, Stops)]
+    for value, kind in [(odd, Metres), *rounded]:
+        with pytest.raises(tessel.WrongType):
+            read_as(t, value, kind)

@@ -78,14 +78,17 @@ public final class Tessel implements AutoCloseable {
       throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
     }
     long call = newJob();
+    long start = System.nanoTime();
     List<Object> next =
         connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode());
+    boolean mayWait = true;
     while (true) {
       Attempt attempt = new Attempt(connection, call, next);
+      NewThreads threads = new NewThreads();
       T result;
       try {
         IN_BODY.set(true);
-        result = body.run(new Tx(attempt, null));
+        result = threads.watch(body, new Tx(attempt, null));
       } catch (Throwable failure) {
         IN_BODY.set(false);
         if ((next = attempt.end("failed")) == null) {
@@ -94,6 +97,10 @@ public final class Tessel implements AutoCloseable {
         continue;
       }
       IN_BODY.set(false);
+      if (mayWait && threads.await(NewThreads.patience(start, timeout))) {
+        // The wait may cause a conflict, so a rerun does not wait for the same harmless work.
+        mayWait = attempt.wasRefused();
+      }
       if ((next = attempt.end("returned")) == null) {
         attempt.runActions();
         return result;

@@ -149,7 +149,9 @@ public final class Driver {
       }
       case "plus" -> (Long) first + (Long) args[1];
       case "equal" -> Objects.equals(first, args[1]);
-      case "item" -> ((List) first).get(((Long) args[1]).intValue());
+      case "item" ->
+          (first instanceof Map.Entry it ? Arrays.asList(it.getKey(), it.getValue()) : (List) first)
+              .get(((Long) args[1]).intValue());
       case "count" -> (long) ((List) first).size();
       case "notes" -> List.copyOf(notes);
 
@@ -228,6 +230,7 @@ public final class Driver {
                 throw new NoClassDefFoundError();
               });
       case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
+      case "wrap" -> ((TVar<Object>) first).modify(tx, value -> List.of(value));
       case "drop_unknown_fields" -> tx.dropUnknownFields();
       case "older" -> older(tx, (Handle) first, (Handle) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
