@@ -9,8 +9,8 @@ use tessel::Dynamic;
 use tessel_ffi::GaveUp;
 
 use crate::local::Local;
-use crate::lock;
 use crate::task::{Caller, Reply, Task};
+use crate::{lock, with_thread_locals};
 
 #[pyclass(frozen, module = "tessel._native")]
 pub struct Call(Local<(Caller, Arc<Mutex<tessel_ffi::Call>>)>);
@@ -33,7 +33,7 @@ impl Call {
         let give_up = || lock(call).give_up();
         // Through the connection, if it is open, so that the node hears of it at once.
         let ended = match caller.session.tessel() {
-            Ok(tessel) => tessel.block_on(async { give_up() }),
+            Ok(tessel) => with_thread_locals(|| tessel.block_on(async { give_up() })),
             Err(_) => give_up(),
         };
         match ended {

@@ -14,9 +14,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::call::Call;
 use crate::errors::exception;
 use crate::local::Local;
-use crate::lock;
 use crate::reference::Reference;
 use crate::task::{Caller, Reply, Task};
+use crate::{lock, with_thread_locals};
 
 /// What a connection's tasks share.
 pub struct Session {
@@ -51,7 +51,7 @@ impl Connection {
 
     #[staticmethod]
     fn connect(py: Python, addresses: Vec<String>) -> PyResult<Self> {
-        py.detach(|| Tessel::connect(addresses)).map(Self::new).map_err(exception)
+        py.detach(|| with_thread_locals(|| Tessel::connect(addresses))).map(Self::new).map_err(exception)
     }
 
     #[staticmethod]
@@ -71,7 +71,7 @@ impl Connection {
         let options = advertise.into_iter().fold(options, NodeOptions::advertise);
         let options = permanent.into_iter().fold(options, NodeOptions::permanent);
         let options = machine.into_iter().fold(options, NodeOptions::machine);
-        py.detach(|| Tessel::open_with(options)).map(Self::new).map_err(exception)
+        py.detach(|| with_thread_locals(|| Tessel::open_with(options))).map(Self::new).map_err(exception)
     }
 
     /// Starts a thread that does the I/O, for callers that poll their tasks and never block.
@@ -92,7 +92,7 @@ impl Connection {
         let (tessel, background) = (lock(&session.tessel).take(), lock(background).take());
         py.detach(|| {
             background.map(JoinHandle::join);
-            tessel.into_iter().for_each(Tessel::close);
+            with_thread_locals(|| tessel.into_iter().for_each(Tessel::close));
         });
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! The library's errors, as the exceptions in `tessel._errors`.
 
 use pyo3::prelude::*;
-use pyo3::types::PyType;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyType};
 use tessel::Error;
 use tessel_ffi::{ErrorKind, Fault};
 
@@ -16,9 +17,16 @@ pub fn exception(fault: impl Into<Fault>) -> PyErr {
     }
 }
 
+/// The classes by name. They are copied as the extension loads, since an interpreter that is shutting
+/// down imports nothing, and empties its modules.
+pub fn classes(py: Python<'_>) -> PyResult<&Py<PyDict>> {
+    static CLASSES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    CLASSES.get_or_try_init(py, || Ok(py.import("tessel._errors")?.dict().copy()?.unbind()))
+}
+
 pub fn raise(class: &str, message: impl ToString) -> PyErr {
     let make = |py: Python| {
-        let class = py.import("tessel._errors")?.getattr(class)?.cast_into::<PyType>()?;
+        let class = classes(py)?.bind(py).as_any().get_item(class)?.cast_into::<PyType>()?;
         Ok(PyErr::from_type(class, (message.to_string(),)))
     };
     Python::attach(make).unwrap_or_else(|failure: PyErr| failure)

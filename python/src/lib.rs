@@ -10,6 +10,7 @@
 
 mod bell;
 mod call;
+mod collector;
 mod connection;
 mod errors;
 mod local;
@@ -24,6 +25,7 @@ mod _native {
     use super::{
         bell::Bell,
         call::Call,
+        collector::{on_collection, young_coroutines},
         connection::Connection,
         local::{after_fork, before_fork, forked, prepare_to_exit},
         reference::Reference,
@@ -31,6 +33,21 @@ mod _native {
         tx::{Branch, Delay, Tx},
         values::{Key, as_stored, decode_job},
     };
+
+    #[pymodule_init]
+    fn init(module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        super::errors::classes(module.py()).map(drop)
+    }
+}
+
+/// Runs `work`, which needs thread-local values, on a new thread if this one has lost its own. C's
+/// `exit` destroys them, and then runs the program's exit hooks.
+fn with_thread_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    if !tokio::runtime::Handle::try_current().is_err_and(|it| it.is_thread_local_destroyed()) {
+        return work();
+    }
+    let result = std::thread::scope(|threads| threads.spawn(work).join());
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// A panic reaches Python as an exception, and leaves nothing half done under these locks.

@@ -18,7 +18,7 @@ use crate::errors::{exception, raise};
 use crate::local::Local;
 use crate::reference::Reference;
 use crate::tx::Tx;
-use crate::{lock, values};
+use crate::{lock, values, with_thread_locals};
 
 /// How often the main thread stops waiting to let Python's signal handlers run.
 const SIGNAL_CHECK: Duration = Duration::from_millis(100);
@@ -56,8 +56,9 @@ pub struct Task(Local<(Caller, Mutex<Option<Work>>)>);
 impl Task {
     /// Runs a task that never waits.
     fn now(&self, py: Python) -> PyResult<Py<PyAny>> {
-        let result = self.take()?.now_or_never().expect("this operation sends no message");
-        self.deliver(py, result)
+        let work = self.take()?;
+        let result = with_thread_locals(|| work.now_or_never());
+        self.deliver(py, result.expect("this operation sends no message"))
     }
 
     /// Blocks without the GIL. If `signals`, an exception from a signal's handler ends the wait.
@@ -70,7 +71,7 @@ impl Task {
                     false => Some((&mut work).await),
                 }
             };
-            match py.detach(|| tessel.block_on(slice)) {
+            match py.detach(|| with_thread_locals(|| tessel.block_on(slice))) {
                 Some(result) => return self.deliver(py, result),
                 None => py.check_signals()?,
             }
@@ -82,7 +83,8 @@ impl Task {
     fn poll(&self, py: Python, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
         let (tessel, mut work) = (self.caller()?.session.tessel()?, self.take()?);
         let waker = bell.waker(number)?;
-        match tessel.block_on(async { work.poll_unpin(&mut Context::from_waker(&waker)) }) {
+        let poll = async { work.poll_unpin(&mut Context::from_waker(&waker)) };
+        match with_thread_locals(|| tessel.block_on(poll)) {
             Poll::Ready(result) => Ok(Some((self.deliver(py, result)?,))),
             Poll::Pending => {
                 *lock(&self.0.get()?.1) = Some(work);

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+import weakref
 from abc import abstractmethod
 from collections.abc import Callable, Iterable
 from types import CoroutineType, FunctionType, MethodType
@@ -41,15 +42,28 @@ class Attempt(Variables):
     composes with any other. It is for the thread that runs the body, and no other.
     """
 
-    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown", "_thread", "_threads")
+    __slots__ = (
+        "__weakref__",
+        "_actions",
+        "_ended",
+        "_lent",
+        "_native",
+        "_read_with_unknown",
+        "_thread",
+        "_threads",
+    )
 
     #: What an operation returns that has nothing to return and no need to wait.
     _DONE: Any = None
 
-    def __init__(self, native: _native.Tx) -> None:
+    def __init__(self, native: _native.Tx, twin: Attempt | None = None) -> None:
         self._native = native
-        self._actions: list[Callable[[], object]] = []
+        self._actions: list[Callable[[], object]] = twin._actions if twin else []
         self._ended = False
+        #: The body gets a twin of the library's `tx`. This gives that for as long as anything has it.
+        self._lent: Callable[[], object] = type(None)
+        if twin:
+            twin._lent = weakref.ref(self)
         self._thread = threading.get_ident()
         #: For each thread that was given this `tx`, a function that says if its work has ended.
         self._threads: list[Callable[[], bool]] = []

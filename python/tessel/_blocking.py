@@ -12,7 +12,7 @@ from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import pauses, watch_pools
+from ._lending import pauses
 from ._running import running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -245,10 +245,9 @@ def _run_actions(tx: Tx) -> None:
 
 
 def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
-    watch_pools()
     token = running.set(tx)
     try:
-        result = body(tx, *args, **kwargs)
+        result = body(Tx(tx._native, tx), *args, **kwargs)
         if isinstance(result, Coroutine):
             result.close()
             raise Misuse("an async body needs a connection from `tessel.aio`")

@@ -6,6 +6,7 @@ Such a coroutine has not called its operations, so the attempt cannot have count
 from __future__ import annotations
 
 import asyncio
+import functools
 import gc
 import inspect
 import warnings
@@ -13,15 +14,18 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextvars import Context
-from itertools import chain, compress, repeat
-from operator import is_
-from types import CoroutineType, ModuleType
+from itertools import chain
+from types import CoroutineType, ModuleType, SimpleNamespace
 from typing import Any
 
+from . import _native
 from ._lending import SEARCH_LIMIT, parts_of
 
 #: These lead to the whole program.
 _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
+#: How many young objects there may be while the garbage collector is off.
+_MAX_YOUNG = 10_000
+_END: list[Any] = [(), None]
 
 
 def reachable(*roots: object) -> Iterator[Any]:
@@ -49,61 +53,54 @@ def arguments(coroutine: Any) -> Iterator[Any]:
         yield from (it, *more[:SEARCH_LIMIT])
 
 
+#: The extension sets `is_running` around each collection. While there are `watches`, it also notes
+#: the coroutines that a collection is about to age. `latest` is the last of a chain of such
+#: `[weak references, next]` pairs, and a watch keeps those from its start on.
+_collector = SimpleNamespace(is_running=False, watches=set(), latest=[(), None])
+gc.callbacks.append(functools.partial(_native.on_collection, _collector))
+
+
 class Watch:
     """Finds the unstarted coroutines that were made since it began, and some older ones.
 
-    To search the whole heap would take too long. The garbage collector's young generations are
-    small, and what leaves them while a watch is open is noted first.
+    To search the whole heap would take too long. The garbage collector's youngest generation is
+    small, and what leaves it while a watch is open is noted first.
     """
 
-    __slots__ = ("_since",)
-
-    #: The last of a chain of `[coroutines, next]` pairs. A watch keeps those from its start on.
-    _latest: list[Any] = [(), None]
-    _open: set[Watch] = set()
+    __slots__ = ("_excused", "_since")
 
     def __init__(self) -> None:
-        self._since = Watch._latest
-        self._open.add(self)
+        self._since = _collector.latest
+        self._excused: set[weakref.ref[Any]] = set()
+        _collector.watches.add(id(self))
 
     def close(self) -> None:
-        self._open.remove(self)
+        _collector.watches.remove(id(self))
+        self._since = _END  # A `tx` that the program keeps must not keep the chain.
+
+    def mark(self) -> set[weakref.ref[Any]]:
+        """Weak references to the coroutines so far, among which are all the unstarted ones."""
+        if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
+            gc.collect(0)  # Nothing else ages the objects, so each search would take longer.
+        found, link = set(_native.young_coroutines()), self._since
+        while link := link[1]:
+            found.update(link[0])
+        return found
+
+    def excuse_since(self, mark: set[weakref.ref[Any]]) -> None:
+        """Leaves out the coroutines that were made since `mark`."""
+        self._excused |= self.mark() - mark
 
     def coroutines(self) -> list[Any]:
-        found, link = recent_coroutines(), self._since
-        while link := link[1]:
-            found += (weak() for weak in link[0])
-        return list(filter(is_unstarted, dict.fromkeys(found)))
-
-    @classmethod
-    def before_ageing(cls, phase: str, info: dict[str, int]) -> None:
-        if cls._open and phase == "start" and info["generation"]:
-            if aged := list(map(weakref.ref, filter(is_unstarted, recent_coroutines()))):
-                cls._latest[1] = cls._latest = [aged, None]
-
-
-gc.callbacks.append(Watch.before_ageing)
-
-
-def recent_coroutines() -> list[Any]:
-    """The coroutines among the few thousand objects that the garbage collector has not yet aged."""
-    if not (gc.isenabled() and gc.get_threshold()[0]):
-        return []  # Nothing ages, so this would search the whole heap.
-    return _coroutines_in(0) + _coroutines_in(1)
-
-
-def _coroutines_in(generation: int) -> list[Any]:
-    # A thread that is building a tuple fails if a list refers to that. So the list is filled,
-    # searched and cleared by built-in iterators in one call, during which no other thread runs.
-    objects: list[Any] = []
-    fill = map(objects.extend, map(gc.get_objects, [generation]))
-    search = compress(objects, map(is_, map(type, objects), repeat(CoroutineType)))
-    return list(filter(None, chain(fill, search, map(list.clear, [objects]))))
+        return list(filter(is_unstarted, (weak() for weak in self.mark() - self._excused)))
 
 
 def pending_callbacks() -> Iterator[tuple[Any, Context]]:
-    """The handle and the context of each callback that the loop has yet to run."""
+    """Each callback that the loop or a task has yet to run, or its handle, and its context."""
     loop = asyncio.get_running_loop()
+    for task in asyncio.all_tasks():
+        # The search from a tuple enters a function, even one that the task shares.
+        yield from (((it,), context) for it, context in getattr(task, "_callbacks", None) or ())
     if isinstance(loop, asyncio.BaseEventLoop):
         for handle in [*loop._ready, *loop._scheduled]:  # type: ignore[attr-defined]
             yield handle, handle._context
@@ -130,13 +127,11 @@ def on_dropped_coroutine(report: Callable[[Any, bool], None]) -> None:
     The interpreter announces that only by calling the function that issues its "never awaited"
     warning, so this wraps that function. The warning is still issued.
     """
-    collector = {"phase": "stop"}
-    gc.callbacks.append(lambda phase, _: collector.update(phase=phase))
     name = "_warn_unawaited_coroutine"
     if warn := getattr(warnings, name, None):
 
         def report_and_warn(coroutine: Any) -> None:
-            report(coroutine, collector["phase"] == "start")
+            report(coroutine, _collector.is_running)
             warn(coroutine)
 
         setattr(warnings, name, report_and_warn)

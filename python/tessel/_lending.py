@@ -8,14 +8,16 @@ from __future__ import annotations
 
 import functools
 import gc
+import queue
 import sys
 import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
 from contextvars import Context
 from itertools import pairwise
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType, TracebackType
+from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, TracebackType
 
 from ._attempt import Attempt
 from ._running import in_body, running
@@ -27,24 +29,28 @@ _POLL_SECONDS = 0.001
 #: How many objects a search looks at, so that its cost does not grow with the program's data.
 SEARCH_LIMIT = 2000
 
+#: The flags of code that is a function, and of code that is a coroutine.
+_IS_FUNCTION, _IS_COROUTINE = 0x1, 0x80
+
 #: What a call is made of. To hand over one of these is to hand over its contents.
 _CALL_PARTS = (FunctionType, CellType, MethodType, functools.partial, tuple)
 #: These lead to the whole program, or have a `tx` only as a record of what was running.
 _OPAQUE = (type, ModuleType, Context, BaseException, TracebackType)
 
-_watches_pools = False
 
-
-def holder_of(tx: Attempt, roots: Iterable[object], is_its_own: bool) -> Any:
+def holder_of(
+    tx: Attempt, roots: Iterable[object], is_its_own: bool, locals: Iterable[int] = ()
+) -> Any:
     """One of `roots` that was given `tx`, or None.
 
     The search passes only through objects that nothing else refers to. An object that the program
     shares, such as a service with a `tx` attribute, may have been handed over for another purpose.
     If the roots are known to be the body's own work, it also passes through shared closures.
+    `locals` has an object's id once for each reference to it that will end with the body.
     """
     pending = deque((root, root, True) for root in roots)
     budget, probe = SEARCH_LIMIT + 8 * len(pending), object()
-    references: Counter[int] = Counter()
+    references: Counter[int] = Counter(locals)
     seen: set[int] = set()
     while pending and budget > 0:
         root, it, is_owned = pending.popleft()
@@ -107,10 +113,33 @@ def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]
         yield _POLL_SECONDS
 
 
-def _lender(*roots: object) -> Attempt | None:
-    """The running attempt, if `roots` have its `tx`."""
+def _lender(*roots: Any) -> Attempt | None:
+    """The running attempt, if `roots` have its `tx`. Only the wrappers below call this."""
     tx = running.get()
-    return tx if tx and not tx._ended and holder_of(tx, roots, True) is not None else None
+    if tx is None or tx._ended:
+        return None
+    locals = _locals_of_body(sys._getframe(1).f_back)
+    if sys.version_info < (3, 11) and type(roots[0]) is tuple:
+        locals += map(id, roots[0])  # The caller keeps the arguments on its stack.
+    return None if holder_of(tx, roots, True, locals) is None else tx
+
+
+def _locals_of_body(frame: FrameType | None) -> list[int]:
+    """The ids of what the body's running functions refer to, or those of a task that it started."""
+    frames: list[FrameType] = []
+    while frame and not (frame.f_code.co_name == "_run" and frame.f_globals.get("_native")):
+        frames.append(frame)
+        frame = frame.f_back
+    while not frame and frames and not frames[-1].f_code.co_flags & _IS_COROUTINE:
+        frames.pop()
+    ids: list[int] = []
+    for frame in frames:
+        if frame.f_code.co_flags & _IS_FUNCTION:
+            for name, value in frame.f_locals.items():
+                # Before Python 3.13, `f_locals` is a copy that the frame keeps.
+                count = (name not in frame.f_code.co_freevars) + (sys.version_info < (3, 13))
+                ids += [id(value)] * count
+    return ids
 
 
 def _watch_threads() -> None:
@@ -135,12 +164,43 @@ def _watch_threads() -> None:
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
 
 
-def watch_pools() -> None:
-    """Watches thread pools, once the program has loaded them. Others should not pay for that."""
-    global _watches_pools
-    if _watches_pools or "concurrent.futures" not in sys.modules:
-        return
-    _watches_pools = True
+def _watch_queues() -> None:
+    original: Any = queue.Queue.put
+
+    @functools.wraps(original)
+    def put(jobs: Any, /, *args: Any, **kwargs: Any) -> Any:
+        tx = _lender(args, kwargs)
+        result = original(jobs, *args, **kwargs)
+        if tx:
+            # There is no telling which thread takes it, or when that has finished with it.
+            tx._threads.append(lambda: tx._lent() is None or not jobs.unfinished_tasks)
+        return result
+
+    queue.Queue.put = put  # type: ignore[method-assign]
+
+
+def _watch_futures() -> None:
+    original = Future.add_done_callback
+
+    @functools.wraps(original)
+    def add_done_callback(future: Any, fn: Any) -> Any:
+        if not (tx := _lender((fn,))):
+            return original(future, fn)
+        has_run = threading.Event()
+
+        def run(future: Any) -> None:
+            try:
+                fn(future)
+            finally:
+                has_run.set()
+
+        tx._threads.append(has_run.is_set)
+        return original(future, run)
+
+    Future.add_done_callback = add_done_callback  # type: ignore[method-assign, assignment]
+
+
+def _watch_pools() -> None:
     try:
         from concurrent.futures import ThreadPoolExecutor
     except RuntimeError:
@@ -160,3 +220,6 @@ def watch_pools() -> None:
 
 
 _watch_threads()
+_watch_queues()
+_watch_futures()
+_watch_pools()

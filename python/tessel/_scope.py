@@ -43,7 +43,7 @@ class Scope:
 
     def abandon(self, error: Exception | None) -> None:
         """Records that its writes were undone, after it ended with `error`."""
-        self.abandoned = self.owner.has_abandoned = True
+        self.abandoned = True
         # The coroutines that the traceback holds must be dropped as part of this scope.
         token = _scope.set(self)
         traceback.clear_frames(error.__traceback__ if error else None)
@@ -57,7 +57,6 @@ class Scopes:
     """The scopes of one attempt."""
 
     def __init__(self, native: _native.Tx) -> None:
-        self.has_abandoned = False
         self._native = native
         self._timer: asyncio.TimerHandle | None = None
         self._idle_ticks = 0

@@ -51,6 +51,61 @@ def show_doubts() -> None:
         tasks._cancel_and_wait = _wrap_cancel(tasks._cancel_and_wait)
 
 
+class _AnyioTasks(set[Any]):
+    """The tasks of a task group of anyio, which removes each just before discarding its error."""
+
+    doubts: list[InDoubt]
+
+    def remove(self, task: Any) -> None:
+        super().remove(task)
+        if task.cancelled():
+            self.doubts += _doubts_in(task)
+
+
+#: For the cancel scope of each open task group of anyio, the doubts that its tasks have ended with.
+_anyio_doubts: dict[object, list[InDoubt]] = {}
+
+
+def watch_anyio() -> None:
+    """Has the task groups of anyio pass on doubts. A call runs this as it raises one.
+
+    anyio loads its classes late, and a group may by now be waiting for its tasks. So this wraps only
+    what such a group has yet to look up: its set of tasks, and the exit of its cancel scope.
+    """
+    backend = sys.modules.get("anyio._backends._asyncio")
+    kind: Any = getattr(backend, "TaskGroup", None)
+    if not backend or not kind or "_tasks" in vars(kind):
+        return
+
+    def tasks_of(group: Any) -> Any:
+        tasks = vars(group)["_tasks"]
+        if type(tasks) is set and tasks:
+            tasks = vars(group)["_tasks"] = _AnyioTasks(tasks)
+            tasks.doubts = _anyio_doubts.setdefault(group.cancel_scope, [])
+        return tasks
+
+    kind._tasks = property(tasks_of, lambda group, tasks: vars(group).update(_tasks=tasks))
+    backend.CancelScope.__exit__ = _wrap_cancel_scope(backend.CancelScope.__exit__)
+
+
+def _wrap_cancel_scope(original: Any) -> Any:
+    def exit(scope: Any, kind: Any, error: Any, traceback: Any) -> Any:
+        doubts = _Tasks(_anyio_doubts.pop(scope, ()))
+        try:
+            is_swallowed = original(scope, kind, error, traceback)
+            if doubts and (is_swallowed or error is None):
+                raise _join(InDoubt, _doubts_in(doubts))
+            if doubts and _is_group(error):
+                _add_doubts(error, doubts)
+            elif doubts:
+                _raise_doubts(error, doubts)
+            return is_swallowed
+        finally:
+            del error, traceback  # They hold this frame.
+
+    return exit
+
+
 def _inside(it: Any) -> Iterable[Any]:
     """The places in an error or a task where a doubt may be, even one that is still unwinding it.
 
@@ -82,7 +137,8 @@ def _state_of(task: Any) -> list[Any]:
 
 
 def _is_group(error: BaseException) -> bool:
-    return sys.version_info >= (3, 11) and isinstance(error, BaseExceptionGroup)  # noqa: F821
+    """Before Python 3.11, the class comes from the `exceptiongroup` package."""
+    return any(kind.__name__ == "BaseExceptionGroup" for kind in type(error).__mro__)
 
 
 def _doubts_in(*places: Any) -> list[InDoubt]:
@@ -111,6 +167,13 @@ def _raise_doubts(error: BaseException, *places: Any) -> None:
     if doubts and not (isinstance(error, InDoubt) and _doubts_in(error) == doubts):
         kind = Cancelled if isinstance(error, asyncio.CancelledError) else InDoubt
         raise _join(kind, doubts) from error
+
+
+def _add_doubts(failures: Any, *places: Any) -> None:
+    """Raises an exception group with a doubt added, unless it shows all in `places` already."""
+    shown = _doubts_in(failures)
+    if hidden := [it for it in _doubts_in(*places) if it not in shown]:
+        raise failures.derive([*failures.exceptions, _join(InDoubt, hidden)]) from None
 
 
 @coroutine
@@ -167,10 +230,7 @@ def _wrap_group(original: Any) -> Any:
             _raise_doubts(stop, error, aborted)
             raise
         except Exception as failures:
-            shown = _doubts_in(failures)
-            if hidden := [it for it in _doubts_in(error, aborted) if it not in shown]:
-                errors: Any = failures
-                raise errors.derive([*errors.exceptions, _join(InDoubt, hidden)]) from None
+            _add_doubts(failures, error, aborted)
             raise
         finally:
             aborted.clear()

@@ -20,7 +20,6 @@ from __future__ import annotations
 import asyncio
 import inspect
 import sys
-import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
@@ -42,10 +41,10 @@ from ._forgotten import (
 )
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import holder_of, pauses, watch_pools
+from ._lending import holder_of, pauses
 from ._running import running
-from ._scope import Scope, Scopes
-from ._timeouts import Cancelled, show_doubts, unsettled
+from ._scope import Scopes
+from ._timeouts import Cancelled, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -92,15 +91,15 @@ async def _settle(result: Any) -> Any:
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("__weakref__", "_scopes")
+    __slots__ = ("_scopes", "_watch")
 
     _DONE = _Done()
 
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
-        super().__init__(native)
+        super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
         if twin:
-            self._actions = twin._actions
+            self._watch: Watch = twin._watch
 
     if TYPE_CHECKING:
 
@@ -182,32 +181,37 @@ class Tx(Attempt):
     async def _or_else(self, first: Branch[T], *others: Branch[T]) -> T:
         if not others:
             return await _settle(first(self))
-        result, error, branch, scope, kept = await self._in_branch(first)
+        result, error, branch, abandon = await self._in_branch(first)
         if branch.abandon_if_retried():
-            scope.abandon(error)
-            del self._actions[kept:]
+            abandon(error)
             return await self._or_else(*others)
         if error is not None:
             raise error
         return result
 
     async def _catch(self, body: Branch[T], handler: Callable[..., Any], errors: Any) -> T:
-        result, error, branch, scope, kept = await self._in_branch(body)
+        result, error, branch, abandon = await self._in_branch(body)
         if error is None:
             return result
         if not (isinstance(error, errors) and branch.abandon_failed()):
             raise error
-        scope.abandon(error)
-        del self._actions[kept:]
+        abandon(error)
         return await _settle(handler(self, error))
 
-    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, Scope, int]:
+    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, Any]:
+        """The branch's result or error, its writes, and a function that discards all else of it."""
         async with self._scopes.branch() as scope:
-            branch, kept = self._native.branch(), len(self._actions)
+            branch, kept, mark = self._native.branch(), len(self._actions), self._watch.mark()
+
+            def abandon(error: Exception | None) -> None:
+                scope.abandon(error)
+                del self._actions[kept:]
+                self._watch.excuse_since(mark)
+
             try:
-                return await _settle(body(self)), None, branch, scope, kept
+                return await _settle(body(self)), None, branch, abandon
             except Exception as error:
-                return None, error, branch, scope, kept
+                return None, error, branch, abandon
 
     def _admit(self) -> None:
         self._admit_thread()
@@ -278,6 +282,7 @@ class Tessel(Client):
         finally:
             if isinstance(sys.exc_info()[1], InDoubt):
                 unsettled.add(InDoubt)
+                watch_anyio()
             unsettled.remove(id(call))
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
@@ -321,19 +326,15 @@ async def _run_actions(tx: Tx) -> None:
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
-    token, watch = running.set(tx), Watch()
+    token, tx._watch = running.set(tx), Watch()
     try:
-        # The body gets its own `Tx`, which nothing else refers to. A task can still be using the
-        # attempt only if that object outlives the body, so most attempts need not search the loop's
-        # tasks.
-        lent = Tx(tx._native, tx)
-        leaked = weakref.ref(lent)
-        result = await _settle(body(lent, *args, **kwargs))
-        del lent
-        if leaked() is not None:
+        result = await _settle(body(Tx(tx._native, tx), *args, **kwargs))
+        # A task can still be using the attempt only if the body's `tx` has outlived it, so most
+        # attempts need not search the loop's tasks.
+        if tx._lent() is not None:
             for seconds in pauses(tx, lambda: _has_timer(tx)):
                 await asyncio.sleep(seconds)
-            _count_kept(tx, watch, result, body, args, kwargs)
+            _count_kept(tx, result, body, args, kwargs)
         tx._scopes.require_finished()
         return result, None
     except Exception as error:
@@ -341,30 +342,31 @@ async def _run(
     finally:
         tx._ended = True
         tx._threads.clear()
-        watch.close()
+        tx._watch.close()
         running.reset(token)
 
 
 def _has_timer(tx: Tx) -> bool:
-    """Whether the body has left a callback with the loop, and given it `tx`."""
+    """Whether the body has left a callback with the loop or a task, and given it `tx`."""
     own = [handle for handle, context in pending_callbacks() if context.get(running) is tx]
     return holder_of(tx, own, True) is not None
 
 
-def _count_kept(tx: Tx, watch: Watch, *roots: object) -> None:
+def _count_kept(tx: Tx, *roots: object) -> None:
     """Counts each task and unstarted coroutine that still has `tx` as an unfinished operation."""
     kept = [it for it in reachable(*roots) if is_unstarted(it) and _has(it, tx)]
-    # There is no telling which branch a recent coroutine is from. It may also be another body's.
-    if not tx._scopes.has_abandoned:
-        recent = set(filter(_is_helper, watch.coroutines()))
+    tasks = [it for it in other_tasks() if it[1].get(running) is tx]
+    # A recent coroutine may be another body's. One that a task has is counted with that task.
+    if recent := set(filter(_is_helper, tx._watch.coroutines())):
+        recent -= {it for task, _ in tasks for it in reachable(task) if is_unstarted(it)}
         # An action may rightly start a method of an object that still has `tx`.
-        for_later = recent and {it for it in reachable(tx._actions) if is_unstarted(it)}
+        for_later = {it for it in reachable(tx._actions) if is_unstarted(it)}
         kept += (it for it in for_later if any(_is_twin(arg, tx) for arg in arguments(it)))
         kept.append(holder_of(tx, recent - for_later, False))
     for coroutine in filter(_is_helper, kept):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
-    for coroutine, context in other_tasks():
-        if context.get(running) is tx and _is_helper(coroutine) and _has(coroutine, tx):
+    for coroutine, context in tasks:
+        if _is_helper(coroutine) and _has(coroutine, tx):
             tx._scopes.start(f"`{coroutine.__qualname__}`", context)
 
 
@@ -393,7 +395,6 @@ def _count_dropped(coroutine: Any, is_collected: bool) -> None:
 
 on_dropped_coroutine(_count_dropped)
 show_doubts()
-watch_pools()
 
 
 def __getattr__(name: str) -> Any:

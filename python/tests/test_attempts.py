@@ -14,7 +14,7 @@ from test_aio import asynchronous
 from test_mistakes import Picker, decorated, take_later
 
 import tessel
-from tessel import _blocking, _forgotten
+from tessel import _blocking, _native
 
 USES = {
     "write": lambda tx, counter: counter.add(tx),
@@ -98,7 +98,7 @@ def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
     with ThreadPoolExecutor() as pool:
         building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
         while not building.done():
-            _forgotten.recent_coroutines()
+            _native.young_coroutines()
         building.result()
 
 

@@ -203,10 +203,50 @@ async def test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt(t, cluster):
         await t.atomically(cancel_after_commit, scope)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_task_group_of_anyio_does_not_hide_a_doubt(t, cluster):
+async def test_a_task_group_of_anyio_does_not_hide_a_doubt(t, cluster):
     anyio = pytest.importorskip("anyio")
     with pytest.raises(tessel.InDoubt):
         async with anyio.create_task_group() as group:
             group.start_soon(t.atomically, cancel_after_commit, group.cancel_scope)
+
+
+async def grouped_by_anyio(work):
+    async with pytest.importorskip("anyio").create_task_group() as group:
+        group.start_soon(await_, work)
+        group.start_soon(asyncio.sleep, PATIENCE)
+
+
+@pytest.mark.parametrize("inner", [await_, grouped_by_anyio, *WAYS])
+@asynchronous
+async def test_a_doubt_passes_through_a_task_group_of_anyio_to_any_limit(t, inner, cluster):
+    for limit in LIMITS:
+        work = await started(grouped_by_anyio(inner(await hanging_after_commit(t))))
+        with pytest.raises(tessel.InDoubt) as raised:
+            await limit(work, 0.001)
+        assert type(raised.value) is tessel.InDoubt and await t.resolve(raised.value.id)
+
+
+@asynchronous
+async def test_a_group_of_anyio_that_fails_shows_the_doubts_of_its_tasks(t, cluster):
+    with pytest.raises(Exception) as raised:
+        async with pytest.importorskip("anyio").create_task_group() as group:
+            for _ in range(2):
+                group.start_soon(await_, await hanging_after_commit(t))
+            await turns()
+            raise KeyError
+    failure, doubt = raised.value.exceptions
+    assert (type(failure), len(doubt.ids)) == (KeyError, 2)
+
+
+@asynchronous
+async def test_a_group_of_anyio_says_nothing_of_a_doubt_that_its_task_has_caught(t, cluster):
+    async def pay(scope):
+        try:
+            await t.atomically(cancel_after_commit, scope)
+        except tessel.InDoubt:
+            pass
+        await asyncio.sleep(PATIENCE)
+
+    async with pytest.importorskip("anyio").create_task_group() as group:
+        group.start_soon(pay, group.cancel_scope)

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_aio import asynchronous
+from test_interpreter import output_of
 from test_mistakes import Picker, take_later
 
 import tessel
@@ -44,7 +45,39 @@ class Adder(threading.Thread):
         add_slowly(self.tx, self.counter)
 
 
+def lend_a_local_method(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(adder.run)
+
+
+def lend_a_local_argument(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(Adder.run, adder)
+
+
+def lend_a_captured_local(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(lambda: adder.run())
+
+
+def lend_a_local_list(pool, tx, counter):
+    arguments = [tx, counter]
+    threading.Thread(target=add_slowly, args=arguments).start()
+
+
+def lend_to_a_callback(pool, tx, counter):
+    has_callback = threading.Event()
+    pool.submit(has_callback.wait).add_done_callback(lambda _: add_slowly(tx, counter))
+    has_callback.set()
+
+
 LOANS = {
+    "local method": lend_a_local_method,
+    "local argument": lend_a_local_argument,
+    "captured local": lend_a_captured_local,
+    "local list": lend_a_local_list,
+    "callback": lend_to_a_callback,
+    "temporary": lambda pool, tx, it: pool.submit(Adder.run, Adder(tx, it)),
     "argument": lambda pool, tx, it: pool.submit(add_slowly, tx, it),
     "keyword": lambda pool, tx, it: pool.submit(add_slowly, tx=tx, counter=it),
     "closure": lambda pool, tx, it: pool.submit(lambda: add_slowly(tx, it)),
@@ -227,9 +260,8 @@ async def test_known_issue_a_stored_method_of_a_shared_object_applies_nothing(t,
         await t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_after_an_abandoned_branch_applies_nothing(t, cluster):
+async def test_a_coroutine_stored_after_an_abandoned_branch_applies_nothing(t, cluster):
     source = await t.counter(10)
 
     async def body(tx):
@@ -240,9 +272,8 @@ async def test_known_issue_a_coroutine_stored_after_an_abandoned_branch_applies_
         await t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_with_the_collector_off_applies_nothing(t, cluster):
+async def test_a_coroutine_stored_with_the_collector_off_applies_nothing(t, cluster):
     source = await t.counter(10)
     gc.disable()
     try:
@@ -252,8 +283,7 @@ async def test_known_issue_a_coroutine_stored_with_the_collector_off_applies_not
         gc.enable()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t):
+def test_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t):
     late, jobs, returned = t.counter(0), queue.Queue(), threading.Event()
     with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
         pool.submit(lambda: returned.wait() and add_slowly(*jobs.get_nowait()))
@@ -261,3 +291,128 @@ def test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t)
             t.atomically(lambda tx: jobs.put((tx, late)))
         finally:
             returned.set()
+
+
+def test_a_body_commits_once_a_queue_has_let_go_of_its_tx(t):
+    count, jobs = t.counter(0), queue.Queue()
+
+    def body(tx):
+        own = queue.Queue()
+        own.put((tx, 1))
+        count.add(*own.get())
+        jobs.put(lambda: repr(tx))
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lambda: jobs.get()())
+        t.atomically(body)
+    assert t.atomically(count.get) == 1
+
+
+@asynchronous
+async def test_an_asyncio_body_that_queues_its_tx_for_a_thread_applies_nothing(t, cluster):
+    late, jobs = await t.counter(0), queue.Queue()
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse, match="thread"):
+        pool.submit(lambda: add_slowly(*jobs.get()))
+        await t.atomically(lambda tx: jobs.put_nowait((tx, late)))
+
+
+@asynchronous
+async def test_a_body_that_waits_for_a_thread_of_anyio_commits(t, cluster):
+    anyio, count = pytest.importorskip("anyio"), await t.counter(0)
+
+    async def body(tx):
+        await anyio.to_thread.run_sync(repr, tx)
+        count.add(tx)
+
+    await t.atomically(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing(t):
+    late, service, returned = t.counter(0), Service(), threading.Event()
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
+        pool.submit(lambda: returned.wait() and add_slowly(service.tx, late))
+        try:
+            t.atomically(lambda tx: setattr(service, "tx", tx))
+        finally:
+            returned.set()
+
+
+def test_a_pool_that_the_body_itself_imports_is_watched(cluster):
+    program = """if True:
+        import sys, time, tessel
+        t = tessel.connect(sys.argv[1])
+        def body(tx):
+            from concurrent.futures import ThreadPoolExecutor
+            ThreadPoolExecutor().submit(lambda: time.sleep(0.05) or tx.var(0))
+        try:
+            t.atomically(body)
+        except tessel.Misuse:
+            print("refused")"""
+    assert output_of(program, cluster.address) == "refused\n"
+
+
+@asynchronous
+async def test_what_a_tasks_callback_does_is_part_of_the_attempt(t, cluster):
+    count = await t.counter(0)
+
+    def body(tx):
+        asyncio.create_task(asyncio.sleep(0.05)).add_done_callback(lambda _: count.add(tx))
+
+    await t.atomically(body)
+    assert await t.atomically(count.get) == 1
+
+
+@asynchronous
+async def test_a_coroutine_stored_before_an_abandoned_branch_applies_nothing(t, cluster):
+    source = await t.counter(10)
+
+    async def body(tx):
+        STORED.append(take_later(tx, source))
+        await tx.or_else(lambda tx: tx.retry(), lambda tx: None)
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(body)
+
+
+@asynchronous
+async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cluster):
+    source, is_abandoned, has_made, may_end = await t.counter(10), *(asyncio.Event() for _ in "123")
+
+    async def straggle(tx):
+        await is_abandoned.wait()
+        take = take_later(tx, source)
+        has_made.set()
+        await may_end.wait()
+        take.close()
+
+    async def branch(tx):
+        STORED.extend([take_later(tx, source), asyncio.create_task(straggle(tx))])
+        gc.collect()
+        tx.retry()
+
+    async def body(tx):
+        await tx.or_else(branch, lambda tx: is_abandoned.set())
+        await has_made.wait()
+
+    await t.atomically(body)
+    may_end.set()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(t, cluster):
+    source, is_open, is_stored = await t.counter(10), asyncio.Event(), asyncio.Event()
+
+    async def branch(tx):
+        is_open.set()
+        await is_stored.wait()
+        tx.retry()
+
+    async def store(tx):
+        await is_open.wait()
+        STORED.append(take_later(tx, source))
+        is_stored.set()
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(lambda tx: asyncio.gather(tx.or_else(branch, repr), store(tx)))
