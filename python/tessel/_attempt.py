@@ -60,7 +60,7 @@ class Attempt(Variables):
         self._native = native
         self._actions: list[Callable[[], object]] = twin._actions if twin else []
         self._ended = False
-        #: The body gets a twin of the library's `tx`. This gives that for as long as anything has it.
+        #: The body gets a twin of the library's `tx`. This gives that, while anything has it.
         self._lent: Callable[[], object] = type(None)
         if twin:
             twin._lent = weakref.ref(self)

@@ -5,14 +5,15 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
 
 from . import _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
-from ._errors import Misuse
+from ._errors import Error, Misuse, Retry
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import pauses
+from ._lending import holder_of, on_dropped_coroutine, pauses
 from ._running import running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -245,8 +246,9 @@ def _run_actions(tx: Tx) -> None:
 
 
 def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
-    token = running.set(tx)
+    token = None
     try:
+        token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = body(Tx(tx._native, tx), *args, **kwargs)
         if isinstance(result, Coroutine):
             result.close()
@@ -260,4 +262,16 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
     finally:
         tx._ended = True
         tx._threads.clear()
-        running.reset(token)
+        if token:
+            running.reset(token)
+
+
+def _refuse_dropped(coroutine: Any) -> None:
+    """Fails an attempt whose body has called an async helper, which can never run."""
+    tx = running.get()
+    if isinstance(tx, Tx) and not tx._ended and holder_of(tx, [coroutine], True):
+        with suppress(Error, Retry):
+            tx._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
+
+
+on_dropped_coroutine(_refuse_dropped)

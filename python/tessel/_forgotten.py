@@ -9,10 +9,9 @@ import asyncio
 import functools
 import gc
 import inspect
-import warnings
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextvars import Context
 from itertools import chain
 from types import CoroutineType, ModuleType, SimpleNamespace
@@ -120,18 +119,6 @@ def other_tasks() -> Iterator[tuple[Any, Context]]:
         yield from ((task.get_coro(), it) for it in found if isinstance(it, Context))
 
 
-def on_dropped_coroutine(report: Callable[[Any, bool], None]) -> None:
-    """Has `report` called with each coroutine that is dropped without having been started, and with
-    whether the garbage collector is running.
-
-    The interpreter announces that only by calling the function that issues its "never awaited"
-    warning, so this wraps that function. The warning is still issued.
-    """
-    name = "_warn_unawaited_coroutine"
-    if warn := getattr(warnings, name, None):
-
-        def report_and_warn(coroutine: Any) -> None:
-            report(coroutine, _collector.is_running)
-            warn(coroutine)
-
-        setattr(warnings, name, report_and_warn)
+def is_collecting() -> bool:
+    """Whether the garbage collector is running."""
+    return _collector.is_running

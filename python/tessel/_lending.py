@@ -12,6 +12,7 @@ import queue
 import sys
 import threading
 import time
+import warnings
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -113,6 +114,22 @@ def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]
         yield _POLL_SECONDS
 
 
+def on_dropped_coroutine(report: Callable[[Any], None]) -> None:
+    """Has `report` called with each coroutine that is dropped without having been started.
+
+    The interpreter announces that only by calling the function that issues its "never awaited"
+    warning, so this wraps that function. The warning is still issued.
+    """
+    name = "_warn_unawaited_coroutine"
+    if warn := getattr(warnings, name, None):
+
+        def report_and_warn(coroutine: Any) -> None:
+            report(coroutine)
+            warn(coroutine)
+
+        setattr(warnings, name, report_and_warn)
+
+
 def _lender(*roots: Any) -> Attempt | None:
     """The running attempt, if `roots` have its `tx`. Only the wrappers below call this."""
     tx = running.get()
@@ -176,7 +193,7 @@ def _watch_queues() -> None:
             tx._threads.append(lambda: tx._lent() is None or not jobs.unfinished_tasks)
         return result
 
-    queue.Queue.put = put  # type: ignore[method-assign]
+    queue.Queue.put = put  # type: ignore[method-assign, assignment]
 
 
 def _watch_futures() -> None:

@@ -69,8 +69,8 @@ _anyio_doubts: dict[object, list[InDoubt]] = {}
 def watch_anyio() -> None:
     """Has the task groups of anyio pass on doubts. A call runs this as it raises one.
 
-    anyio loads its classes late, and a group may by now be waiting for its tasks. So this wraps only
-    what such a group has yet to look up: its set of tasks, and the exit of its cancel scope.
+    anyio loads its classes late, and a group may by now be waiting for its tasks. So this wraps
+    only what such a group has yet to look up: its set of tasks, and the exit of its cancel scope.
     """
     backend = sys.modules.get("anyio._backends._asyncio")
     kind: Any = getattr(backend, "TaskGroup", None)

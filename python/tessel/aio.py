@@ -33,15 +33,15 @@ from ._errors import InDoubt
 from ._forgotten import (
     Watch,
     arguments,
+    is_collecting,
     is_unstarted,
-    on_dropped_coroutine,
     other_tasks,
     pending_callbacks,
     reachable,
 )
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import holder_of, pauses
+from ._lending import holder_of, on_dropped_coroutine, pauses
 from ._running import running
 from ._scope import Scopes
 from ._timeouts import Cancelled, show_doubts, unsettled, watch_anyio
@@ -59,7 +59,7 @@ Branch = Callable[["Tx"], Awaitable[T] | T]
 async def connect(address: Addresses | None = None) -> Tessel:
     """See `tessel.connect`."""
     addresses = routes(address)
-    return Tessel(addresses, await asyncio.to_thread(_native.Connection.connect, addresses))
+    return Tessel(addresses, await _off_loop(_native.Connection.connect, addresses))
 
 
 async def open(
@@ -74,8 +74,17 @@ async def open(
 ) -> Tessel:
     """See `tessel.open`."""
     options = (folder, listen, advertise, routes(join), permanent, machine, insecure)
-    node = await asyncio.to_thread(_native.Connection.open, *options)
+    node = await _off_loop(_native.Connection.open, *options)
     return Tessel([node.address] if node.address else [], node)
+
+
+async def _off_loop(work: Callable[..., T], *args: Any) -> T:
+    """Runs `work` on another thread, unless the main thread has ended and so pools refuse it."""
+    try:
+        done = asyncio.get_running_loop().run_in_executor(None, work, *args)
+    except RuntimeError:
+        return work(*args)
+    return await done
 
 
 class _Done:
@@ -291,7 +300,7 @@ class Tessel(Client):
 
     async def close(self) -> None:
         """See `tessel.Tessel.close`."""
-        await asyncio.to_thread(self._close)
+        await _off_loop(self._close)
 
     async def __aenter__(self) -> Tessel:
         return self
@@ -326,8 +335,9 @@ async def _run_actions(tx: Tx) -> None:
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
-    token, tx._watch = running.set(tx), Watch()
+    token, tx._watch = None, Watch()
     try:
+        token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = await _settle(body(Tx(tx._native, tx), *args, **kwargs))
         # A task can still be using the attempt only if the body's `tx` has outlived it, so most
         # attempts need not search the loop's tasks.
@@ -343,7 +353,8 @@ async def _run(
         tx._ended = True
         tx._threads.clear()
         tx._watch.close()
-        running.reset(token)
+        if token:
+            running.reset(token)
 
 
 def _has_timer(tx: Tx) -> bool:
@@ -383,13 +394,17 @@ def _is_twin(it: object, tx: Tx) -> bool:
     return type(it) is Tx and it._native is tx._native
 
 
-def _count_dropped(coroutine: Any, is_collected: bool) -> None:
+def _count_dropped(coroutine: Any) -> None:
     """Counts a coroutine that a body drops as an unfinished operation.
 
     The garbage collector runs in whichever body it interrupts, so what it frees may be another's.
     """
     tx = running.get()
-    if isinstance(tx, Tx) and _is_helper(coroutine) and (not is_collected or _has(coroutine, tx)):
+    if (
+        isinstance(tx, Tx)
+        and _is_helper(coroutine)
+        and (not is_collecting() or _has(coroutine, tx))
+    ):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
 
 

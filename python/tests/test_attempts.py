@@ -14,6 +14,7 @@ from test_aio import asynchronous
 from test_mistakes import Picker, decorated, take_later
 
 import tessel
+import tessel.aio
 from tessel import _blocking, _native
 
 USES = {
@@ -256,3 +257,33 @@ def test_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
             t.atomically(move)
         finally:
             returned.set()
+
+
+@pytest.mark.parametrize("form", [_blocking, tessel.aio])
+def test_a_signal_just_before_a_body_leaves_its_thread_able_to_call(t, form, cluster):
+    def interrupt(frame, event, function):
+        if event == "c_return" and function == form.running.set:
+            sys.setprofile(None)
+            raise Shutdown
+
+    async def main():
+        async with await tessel.aio.connect(cluster.address) as other:
+            sys.setprofile(interrupt)
+            with pytest.raises(Shutdown):
+                await (t if form is _blocking else other).atomically(repr)
+            assert t.atomically(lambda tx: 7) == 7
+
+    asyncio.run(main())
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("call", [lambda tx, it: it(tx), lambda tx, it: tx.or_else(it, repr)])
+def test_a_blocking_body_that_calls_an_async_helper_applies_nothing(t, call):
+    source, target = t.counter(10), t.counter(0)
+
+    def move(tx):
+        call(tx, lambda tx: take_later(tx, source))
+        target.add(tx, 10)
+
+    with pytest.raises(tessel.Misuse, match="tessel.aio"):
+        t.atomically(move)

@@ -105,3 +105,17 @@ last = Last()
 
 def test_a_call_late_in_the_shutdown_is_refused(cluster):
     assert output_of(IN_A_FINALIZER, cluster.address) == "closed " * 2
+
+
+@pytest.mark.parametrize("later", ["atexit.register(run)", "Thread(target=run_last).start()"])
+def test_asyncio_can_connect_once_the_main_thread_has_ended(cluster, later):
+    program = """if True:
+        import asyncio, atexit, sys, tessel.aio
+        from threading import Thread, main_thread
+        async def main():
+            async with await tessel.aio.connect(sys.argv[1]) as t:
+                print(await t.atomically((await t.var(7)).read))
+        run = lambda: asyncio.run(main())
+        run_last = lambda: main_thread().join() or run()
+        """
+    assert output_of(program + later, cluster.address) == "7\n"

@@ -401,7 +401,9 @@ async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cl
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(t, cluster):
+async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(
+    t, cluster
+):
     source, is_open, is_stored = await t.counter(10), asyncio.Event(), asyncio.Event()
 
     async def branch(tx):

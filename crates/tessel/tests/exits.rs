@@ -1,11 +1,12 @@
 //! Saying goodbye at exit does not change how a program ends, whatever calls it is making.
 
+use std::ffi::OsString;
 use std::process::{self, Command};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 use std::{env, thread};
 
-use tessel::Tessel;
+use tessel::{Tessel, blocking};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -13,8 +14,13 @@ const STATUS: i32 = 7;
 
 /// Runs the test called `name` again in a child process, where this returns a connection.
 async fn in_child(name: &str) -> Option<Tessel> {
+    Some(Tessel::open(folder_in_child(name)?).await.unwrap())
+}
+
+/// The same, but this returns an empty folder.
+fn folder_in_child(name: &str) -> Option<OsString> {
     if let Some(folder) = env::var_os("EXITS_FOLDER") {
-        return Some(Tessel::open(folder).await.unwrap());
+        return Some(folder);
     }
     let folder = tempfile::tempdir().unwrap();
     let mut child = Command::new(env::current_exe().unwrap());
@@ -53,5 +59,24 @@ async fn other_threads_abort_if_a_call_fails() {
     }
     assert_eq!(starts.iter().take(8).count(), 8);
     sleep(Duration::from_millis(100)).await;
+    process::exit(STATUS)
+}
+
+/// `exit` destroys its thread's local values before it runs the hooks, and Tokio needs those.
+#[test]
+#[should_panic(expected = "Thread Local Storage")]
+#[allow(unsafe_code, reason = "it registers a hook with C's `atexit`")]
+fn known_issue_a_c_exit_hook_makes_a_call_on_the_exiting_thread() {
+    static TESSEL: OnceLock<blocking::Tessel> = OnceLock::new();
+    extern "C" fn hook() {
+        TESSEL.get().unwrap().counter(0).unwrap();
+    }
+    unsafe extern "C" {
+        safe fn atexit(hook: extern "C" fn()) -> i32;
+    }
+    let name = "known_issue_a_c_exit_hook_makes_a_call_on_the_exiting_thread";
+    let Some(folder) = folder_in_child(name) else { return };
+    TESSEL.get_or_init(|| blocking::Tessel::open(folder).unwrap()).counter(0).unwrap();
+    atexit(hook);
     process::exit(STATUS)
 }
