@@ -5,12 +5,11 @@
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyList, PyWeakrefReference};
+use pyo3::types::{PyDict, PyList, PyWeakrefReference};
 
-/// Weak references to the coroutines in the youngest generation that are neither running nor
-/// suspended.
+/// The coroutines in the youngest generation that are neither running nor suspended.
 #[pyfunction]
-pub fn young_coroutines(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyWeakrefReference>>> {
+pub fn young_coroutines(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyAny>>> {
     static GET_OBJECTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     static COROUTINE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let kind = COROUTINE.import(py, "types", "CoroutineType")?;
@@ -21,9 +20,7 @@ pub fn young_coroutines(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyWeakrefRefer
     let mut idle = Vec::new();
     for it in coroutines {
         if it.getattr("cr_await")?.is_none() && !it.getattr("cr_running")?.is_truthy()? {
-            let weak = PyWeakrefReference::new(&it)?;
-            weak.hash()?; // It keeps its hash, and so can go in a set once its coroutine has gone.
-            idle.push(weak);
+            idle.push(it);
         }
     }
     Ok(idle)
@@ -32,15 +29,28 @@ pub fn young_coroutines(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyWeakrefRefer
 /// Keeps `state`, which is `tessel._forgotten._collector`, up to date.
 #[pyfunction]
 pub fn on_collection(state: &Bound<PyAny>, phase: &str, _info: &Bound<PyAny>) -> PyResult<()> {
-    let py = state.py();
     state.setattr("is_running", phase == "start")?;
     if phase == "start" && state.getattr("watches")?.is_truthy()? {
-        let aged = young_coroutines(py)?;
-        if !aged.is_empty() {
-            let link = PyList::new(py, [aged.into_pyobject(py)?, py.None().into_bound(py)])?;
-            state.getattr("latest")?.set_item(1, &link)?;
-            state.setattr("latest", link)?;
+        let (aged, number) = (state.getattr("aged")?, state.getattr("number")?.add(1)?);
+        state.setattr("number", &number)?;
+        let forget = aged.getattr("pop")?;
+        for it in young_coroutines(state.py())? {
+            aged.set_item(PyWeakrefReference::new_with(&it, &forget)?, &number)?;
         }
     }
     Ok(())
+}
+
+/// The last keys of `aged`, whose numbers are over `number`. Nothing can change it meanwhile.
+#[pyfunction]
+pub fn aged_since<'py>(aged: &Bound<'py, PyDict>, number: u64) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let mut keys = Vec::new();
+    for key in aged.call_method0("__reversed__")?.try_iter()? {
+        let key = key?;
+        if aged.as_any().get_item(&key)?.le(number)? {
+            break;
+        }
+        keys.push(key);
+    }
+    Ok(keys)
 }

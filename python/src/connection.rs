@@ -51,7 +51,9 @@ impl Connection {
 
     #[staticmethod]
     fn connect(py: Python, addresses: Vec<String>) -> PyResult<Self> {
-        py.detach(|| with_thread_locals(|| Tessel::connect(addresses))).map(Self::new).map_err(exception)
+        py.detach(|| with_thread_locals(|| Tessel::connect(addresses)))
+            .map(Self::new)
+            .map_err(exception)
     }
 
     #[staticmethod]
@@ -71,7 +73,9 @@ impl Connection {
         let options = advertise.into_iter().fold(options, NodeOptions::advertise);
         let options = permanent.into_iter().fold(options, NodeOptions::permanent);
         let options = machine.into_iter().fold(options, NodeOptions::machine);
-        py.detach(|| with_thread_locals(|| Tessel::open_with(options))).map(Self::new).map_err(exception)
+        py.detach(|| with_thread_locals(|| Tessel::open_with(options)))
+            .map(Self::new)
+            .map_err(exception)
     }
 
     /// Starts a thread that does the I/O, for callers that poll their tasks and never block.

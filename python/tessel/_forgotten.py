@@ -24,7 +24,12 @@ from ._lending import SEARCH_LIMIT, parts_of
 _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
 #: How many young objects there may be while the garbage collector is off.
 _MAX_YOUNG = 10_000
-_END: list[Any] = [(), None]
+
+#: The extension sets `is_running` around each collection. While there are `watches`, it also counts
+#: the collections in `number`, and notes the coroutines that each is about to age. `aged` maps a
+#: weak reference to each of those to its collection's number, until the coroutine is dropped.
+_collector = SimpleNamespace(is_running=False, watches=set(), number=0, aged={})
+gc.callbacks.append(functools.partial(_native.on_collection, _collector))
 
 
 def reachable(*roots: object) -> Iterator[Any]:
@@ -52,13 +57,6 @@ def arguments(coroutine: Any) -> Iterator[Any]:
         yield from (it, *more[:SEARCH_LIMIT])
 
 
-#: The extension sets `is_running` around each collection. While there are `watches`, it also notes
-#: the coroutines that a collection is about to age. `latest` is the last of a chain of such
-#: `[weak references, next]` pairs, and a watch keeps those from its start on.
-_collector = SimpleNamespace(is_running=False, watches=set(), latest=[(), None])
-gc.callbacks.append(functools.partial(_native.on_collection, _collector))
-
-
 class Watch:
     """Finds the unstarted coroutines that were made since it began, and some older ones.
 
@@ -69,22 +67,20 @@ class Watch:
     __slots__ = ("_excused", "_since")
 
     def __init__(self) -> None:
-        self._since = _collector.latest
+        self._since = _collector.number
         self._excused: set[weakref.ref[Any]] = set()
         _collector.watches.add(id(self))
 
     def close(self) -> None:
         _collector.watches.remove(id(self))
-        self._since = _END  # A `tx` that the program keeps must not keep the chain.
 
     def mark(self) -> set[weakref.ref[Any]]:
-        """Weak references to the coroutines so far, among which are all the unstarted ones."""
+        """Weak references to the unstarted coroutines so far."""
         if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
             gc.collect(0)  # Nothing else ages the objects, so each search would take longer.
-        found, link = set(_native.young_coroutines()), self._since
-        while link := link[1]:
-            found.update(link[0])
-        return found
+        young = _native.young_coroutines()
+        aged = [weak() for weak in _native.aged_since(_collector.aged, self._since)]
+        return {weakref.ref(it) for it in young + aged if is_unstarted(it)}
 
     def excuse_since(self, mark: set[weakref.ref[Any]]) -> None:
         """Leaves out the coroutines that were made since `mark`."""

@@ -6,6 +6,7 @@ import gc
 import queue
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -418,3 +419,20 @@ async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies
 
     with pytest.raises(tessel.Misuse):
         await t.atomically(lambda tx: asyncio.gather(tx.or_else(branch, repr), store(tx)))
+
+
+@asynchronous
+async def test_a_long_body_does_not_keep_a_note_of_every_coroutine(t, cluster):
+    def notes():
+        return sum(type(it) is weakref.ref for it in gc.get_objects())
+
+    async def body(tx):
+        before = notes()
+        for _ in range(10):
+            others = [Service().flush() for _ in range(1000)]
+            gc.collect(1)
+            while others:
+                await others.pop()
+        return notes() - before
+
+    assert await t.atomically(body) < 1000
