@@ -1,4 +1,4 @@
-# anyio hides the doubt of a call that it has cancelled
+# anyio hid the doubt of a call that it had cancelled
 
 **How it showed.** `anyio.fail_after` ran out on a call that had committed, and raised a plain
 `TimeoutError`. `move_on_after` raised nothing, and nor did a task group that had been cancelled.
@@ -10,12 +10,14 @@ follows the contexts, finds its own error, and swallows the doubt. A task group 
 **Fix.** `Cancelled` shows no `__context__`, so it passes through every cancel scope. The cancellation
 is still its `__cause__`.
 
-**What is open.** Task groups. anyio discards the error in a local function, which cannot be wrapped.
-A doubt that was not a `CancelledError` would get out, but asyncio would then take a cancelled task
-for one that had failed.
+A task group discards the error in a local function, which cannot be wrapped. But that function first
+removes the task from the group's set, and the group ends by leaving its cancel scope. So the set notes
+each task's doubts, and the scope raises them, or adds them to the group's other errors (`watch_anyio`
+in `_timeouts.py`). Both are looked up late, so nothing is wrapped until a call first ends in doubt.
 
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
-it is caught.
+it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and
+was tested with version 4.16.
 
-**Tests.** `test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt` in `python/tests/test_cancelling.py`.
-There `test_known_issue_a_task_group_of_anyio_does_not_hide_a_doubt` is expected to fail.
+**Tests.** `test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt` and those after it, in
+`python/tests/test_cancelling.py`.

@@ -16,14 +16,22 @@ At first this refused two correct programs. One starts a long-lived `Thread` tha
 body, and has a `tx` attribute. The other gives a full pool a closure that logs `tx.attempt`. Neither
 is waited for now. It also missed the timers of uvloop.
 
-**Cost.** Those two methods, and `Thread.__init__`, are wrapped. A body whose thread or timer keeps `tx` for five seconds is
-refused, even if that would never have used it.
+To put `tx` in a `queue.Queue` is to give it away too. There is no telling which thread takes it, so the
+attempt waits until nothing refers to the body's `tx`, or until `task_done` has been called for all of
+the queue's items. [Some other ways](bug-loans-missed.md) of giving it were missed at first.
+
+**Cost.** Those two methods, `Thread.__init__` and `Queue.put` are wrapped. A body whose thread, timer or
+queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer keeps it
+if it leaves its last item in a variable, and does not call `task_done`.
 
 **What is open, and why.** Take a body that stores `tx` in a shared object, and wakes a thread that
 can reach that object. After the commit, the thread either takes through `tx` or only writes a log.
 The second program is correct, and must commit (`keep_tx` in the conformance suite). Up to the commit
 the two have the same references and the same threads. To wait does not help, since the thread may
-be waiting for the commit. So no rule can fix that case in any language. A queue is such an object.
+be waiting for the commit. So no rule can fix that case in any language. A `deque` or a `SimpleQueue` is such an object,
+since its methods are C code that cannot be wrapped. `multiprocessing`'s `ThreadPool` uses one. The rule
+for `queue.Queue` would be wrong for an `asyncio.Queue`, whose consumer may rightly use `tx` for a body
+that awaits it, and then keep `tx` in a variable.
 
 Python can at least see what a thread was *given*. The other runtimes show only whether `tx` is still
 reachable, and perhaps whether the body started something. Small programs tried both signs together,
@@ -38,5 +46,5 @@ on a heap of a million objects:
 Each would refuse correct programs, and cost far more than a transaction.
 
 **Tests.** `test_a_thread_that_uses_a_tx_after_its_body_applies_nothing`, and
-`python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing`
+`python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing`
 is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages.

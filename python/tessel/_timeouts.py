@@ -93,6 +93,11 @@ def _wrap_cancel_scope(original: Any) -> Any:
         doubts = _Tasks(_anyio_doubts.pop(scope, ()))
         try:
             is_swallowed = original(scope, kind, error, traceback)
+        except BaseException as rest:  # The scope has taken its cancellations out of a group.
+            if _is_group(rest):
+                _add_doubts(rest, doubts)
+            raise
+        else:
             if doubts and (is_swallowed or error is None):
                 raise _join(InDoubt, _doubts_in(doubts))
             if doubts and _is_group(error):

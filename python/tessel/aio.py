@@ -20,7 +20,9 @@ from __future__ import annotations
 import asyncio
 import inspect
 import sys
+import threading
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import tessel
@@ -79,12 +81,21 @@ async def open(
 
 
 async def _off_loop(work: Callable[..., T], *args: Any) -> T:
-    """Runs `work` on another thread, unless the main thread has ended and so pools refuse it."""
+    """Runs `work` on a thread of its own, as pools take no work once the main thread has ended."""
+    done: Future[T] = Future()
+    done.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            done.set_result(work(*args))
+        except BaseException as error:
+            done.set_exception(error)
+
     try:
-        done = asyncio.get_running_loop().run_in_executor(None, work, *args)
-    except RuntimeError:
-        return work(*args)
-    return await done
+        threading.Thread(target=run).start()
+    except RuntimeError:  # Python 3.12 starts no thread by then either.
+        run()
+    return await asyncio.wrap_future(done)
 
 
 class _Done:
