@@ -28,7 +28,7 @@ if it leaves its last item in a variable, and does not call `task_done`.
 can reach that object. After the commit, the thread either takes through `tx` or only writes a log.
 The second program is correct, and must commit (`keep_tx` in the conformance suite). Up to the commit
 the two have the same references and the same threads. To wait does not help, since the thread may
-be waiting for the commit. So no rule can fix that case in any language. A `deque` or a `SimpleQueue` is such an object,
+be waiting for the commit. So no rule can fix that case in any language. A `SimpleQueue`, or gevent's `Queue`, is such an object,
 since its methods are C code that cannot be wrapped. `multiprocessing`'s `ThreadPool` uses one. The rule
 for `queue.Queue` would be wrong for an `asyncio.Queue`, whose consumer may rightly use `tx` for a body
 that awaits it, and then keep `tx` in a variable.

@@ -16,6 +16,7 @@ import warnings
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from contextvars import Context
 from itertools import pairwise
 from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, TracebackType
@@ -193,7 +194,8 @@ def _watch_queues() -> None:
             tx._threads.append(lambda: tx._lent() is None or not jobs.unfinished_tasks)
         return result
 
-    queue.Queue.put = put  # type: ignore[method-assign, assignment]
+    with suppress(TypeError):  # gevent puts an immutable class in its place.
+        queue.Queue.put = put  # type: ignore[method-assign, assignment]
 
 
 def _watch_futures() -> None:

@@ -8,6 +8,7 @@ import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import pytest
 from test_aio import asynchronous
@@ -436,3 +437,67 @@ async def test_a_long_body_does_not_keep_a_note_of_every_coroutine(t, cluster):
         return notes() - before
 
     assert await t.atomically(body) < 1000
+
+
+def test_a_body_commits_beside_a_thread_that_has_a_shared_object_from_a_local_variable(t):
+    may_end = threading.Event()
+    STORED.append(Service())
+
+    def start(service):
+        pool.submit(service.log, may_end)
+        pool.submit(Service.log, service, may_end)
+        pool.submit(lambda: service.log(may_end))
+
+    def body(tx):
+        service = alias = STORED[0]
+        service.tx = tx
+        pool.submit(Service.log, alias, may_end)
+        start(service)
+
+    with ThreadPoolExecutor() as pool:
+        try:
+            t.atomically(body)
+        finally:
+            may_end.set()
+
+
+def test_the_package_loads_where_queues_cannot_be_wrapped():
+    """gevent puts such a class in the place of `Queue`."""
+    assert output_of("import queue; queue.Queue = queue.SimpleQueue; import tessel") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize("way", ["another thread", "a pool of multiprocessing"])
+def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t, way):
+    late, returned = t.counter(0), threading.Event()
+
+    def body(tx):
+        def add():
+            returned.wait()
+            add_slowly(tx, late)
+
+        if way == "another thread":
+            threads.submit(lambda: threads.submit(add)).result()
+        else:
+            pool.apply_async(add)
+
+    with ThreadPoolExecutor(2) as threads, ThreadPool(1) as pool, pytest.raises(tessel.Misuse):
+        try:
+            t.atomically(body)
+        finally:
+            returned.set()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_tx_that_is_queued_for_an_older_task_applies_nothing(t, cluster):
+    late, jobs = await t.counter(0), asyncio.Queue()
+
+    async def consume():
+        add_slowly(await jobs.get(), late)
+
+    STORED.append(asyncio.create_task(consume()))
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(jobs.put_nowait)
+        if await t.atomically(late.get):
+            raise tessel.Misuse  # To apply all of it would be right too.
