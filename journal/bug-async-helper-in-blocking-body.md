@@ -7,6 +7,7 @@ directly or as a branch of `or_else`. The helper never ran, and the rest of the 
 
 **Fix.** A blocking attempt fails with `Misuse` if its body drops an unstarted coroutine that has its `tx`.
 
-**Cost.** Importing `tessel` wraps the function that issues the "never awaited" warning.
+**Cost.** Importing `tessel` wraps the function that issues the "never awaited" warning. The warning
+still names the program's own line.
 
 **Test.** `test_a_blocking_body_that_calls_an_async_helper_applies_nothing`.

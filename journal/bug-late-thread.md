@@ -16,13 +16,15 @@ At first this refused two correct programs. One starts a long-lived `Thread` tha
 body, and has a `tx` attribute. The other gives a full pool a closure that logs `tx.attempt`. Neither
 is waited for now. It also missed the timers of uvloop.
 
-To put `tx` in a `queue.Queue` is to give it away too. There is no telling which thread takes it, so the
-attempt waits until nothing refers to the body's `tx`, or until `task_done` has been called for all of
-the queue's items. [Some other ways](bug-loans-missed.md) of giving it were missed at first.
+To put `tx` in a `queue.Queue` is to give it away too. The attempt waits until nothing refers to the
+body's `tx`, or `task_done` has been called for all of the queue's items, or the thread that took the item
+is waiting on the empty queue again. It does not wait for an item that its own thread took. Without the
+last two rules, a consumer that never calls `task_done` got correct bodies refused, and so did a body's own
+queue. [Some other ways](bug-loans-missed.md) of giving `tx` were missed at first.
 
-**Cost.** Those two methods, `Thread.__init__` and `Queue.put` are wrapped. A body whose thread, timer or
-queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer keeps it
-if it leaves its last item in a variable, and does not call `task_done`.
+**Cost.** Those two methods, `Thread.__init__`, `Queue.put` and `Queue.get` are wrapped. A body whose thread,
+timer or queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer
+keeps it if it polls with `get_nowait`, leaves its last item in a variable, and does not call `task_done`.
 
 **What is open, and why.** Take a body that stores `tx` in a shared object, and wakes a thread that
 can reach that object. After the commit, the thread either takes through `tx` or only writes a log.

@@ -12,10 +12,13 @@ reference counts show (`holder_of` in `_lending.py`). While a body runs, the uns
 noted before a collection ages them (`Watch` in `_forgotten.py`). One that an
 `after_commit` action has is meant to run later, so it counts only if `tx` is its own argument.
 
-A branch that is abandoned may rightly leave coroutines. So there is a search as each branch opens,
-and another if it is abandoned, and only the coroutines that appeared between the two are excused. One
-that a task has is counted with that task. With the collector off, the youngest generation would grow
-to the whole heap, so the library collects it whenever it has over 10,000 objects.
+A branch that is abandoned may rightly leave coroutines. The collector lists objects oldest first, so
+a branch makes a closed coroutine as it opens, and another if it is abandoned. Only what lies between those
+two marks is excused. A coroutine that a task has is counted with that task.
+
+With the collector off, the youngest generation would grow to the whole heap. The library must not collect
+it, since a program may need its finalizers to run on one thread. So a search that finds over 10,000 young
+objects ages them, with `gc.freeze` and `gc.unfreeze`.
 
 **What is open.** Both cases need a coroutine that the search from the body cannot reach.
 
@@ -25,10 +28,9 @@ to the whole heap, so the library collects it whenever it has over 10,000 object
 - One task stores it while another task's branch is open, and that branch is then abandoned. A
   coroutine does not record which task made it. To excuse none would refuse correct branches.
 
-**Cost.** There is a search in each attempt whose `tx` outlives its body, in each collection while a
-body runs, and one or two for each branch. An attempt with one abandoned branch took 0.15 ms of CPU, up
-from 0.08 ms. With the collector off it took 0.75 ms, and finalizers can run in the library's own
-collections.
+**Cost.** There is a search in each attempt whose `tx` outlives its body, and in each collection while a
+body runs. It takes about 30 ns for each young object. With the collector off, objects that the program had
+frozen are unfrozen.
 
 **Tests.** `test_a_forgotten_method_in_a_global_applies_nothing`, and `python/tests/test_lending.py`,
 which has an expected failure for each of the two open cases.

@@ -65,13 +65,14 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
-- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md).
+- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md). Fixed for anyio 4. **Open.**
 - [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in Python, in part. **Open.**
-- [Python missed threads and callbacks that were plainly given a `tx`](bug-loans-missed.md).
+- [Python missed threads and callbacks that were plainly given a `tx`](bug-loans-missed.md). Fixed except for older futures. **Open.**
 - [A blocking body committed without its async helper](bug-async-helper-in-blocking-body.md).
 - [Ctrl-C was lost during a garbage collection](bug-signal-lost-in-collection.md).
 - [After a signal, every call on a thread was refused as nested](bug-signal-before-body.md).
+- [An error from a signal's handler was dropped with a retry](bug-signal-dropped-with-retry.md).
 - [Memory grew for as long as an asyncio body ran](bug-long-body-leaks.md).
 - [A call made as the process exited panicked, or failed obscurely](bug-call-during-exit.md). Fixed in Python. **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).

@@ -7,19 +7,29 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyWeakrefReference};
 
-/// The coroutines in the youngest generation that are neither running nor suspended.
+/// What the youngest generation has of asyncio's futures other than tasks, and of coroutines that are
+/// neither running nor suspended. The oldest come first.
 #[pyfunction]
-pub fn young_coroutines(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyAny>>> {
+pub fn young_awaitables(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyAny>>> {
     static GET_OBJECTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     static COROUTINE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let kind = COROUTINE.import(py, "types", "CoroutineType")?;
+    static FUTURE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static GATHERING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let coroutine = COROUTINE.import(py, "types", "CoroutineType")?;
+    let future = FUTURE.import(py, "asyncio", "Future")?;
+    let gathering = GATHERING.import(py, "asyncio.tasks", "_GatheringFuture")?;
+    let is_awaitable = |it: &Bound<PyAny>| {
+        [coroutine, future, gathering].iter().any(|kind| it.is_exact_instance(kind))
+    };
     let young = GET_OBJECTS.import(py, "gc", "get_objects")?.call1((0,))?.cast_into::<PyList>()?;
     // A thread that is building a tuple fails if a list refers to that. So the list is dropped
     // before anything is allocated, which could run a finalizer and let another thread run.
-    let coroutines: Vec<_> = young.into_iter().filter(|it| it.is_exact_instance(kind)).collect();
+    let awaitables: Vec<_> = young.into_iter().filter(is_awaitable).collect();
     let mut idle = Vec::new();
-    for it in coroutines {
-        if it.getattr("cr_await")?.is_none() && !it.getattr("cr_running")?.is_truthy()? {
+    for it in awaitables {
+        if !it.is_exact_instance(coroutine)
+            || it.getattr("cr_await")?.is_none() && !it.getattr("cr_running")?.is_truthy()?
+        {
             idle.push(it);
         }
     }
@@ -34,7 +44,7 @@ pub fn on_collection(state: &Bound<PyAny>, phase: &str, _info: &Bound<PyAny>) ->
         let (aged, number) = (state.getattr("aged")?, state.getattr("number")?.add(1)?);
         state.setattr("number", &number)?;
         let forget = aged.getattr("pop")?;
-        for it in young_coroutines(state.py())? {
+        for it in young_awaitables(state.py())? {
             aged.set_item(PyWeakrefReference::new_with(&it, &forget)?, &number)?;
         }
     }

@@ -25,7 +25,7 @@ mod _native {
     use super::{
         bell::Bell,
         call::Call,
-        collector::{aged_since, on_collection, young_coroutines},
+        collector::{aged_since, on_collection, young_awaitables},
         connection::Connection,
         local::{after_fork, before_fork, forked, prepare_to_exit},
         reference::Reference,

@@ -14,7 +14,7 @@ from ._errors import Error, Misuse, Retry
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import holder_of, on_dropped_coroutine, pauses
-from ._running import running
+from ._running import is_from_signal, running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
 
@@ -130,8 +130,8 @@ class Tx(Attempt):
         branch, kept = self._native.branch(), len(self._actions)
         try:
             result = first(self)
-        except Exception:
-            if not branch.abandon_if_retried():
+        except Exception as error:
+            if is_from_signal(error) or not branch.abandon_if_retried():
                 raise
         else:
             if not branch.abandon_if_retried():
@@ -258,6 +258,8 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
                 time.sleep(seconds)
         return result, None
     except Exception as error:
+        if is_from_signal(error):
+            raise
         return None, error
     finally:
         tx._ended = True
@@ -274,4 +276,4 @@ def _refuse_dropped(coroutine: Any) -> None:
             tx._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
 
 
-on_dropped_coroutine(_refuse_dropped)
+on_dropped_coroutine.append(_refuse_dropped)

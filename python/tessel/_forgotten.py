@@ -9,9 +9,9 @@ import asyncio
 import functools
 import gc
 import inspect
-import weakref
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from contextvars import Context
 from itertools import chain
 from types import CoroutineType, ModuleType, SimpleNamespace
@@ -26,9 +26,11 @@ _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
 _MAX_YOUNG = 10_000
 
 #: The extension sets `is_running` around each collection. While there are `watches`, it also counts
-#: the collections in `number`, and notes the coroutines that each is about to age. `aged` maps a
-#: weak reference to each of those to its collection's number, until the coroutine is dropped.
+#: the collections in `number`, and notes the awaitables that each is about to age. `aged` maps a
+#: weak reference to each of those to its collection's number, until that is dropped.
 _collector = SimpleNamespace(is_running=False, watches=set(), number=0, aged={})
+# The first call has imports to do. It would deadlock if a collection interrupted it with another.
+_native.young_awaitables()
 gc.callbacks.append(functools.partial(_native.on_collection, _collector))
 
 
@@ -58,7 +60,7 @@ def arguments(coroutine: Any) -> Iterator[Any]:
 
 
 class Watch:
-    """Finds the unstarted coroutines that were made since it began, and some older ones.
+    """Finds the futures and unstarted coroutines made since it began, and some older ones.
 
     To search the whole heap would take too long. The garbage collector's youngest generation is
     small, and what leaves it while a watch is open is noted first.
@@ -68,34 +70,63 @@ class Watch:
 
     def __init__(self) -> None:
         self._since = _collector.number
-        self._excused: set[weakref.ref[Any]] = set()
+        self._excused: list[tuple[object, object]] = []
         _collector.watches.add(id(self))
 
     def close(self) -> None:
         _collector.watches.remove(id(self))
+        self._excused.clear()
 
-    def mark(self) -> set[weakref.ref[Any]]:
-        """Weak references to the unstarted coroutines so far."""
-        if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
-            gc.collect(0)  # Nothing else ages the objects, so each search would take longer.
-        young = _native.young_coroutines()
-        aged = [weak() for weak in _native.aged_since(_collector.aged, self._since)]
-        return {weakref.ref(it) for it in young + aged if is_unstarted(it)}
+    @staticmethod
+    def mark() -> object:
+        """A coroutine that marks this moment, as the collector lists objects oldest first."""
+        marker = _nothing()
+        marker.close()
+        return marker
 
-    def excuse_since(self, mark: set[weakref.ref[Any]]) -> None:
-        """Leaves out the coroutines that were made since `mark`."""
-        self._excused |= self.mark() - mark
+    def excuse_since(self, mark: object) -> None:
+        """Leaves out what was made since `mark`."""
+        self._excused.append((mark, self.mark()))
 
     def coroutines(self) -> list[Any]:
-        return list(filter(is_unstarted, (weak() for weak in self.mark() - self._excused)))
+        return list(filter(is_unstarted, self._awaitables()))
+
+    def futures(self) -> list[Any]:
+        return list(filter(asyncio.isfuture, self._awaitables()))
+
+    def _awaitables(self) -> list[Any]:
+        if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
+            _age_without_collecting()  # Otherwise each search would take longer than the last.
+        young = _native.young_awaitables()
+        aged = [weak() for weak in _native.aged_since(_collector.aged, self._since)]
+        found: list[Any] = list(dict.fromkeys(aged[::-1] + young))
+        places = {it: place for place, it in enumerate(found)}
+        for first, last in self._excused:
+            for place in range(places.get(first, 0), places.get(last, 0)):
+                found[place] = None
+        return found
 
 
-def pending_callbacks() -> Iterator[tuple[Any, Context]]:
-    """Each callback that the loop or a task has yet to run, or its handle, and its context."""
+async def _nothing() -> None:
+    pass
+
+
+def _age_without_collecting() -> None:
+    """A program that has turned the collector off may need its finalizers to run elsewhere."""
+    for phase in ("start", "stop"):
+        _native.on_collection(_collector, phase, {})
+    gc.freeze()
+    gc.unfreeze()
+
+
+def pending_callbacks(watch: Watch) -> Iterator[tuple[Any, Context]]:
+    """Each callback that the loop or a future has yet to run, or its handle, and its context."""
     loop = asyncio.get_running_loop()
-    for task in asyncio.all_tasks():
-        # The search from a tuple enters a function, even one that the task shares.
-        yield from (((it,), context) for it, context in getattr(task, "_callbacks", None) or ())
+    for future in [*asyncio.all_tasks(), *watch.futures()]:
+        with suppress(RuntimeError):  # Another thread may still be making the future.
+            # The search from a tuple enters a function, even one that the future shares.
+            callbacks = getattr(future, "_callbacks", None) or ()
+            yield from (((it,), context) for it, context in callbacks)
     if isinstance(loop, asyncio.BaseEventLoop):
         for handle in [*loop._ready, *loop._scheduled]:  # type: ignore[attr-defined]
             yield handle, handle._context

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import Context
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, TracebackType
 
 from ._attempt import Attempt
@@ -30,6 +30,8 @@ _PATIENCE_SECONDS = 5.0
 _POLL_SECONDS = 0.001
 #: How many objects a search looks at, so that its cost does not grow with the program's data.
 SEARCH_LIMIT = 2000
+#: The same for the quick look that each wrapped call in a body begins with.
+_GLANCE_LIMIT = 100
 
 #: The flags of code that is a function, and of code that is a coroutine.
 _IS_FUNCTION, _IS_COROUTINE = 0x1, 0x80
@@ -63,7 +65,7 @@ def holder_of(
             kind = type(part)
             if issubclass(kind, Attempt) and getattr(part, "_native", None) is tx._native:
                 return root
-            if not gc.is_tracked(part) or issubclass(kind, _OPAQUE) or _is_future(kind):
+            if _is_dead_end(part):
                 continue
             references[id(part)] += is_owned
             if references[id(part)] == sys.getrefcount(part) - sys.getrefcount(probe):
@@ -98,8 +100,23 @@ def _only_describes(code: CodeType, name: str, cell: CellType) -> bool:
     )
 
 
-def _is_future(kind: type) -> bool:
-    return hasattr(kind, "_asyncio_future_blocking")
+def _is_dead_end(it: object) -> bool:
+    kind = type(it)
+    return (
+        not gc.is_tracked(it)
+        or issubclass(kind, _OPAQUE)
+        or hasattr(kind, "_asyncio_future_blocking")
+    )
+
+
+def _may_have_a_tx(roots: Iterable[object]) -> bool:
+    """This is false for most of what a body hands over, such as a log's record."""
+    found = list(roots)
+    for it in found:
+        if issubclass(type(it), Attempt) or len(found) > _GLANCE_LIMIT:
+            return True
+        found += filterfalse(_is_dead_end, parts_of(it))
+    return False
 
 
 def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]:
@@ -115,26 +132,31 @@ def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]
         yield _POLL_SECONDS
 
 
-def on_dropped_coroutine(report: Callable[[Any], None]) -> None:
-    """Has `report` called with each coroutine that is dropped without having been started.
+#: Each of these is called with each coroutine that is dropped without having been started.
+on_dropped_coroutine: list[Callable[[Any], None]] = []
 
-    The interpreter announces that only by calling the function that issues its "never awaited"
-    warning, so this wraps that function. The warning is still issued.
-    """
+
+def _watch_coroutines() -> None:
+    """The interpreter announces such a coroutine only by calling the function that warns of it."""
     name = "_warn_unawaited_coroutine"
-    if warn := getattr(warnings, name, None):
+    original: Any = getattr(warnings, name, None)
 
-        def report_and_warn(coroutine: Any) -> None:
+    def report_and_warn(coroutine: Any) -> None:
+        for report in on_dropped_coroutine:
             report(coroutine)
-            warn(coroutine)
+        if coroutine.cr_origin:  # The warning is to show where the coroutine was made.
+            return original(coroutine)
+        # The original would name this line, and not the program's.
+        message = f"coroutine '{coroutine.__qualname__}' was never awaited"
+        warnings.warn(message, RuntimeWarning, stacklevel=2, source=coroutine)
 
-        setattr(warnings, name, report_and_warn)
+    setattr(warnings, name, report_and_warn)
 
 
 def _lender(*roots: Any) -> Attempt | None:
     """The running attempt, if `roots` have its `tx`. Only the wrappers below call this."""
     tx = running.get()
-    if tx is None or tx._ended:
+    if tx is None or tx._ended or not _may_have_a_tx(roots):
         return None
     locals = _locals_of_body(sys._getframe(1).f_back)
     if sys.version_info < (3, 11) and type(roots[0]) is tuple:
@@ -143,7 +165,10 @@ def _lender(*roots: Any) -> Attempt | None:
 
 
 def _locals_of_body(frame: FrameType | None) -> list[int]:
-    """The ids of what the body's running functions refer to, or those of a task that it started."""
+    """The ids of what the body's running functions refer to, or those of a task that it started.
+
+    This is slow, and before Python 3.13 it updates the dictionary that `locals()` gave them.
+    """
     frames: list[FrameType] = []
     while frame and not (frame.f_code.co_name == "_run" and frame.f_globals.get("_native")):
         frames.append(frame)
@@ -182,20 +207,47 @@ def _watch_threads() -> None:
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
 
 
-def _watch_queues() -> None:
-    original: Any = queue.Queue.put
+class _QueuedLoan:
+    """An item that has a `tx`, and was put in a queue."""
 
-    @functools.wraps(original)
+    #: The thread that took the item, and an event that is set once that waits for more.
+    taker: tuple[int, threading.Event] | None = None
+
+    def has_ended(self, tx: Attempt, jobs: Any) -> bool:
+        if self.taker and (self.taker[0] == tx._thread or self.taker[1].is_set()):
+            return True
+        return tx._lent() is None or not jobs.unfinished_tasks
+
+
+def _watch_queues() -> None:
+    """A queue that has been given a `tx` keeps its loans by their items' ids, and their takers."""
+    kind: Any = queue.Queue
+    original_put, original_get = kind.put, kind.get
+
+    @functools.wraps(original_put)
     def put(jobs: Any, /, *args: Any, **kwargs: Any) -> Any:
-        tx = _lender(args, kwargs)
-        result = original(jobs, *args, **kwargs)
-        if tx:
-            # There is no telling which thread takes it, or when that has finished with it.
-            tx._threads.append(lambda: tx._lent() is None or not jobs.unfinished_tasks)
-        return result
+        if not (tx := _lender(args, kwargs)):
+            return original_put(jobs, *args, **kwargs)
+        loans, _ = vars(jobs).setdefault("_tessel_loans", ({}, {}))
+        loan = loans.setdefault(id(args[0] if args else kwargs["item"]), _QueuedLoan())
+        original_put(jobs, *args, **kwargs)
+        tx._threads.append(lambda: loan.has_ended(tx, jobs))
+
+    @functools.wraps(original_get)
+    def get(jobs: Any, /, block: bool = True, timeout: float | None = None) -> Any:
+        if jobs._tessel_loans and block and jobs.empty():
+            _, takers = jobs._tessel_loans
+            if is_waiting := takers.pop(threading.get_ident(), None):
+                is_waiting.set()
+        item = original_get(jobs, block, timeout)
+        if jobs._tessel_loans:
+            (loans, takers), thread = jobs._tessel_loans, threading.get_ident()
+            if loan := loans.pop(id(item), None):
+                loan.taker = thread, takers.setdefault(thread, threading.Event())
+        return item
 
     with suppress(TypeError):  # gevent puts an immutable class in its place.
-        queue.Queue.put = put  # type: ignore[method-assign, assignment]
+        kind._tessel_loans, kind.put, kind.get = None, put, get
 
 
 def _watch_futures() -> None:
@@ -238,6 +290,7 @@ def _watch_pools() -> None:
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]
 
 
+_watch_coroutines()
 _watch_threads()
 _watch_queues()
 _watch_futures()

@@ -1,9 +1,11 @@
-"""Whether the caller is inside a transaction's body."""
+"""Whether the caller is inside a transaction's body, and whether an error came from outside it."""
 
 from __future__ import annotations
 
+import _signal  # type: ignore[import-not-found]  # `signal.getsignal` is far slower.
 from contextvars import ContextVar
 
+from ._errors import Retry
 from ._typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -16,3 +18,23 @@ running: ContextVar[Attempt | None] = ContextVar("running", default=None)
 def in_body() -> bool:
     attempt = running.get()
     return attempt is not None and not attempt._ended
+
+
+def is_from_signal(error: BaseException) -> bool:
+    """Whether a signal's handler raised `error`.
+
+    What a body raises is discarded with a branch or an attempt that has retried. But a handler will
+    not raise its error again when the body reruns, so that must end the call.
+    """
+    if isinstance(error, Retry):
+        return False
+    codes, trace = set(), error.__traceback__
+    while trace:
+        codes.add(id(trace.tb_frame.f_code))
+        trace = trace.tb_next
+    for handler in filter(callable, map(_signal.getsignal, range(1, _signal.NSIG))):
+        function = getattr(handler, "func", handler)  # It may be a `partial`.
+        for it in (function, type(function).__call__):
+            if id(getattr(it, "__code__", None)) in codes:
+                return True
+    return False

@@ -10,8 +10,9 @@ from __future__ import annotations
 
 import asyncio
 import gc
+import inspect
 import sys
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
@@ -54,12 +55,12 @@ def show_doubts() -> None:
 class _AnyioTasks(set[Any]):
     """The tasks of a task group of anyio, which removes each just before discarding its error."""
 
-    doubts: list[InDoubt]
+    note: Callable[[list[InDoubt]], None]
 
     def remove(self, task: Any) -> None:
         super().remove(task)
-        if task.cancelled():
-            self.doubts += _doubts_in(task)
+        if task.cancelled() and (doubts := _doubts_in(task)):
+            self.note(doubts)
 
 
 #: For the cancel scope of each open task group of anyio, the doubts that its tasks have ended with.
@@ -74,18 +75,42 @@ def watch_anyio() -> None:
     """
     backend = sys.modules.get("anyio._backends._asyncio")
     kind: Any = getattr(backend, "TaskGroup", None)
-    if not backend or not kind or "_tasks" in vars(kind):
+    # Version 3, which has an `ExceptionGroup` of its own, keeps its tasks' errors.
+    if not backend or not kind or hasattr(backend, "ExceptionGroup"):
+        return
+    # Versions 4.0 and 4.1 have only the set of the group's cancel scope.
+    is_oldest = _leaves_scope_first(kind) and "_tasks" not in _names_in(kind.__init__)
+    name = "cancel_scope" if is_oldest else "_tasks"
+    if name in vars(kind):
         return
 
-    def tasks_of(group: Any) -> Any:
-        tasks = vars(group)["_tasks"]
-        if type(tasks) is set and tasks:
-            tasks = vars(group)["_tasks"] = _AnyioTasks(tasks)
-            tasks.doubts = _anyio_doubts.setdefault(group.cancel_scope, [])
-        return tasks
+    def look_up(group: Any) -> Any:
+        owner = vars(vars(group)[name] if is_oldest else group)
+        if type(owner["_tasks"]) is set and owner["_tasks"]:
+            tasks = owner["_tasks"] = _AnyioTasks(owner["_tasks"])
+            tasks.note = _noter(group)
+        return vars(group)[name]
 
-    kind._tasks = property(tasks_of, lambda group, tasks: vars(group).update(_tasks=tasks))
+    setattr(kind, name, property(look_up, lambda group, it: vars(group).update({name: it})))
     backend.CancelScope.__exit__ = _wrap_cancel_scope(backend.CancelScope.__exit__)
+
+
+def _noter(group: Any) -> Callable[[list[InDoubt]], None]:
+    """A function that has a group of anyio raise some doubts. It does not keep the group alive."""
+    scope, errors = vars(group)["cancel_scope"], vars(group).get("_exceptions", [])
+    if _leaves_scope_first(type(group)):
+        return lambda doubts: errors.append(_join(InDoubt, doubts))
+    return lambda doubts: _anyio_doubts.setdefault(scope, []).extend(doubts)
+
+
+def _leaves_scope_first(group: Any) -> bool:
+    """Before version 4.6, a group leaves its cancel scope before it waits for its tasks."""
+    return "ignore_exception" in _names_in(group.__aexit__)
+
+
+def _names_in(function: Any) -> tuple[str, ...]:
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    return code.co_names + code.co_varnames if code else ()
 
 
 def _wrap_cancel_scope(original: Any) -> Any:

@@ -44,7 +44,7 @@ from ._forgotten import (
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import holder_of, on_dropped_coroutine, pauses
-from ._running import running
+from ._running import is_from_signal, running
 from ._scope import Scopes
 from ._timeouts import Cancelled, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
@@ -202,7 +202,7 @@ class Tx(Attempt):
         if not others:
             return await _settle(first(self))
         result, error, branch, abandon = await self._in_branch(first)
-        if branch.abandon_if_retried():
+        if (error is None or not is_from_signal(error)) and branch.abandon_if_retried():
             abandon(error)
             return await self._or_else(*others)
         if error is not None:
@@ -359,6 +359,8 @@ async def _run(
         tx._scopes.require_finished()
         return result, None
     except Exception as error:
+        if is_from_signal(error):
+            raise
         return None, error
     finally:
         tx._ended = True
@@ -369,8 +371,9 @@ async def _run(
 
 
 def _has_timer(tx: Tx) -> bool:
-    """Whether the body has left a callback with the loop or a task, and given it `tx`."""
-    own = [handle for handle, context in pending_callbacks() if context.get(running) is tx]
+    """Whether the body has left a callback with the loop or a future, and given it `tx`."""
+    callbacks = pending_callbacks(tx._watch)
+    own = [handle for handle, context in callbacks if context.get(running) is tx]
     return holder_of(tx, own, True) is not None
 
 
@@ -419,7 +422,7 @@ def _count_dropped(coroutine: Any) -> None:
         tx._scopes.start(f"`{coroutine.__qualname__}`")
 
 
-on_dropped_coroutine(_count_dropped)
+on_dropped_coroutine.append(_count_dropped)
 show_doubts()
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import signal
 import sys
@@ -99,7 +100,7 @@ def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
     with ThreadPoolExecutor() as pool:
         building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
         while not building.done():
-            _native.young_coroutines()
+            _native.young_awaitables()
         building.result()
 
 
@@ -287,3 +288,51 @@ def test_a_blocking_body_that_calls_an_async_helper_applies_nothing(t, call):
 
     with pytest.raises(tessel.Misuse, match="tessel.aio"):
         t.atomically(move)
+
+
+class Alarm(Exception):
+    pass
+
+
+def ring(*_):
+    raise Alarm
+
+
+def retry_and_be_signalled(tx):
+    try:
+        tx.retry()
+    finally:
+        signal.raise_signal(signal.SIGUSR1)
+
+
+@pytest.mark.parametrize("handler", [ring, functools.partial(ring, 1)])
+@pytest.mark.parametrize("is_in_branch", [True, False])
+@pytest.mark.parametrize("form", [_blocking, tessel.aio])
+def test_an_error_from_a_signal_is_not_dropped_with_a_retry(
+    t, form, is_in_branch, handler, cluster
+):
+    def body(tx):
+        if is_in_branch:
+            return tx.or_else(retry_and_be_signalled, repr)
+        retry_and_be_signalled(tx)
+
+    async def main():
+        async with await tessel.aio.connect(cluster.address) as other:
+            await other.atomically(body)
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    try:
+        with pytest.raises(Alarm):
+            t.atomically(body) if form is _blocking else asyncio.run(main())
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_an_error_that_a_branch_makes_of_its_retry_is_dropped_with_it(t):
+    def translate(tx):
+        try:
+            tx.retry()
+        except Exception as error:
+            raise Alarm from error
+
+    assert t.atomically(lambda tx: tx.or_else(translate, lambda tx: 7)) == 7

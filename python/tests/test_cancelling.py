@@ -1,8 +1,11 @@
 """A doubt is passed on by a `gather` or a `TaskGroup` that has cancelled its call."""
 
 import asyncio
+import gc
 import subprocess
 import sys
+import weakref
+from types import SimpleNamespace
 
 import pytest
 from conftest import PATIENCE
@@ -250,3 +253,57 @@ async def test_a_group_of_anyio_says_nothing_of_a_doubt_that_its_task_has_caught
 
     async with pytest.importorskip("anyio").create_task_group() as group:
         group.start_soon(pay, group.cancel_scope)
+
+
+class EarlyScope:
+    def __init__(self):
+        self._tasks = set()
+
+    def __exit__(self, *_):
+        return False
+
+
+def early_anyio(has_tasks):
+    """What matters of anyio before version 4.6. Its groups have their own `_tasks` after 4.1."""
+
+    class Group:
+        def __init__(self):
+            self.cancel_scope, self._exceptions = Scope(), []
+
+        def tasks(self):
+            return self.cancel_scope._tasks
+
+        async def __aexit__(self, *error):
+            ignore_exception = self.cancel_scope.__exit__(*error)
+            for task in list(self.tasks()):
+                await asyncio.wait([task])
+                self.tasks().remove(task)
+            return self._exceptions or ignore_exception
+
+    class LaterGroup(Group):
+        def __init__(self):
+            super().__init__()
+            self._tasks = set()
+
+        def tasks(self):
+            return self._tasks
+
+    Scope = type("Scope", (EarlyScope,), {})
+    return SimpleNamespace(TaskGroup=LaterGroup if has_tasks else Group, CancelScope=Scope)
+
+
+@pytest.mark.parametrize("has_tasks", [False, True])
+@asynchronous
+async def test_a_group_of_an_early_anyio_shows_a_doubt_and_is_not_kept(
+    t, has_tasks, cluster, monkeypatch
+):
+    monkeypatch.setitem(sys.modules, "anyio._backends._asyncio", backend := early_anyio(has_tasks))
+    group, task = backend.TaskGroup(), await started(await_(await hanging_after_commit(t)))
+    group.tasks().add(task)
+    task.cancel()
+    [doubt] = await group.__aexit__(None, None, None)
+    assert await t.resolve(doubt.id)
+    scope = weakref.ref(group.cancel_scope)
+    del group
+    gc.collect()
+    assert scope() is None

@@ -6,6 +6,8 @@ import sys
 import pytest
 from conftest import PATIENCE
 
+import tessel  # noqa: F401
+
 
 def output_of(program, *arguments):
     """What a program prints. It must succeed, and report no error."""
@@ -119,3 +121,31 @@ def test_asyncio_can_connect_once_the_main_thread_has_ended(cluster, later):
         run_last = lambda: main_thread().join() or run()
         """
     assert output_of(program + later, cluster.address) == "7\n"
+
+
+#: Each child has a collection fall at another point of its first search for coroutines.
+FIRST_SEARCH = """
+import faulthandler, gc, os, sys, tessel.aio
+for allocations in range(1, 20):
+    if not (child := os.fork()):
+        faulthandler.dump_traceback_later(int(sys.argv[1]), exit=True)
+        gc.collect()
+        watch = tessel._forgotten.Watch()
+        gc.set_threshold(gc.get_count()[0] + allocations)
+        watch.coroutines()
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+"""
+
+
+def test_a_collection_during_the_first_search_for_coroutines_does_not_deadlock():
+    output_of(FIRST_SEARCH, str(PATIENCE // 3))
+
+
+def test_the_warning_of_a_dropped_coroutine_names_the_programs_own_line():
+    async def forgotten():
+        pass
+
+    with pytest.warns(RuntimeWarning, match="forgotten' was never awaited") as caught:
+        forgotten()
+    assert [it.filename for it in caught] == [__file__]

@@ -1,8 +1,10 @@
 """An attempt does not commit while unfinished work has its `tx`, and waits for no other work."""
 
 import asyncio
+import contextlib
 import functools
 import gc
+import logging.handlers
 import queue
 import threading
 import time
@@ -501,3 +503,132 @@ async def test_known_issue_a_tx_that_is_queued_for_an_older_task_applies_nothing
         await t.atomically(jobs.put_nowait)
         if await t.atomically(late.get):
             raise tessel.Misuse  # To apply all of it would be right too.
+
+
+@pytest.mark.parametrize("collections", [0, 3])
+@pytest.mark.parametrize("maker", ["gather", "executor"])
+@asynchronous
+async def test_what_a_futures_callback_does_is_part_of_the_attempt(t, maker, collections, cluster):
+    count, loop = await t.counter(0), asyncio.get_running_loop()
+    make = {
+        "gather": lambda: asyncio.gather(asyncio.sleep(0.05)),
+        "executor": lambda: loop.run_in_executor(None, time.sleep, 0.05),
+    }
+
+    def body(tx):
+        make[maker]().add_done_callback(lambda _: count.add(tx))
+        for _ in range(collections):
+            gc.collect()
+
+    await t.atomically(body)
+    assert await t.atomically(count.get) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@asynchronous
+async def test_known_issue_what_an_older_futures_callback_does_is_part_of_the_attempt(t, cluster):
+    count, future = await t.counter(0), asyncio.Future()
+    gc.collect()
+
+    def body(tx):
+        future.add_done_callback(lambda _: count.add(tx))
+        tx.after_commit(future.cancel)
+
+    with contextlib.suppress(tessel.Misuse):  # To apply none of it would be right too.
+        await t.atomically(body)
+        assert await t.atomically(count.get) == 1
+
+
+def test_a_body_commits_once_it_has_emptied_a_queue_of_its_own(t):
+    count = t.counter(0)
+
+    def body(tx):
+        steps = queue.LifoQueue()
+
+        def visit(depth):  # It refers to itself, so it keeps `tx` after the body.
+            count.add(tx)
+            if depth:
+                steps.put(lambda: visit(depth - 1))
+
+        visit(2)
+        while not steps.empty():
+            steps.get_nowait()()
+
+    t.atomically(body)
+    assert t.atomically(count.get) == 3
+
+
+def test_a_body_commits_once_a_queues_consumer_waits_for_more(t):
+    jobs, seen = queue.Queue(), []
+
+    def consume():
+        for picker in iter(jobs.get, None):
+            seen.append(picker)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(consume)
+        try:
+            t.atomically(lambda tx: [jobs.put(Picker(tx)) for _ in range(2)])
+            assert len(seen) == 2
+        finally:
+            jobs.put(None)
+
+
+def test_a_consumer_that_takes_a_batch_is_waited_for(t):
+    late, jobs, is_full = t.counter(0), queue.Queue(), threading.Event()
+
+    def consume():
+        is_full.wait()
+        batch = [jobs.get(), jobs.get()]
+        with contextlib.suppress(queue.Empty):
+            jobs.get_nowait()
+        add_slowly(*batch[0])
+
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse, match="thread"):
+        pool.submit(consume)
+        t.atomically(lambda tx: (jobs.put((tx, late)), jobs.put(None), is_full.set()))
+
+
+def test_to_log_through_a_queue_leaves_a_bodys_variables_alone(t):
+    logger = logging.Logger("queued")
+    logger.addHandler(logging.handlers.QueueHandler(queue.Queue()))
+
+    def body(tx):
+        for name in locals():
+            logger.info("%s", name)
+        service = Service()
+        weak = weakref.ref(service)
+        logger.info("made")
+        del service
+        return weak()
+
+    assert t.atomically(body) is None
+
+
+@asynchronous
+async def test_no_finalizer_runs_while_the_collector_is_off(t, cluster):
+    source = await t.counter(10)
+
+    def body(tx):
+        STORED.append(take_later(tx, source))
+        STORED.extend([] for _ in range(20_000))
+
+    gc.disable()
+    try:
+        garbage = Service()
+        garbage.cycle, weak = garbage, weakref.ref(garbage)
+        del garbage
+        with pytest.raises(tessel.Misuse):
+            await t.atomically(body)
+        assert weak() and gc.get_count()[0] < 10_000
+    finally:
+        gc.enable()
+
+
+@asynchronous
+async def test_a_branch_does_not_search_the_young_objects(t, cluster, monkeypatch):
+    """There are very many in a program that has raised the collector's threshold."""
+    searches = []
+    monkeypatch.setattr(tessel._native, "young_awaitables", lambda: searches.append(1) or [])
+    await t.atomically(lambda tx: tx.or_else(lambda tx: tx.retry(), lambda tx: None))
+    assert not searches
