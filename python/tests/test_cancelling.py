@@ -295,7 +295,7 @@ def early_anyio(has_tasks):
 @pytest.mark.parametrize("has_tasks", [False, True])
 @asynchronous
 async def test_a_group_of_an_early_anyio_shows_a_doubt_and_is_not_kept(
-    t, has_tasks, cluster, monkeypatch
+    t, has_tasks, monkeypatch, cluster
 ):
     monkeypatch.setitem(sys.modules, "anyio._backends._asyncio", backend := early_anyio(has_tasks))
     group, task = backend.TaskGroup(), await started(await_(await hanging_after_commit(t)))

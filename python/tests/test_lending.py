@@ -626,7 +626,7 @@ async def test_no_finalizer_runs_while_the_collector_is_off(t, cluster):
 
 
 @asynchronous
-async def test_a_branch_does_not_search_the_young_objects(t, cluster, monkeypatch):
+async def test_a_branch_does_not_search_the_young_objects(t, monkeypatch, cluster):
     """There are very many in a program that has raised the collector's threshold."""
     searches = []
     monkeypatch.setattr(tessel._native, "young_awaitables", lambda: searches.append(1) or [])
