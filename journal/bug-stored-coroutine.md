@@ -13,7 +13,7 @@ noted before a collection ages them (`Watch` in `_forgotten.py`). One that an
 `after_commit` action has is meant to run later, so it counts only if `tx` is its own argument.
 
 A branch that is abandoned may rightly leave coroutines. The collector lists objects oldest first, so
-a branch makes a closed coroutine as it opens, and another if it is abandoned. Only what lies between those
+a branch makes a future as it opens, and another if it is abandoned. Only what lies between those
 two marks is excused. A coroutine that a task has is counted with that task.
 
 With the collector off, the youngest generation would grow to the whole heap. The library must not collect

@@ -73,6 +73,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [Ctrl-C was lost during a garbage collection](bug-signal-lost-in-collection.md).
 - [After a signal, every call on a thread was refused as nested](bug-signal-before-body.md).
 - [An error from a signal's handler was dropped with a retry](bug-signal-dropped-with-retry.md).
+- [Python crashed after it had dropped a coroutine](bug-note-of-freed-coroutine.md).
 - [Memory grew for as long as an asyncio body ran](bug-long-body-leaks.md).
 - [A call made as the process exited panicked, or failed obscurely](bug-call-during-exit.md). Fixed in Python. **Open.**
 - [An after-commit action's failure looked like a failed body](bug-failed-action.md).

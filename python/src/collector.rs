@@ -7,8 +7,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyWeakrefReference};
 
-/// What the youngest generation has of asyncio's futures other than tasks, and of coroutines that are
-/// neither running nor suspended. The oldest come first.
+/// What the youngest generation has of asyncio's futures other than tasks, and of coroutines that have
+/// not started. The oldest come first.
 #[pyfunction]
 pub fn young_awaitables(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyAny>>> {
     static GET_OBJECTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
@@ -25,15 +25,23 @@ pub fn young_awaitables(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyAny>>> {
     // A thread that is building a tuple fails if a list refers to that. So the list is dropped
     // before anything is allocated, which could run a finalizer and let another thread run.
     let awaitables: Vec<_> = young.into_iter().filter(is_awaitable).collect();
-    let mut idle = Vec::new();
+    let mut kept = Vec::new();
     for it in awaitables {
-        if !it.is_exact_instance(coroutine)
-            || it.getattr("cr_await")?.is_none() && !it.getattr("cr_running")?.is_truthy()?
-        {
-            idle.push(it);
+        if !it.is_exact_instance(coroutine) || may_yet_start(&it)? {
+            kept.push(it);
         }
     }
-    Ok(idle)
+    Ok(kept)
+}
+
+/// A coroutine that is being freed must not be noted. The interpreter clears its weak references
+/// before it runs its finalizer, so a later one would point to freed memory. Such a coroutine has
+/// started, or else `tessel._forgotten` has erased its name.
+fn may_yet_start(coroutine: &Bound<PyAny>) -> PyResult<bool> {
+    Ok(coroutine.getattr("cr_await")?.is_none()
+        && !coroutine.getattr("cr_running")?.is_truthy()?
+        && coroutine.getattr("__name__")?.is_truthy()?
+        && !coroutine.getattr("cr_frame")?.is_none())
 }
 
 /// Keeps `state`, which is `tessel._forgotten._collector`, up to date.
@@ -51,16 +59,16 @@ pub fn on_collection(state: &Bound<PyAny>, phase: &str, _info: &Bound<PyAny>) ->
     Ok(())
 }
 
-/// The last keys of `aged`, whose numbers are over `number`. Nothing can change it meanwhile.
+/// What `aged` has noted after the collection `number`, last first. Nothing can change it meanwhile.
 #[pyfunction]
 pub fn aged_since<'py>(aged: &Bound<'py, PyDict>, number: u64) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let mut keys = Vec::new();
+    let mut found = Vec::new();
     for key in aged.call_method0("__reversed__")?.try_iter()? {
         let key = key?;
         if aged.as_any().get_item(&key)?.le(number)? {
             break;
         }
-        keys.push(key);
+        found.push(key.call0()?);
     }
-    Ok(keys)
+    Ok(found)
 }

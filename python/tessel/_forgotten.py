@@ -9,6 +9,7 @@ import asyncio
 import functools
 import gc
 import inspect
+import weakref
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -18,7 +19,7 @@ from types import CoroutineType, ModuleType, SimpleNamespace
 from typing import Any
 
 from . import _native
-from ._lending import SEARCH_LIMIT, parts_of
+from ._lending import SEARCH_LIMIT, on_dropped_coroutine, parts_of
 
 #: These lead to the whole program.
 _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
@@ -32,6 +33,16 @@ _collector = SimpleNamespace(is_running=False, watches=set(), number=0, aged={})
 # The first call has imports to do. It would deadlock if a collection interrupted it with another.
 _native.young_awaitables()
 gc.callbacks.append(functools.partial(_native.on_collection, _collector))
+
+
+def _forget(coroutine: Any) -> None:
+    """Leaves no note of a coroutine that is being freed. See `may_yet_start` in the extension."""
+    coroutine.__name__ = ""
+    for weak in weakref.getweakrefs(coroutine):
+        _collector.aged.pop(weak, None)
+
+
+on_dropped_coroutine.insert(0, _forget)
 
 
 def reachable(*roots: object) -> Iterator[Any]:
@@ -79,10 +90,8 @@ class Watch:
 
     @staticmethod
     def mark() -> object:
-        """A coroutine that marks this moment, as the collector lists objects oldest first."""
-        marker = _nothing()
-        marker.close()
-        return marker
+        """A future that marks this moment, as the collector lists objects oldest first."""
+        return asyncio.Future()
 
     def excuse_since(self, mark: object) -> None:
         """Leaves out what was made since `mark`."""
@@ -98,17 +107,13 @@ class Watch:
         if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
             _age_without_collecting()  # Otherwise each search would take longer than the last.
         young = _native.young_awaitables()
-        aged = [weak() for weak in _native.aged_since(_collector.aged, self._since)]
+        aged = _native.aged_since(_collector.aged, self._since)
         found: list[Any] = list(dict.fromkeys(aged[::-1] + young))
         places = {it: place for place, it in enumerate(found)}
         for first, last in self._excused:
             for place in range(places.get(first, 0), places.get(last, 0)):
                 found[place] = None
         return found
-
-
-async def _nothing() -> None:
-    pass
 
 
 def _age_without_collecting() -> None:

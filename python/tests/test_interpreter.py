@@ -149,3 +149,26 @@ def test_the_warning_of_a_dropped_coroutine_names_the_programs_own_line():
     with pytest.warns(RuntimeWarning, match="forgotten' was never awaited") as caught:
         forgotten()
     assert [it.filename for it in caught] == [__file__]
+
+
+#: The interpreter never clears a weak reference that is made while a coroutine's finalizer runs.
+DROPPING = """
+import asyncio, gc, sys, warnings, weakref, tessel.aio
+def collect(coroutine):
+    gc.collect()
+    print(weakref.getweakrefcount(coroutine))
+warnings._showwarnmsg = lambda warning: collect(warning.source)
+sys.unraisablehook = lambda failure: collect(failure.object)
+async def fail_to_close():
+    try:
+        await asyncio.sleep(0)
+    finally:
+        raise KeyError
+watch = tessel._forgotten.Watch()
+fail_to_close()
+fail_to_close().send(None)
+"""
+
+
+def test_a_collection_leaves_no_reference_to_a_coroutine_that_is_being_freed():
+    assert output_of(DROPPING) == "0\n0\n"
