@@ -25,7 +25,7 @@ own, which `except InDoubt` misses. The tests have only one version of anyio, so
 
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
 it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and
-was tried with nine versions from 4.0 to 4.16.
+was tried with eight versions from 4.0 to 4.16.
 
 **Tests.** `test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt` and those after it, in
 `python/tests/test_cancelling.py`.

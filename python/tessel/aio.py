@@ -204,6 +204,7 @@ class Tx(Attempt):
         result, error, branch, abandon = await self._in_branch(first)
         if (error is None or not is_from_signal(error)) and branch.abandon_if_retried():
             abandon(error)
+            del error  # Its traceback leads to this frame, which would keep `tx` after the body.
             return await self._or_else(*others)
         if error is not None:
             raise error
