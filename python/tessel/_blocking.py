@@ -5,15 +5,16 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
 
 from . import _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
-from ._errors import Misuse
+from ._errors import Error, Misuse, Retry
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import pauses, watch_pools
-from ._running import running
+from ._lending import holder_of, on_dropped_coroutine, pauses
+from ._running import is_from_signal, running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
 
@@ -129,8 +130,8 @@ class Tx(Attempt):
         branch, kept = self._native.branch(), len(self._actions)
         try:
             result = first(self)
-        except Exception:
-            if not branch.abandon_if_retried():
+        except Exception as error:
+            if is_from_signal(error) or not branch.abandon_if_retried():
                 raise
         else:
             if not branch.abandon_if_retried():
@@ -245,10 +246,10 @@ def _run_actions(tx: Tx) -> None:
 
 
 def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
-    watch_pools()
-    token = running.set(tx)
+    token = None
     try:
-        result = body(tx, *args, **kwargs)
+        token = running.set(tx)  # A signal's handler may raise as soon as this is done.
+        result = body(Tx(tx._native, tx), *args, **kwargs)
         if isinstance(result, Coroutine):
             result.close()
             raise Misuse("an async body needs a connection from `tessel.aio`")
@@ -257,8 +258,22 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
                 time.sleep(seconds)
         return result, None
     except Exception as error:
+        if is_from_signal(error):
+            raise
         return None, error
     finally:
         tx._ended = True
         tx._threads.clear()
-        running.reset(token)
+        if token:
+            running.reset(token)
+
+
+def _refuse_dropped(coroutine: Any) -> None:
+    """Fails an attempt whose body has called an async helper, which can never run."""
+    tx = running.get()
+    if isinstance(tx, Tx) and not tx._ended and holder_of(tx, [coroutine], True):
+        with suppress(Error, Retry):
+            tx._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
+
+
+on_dropped_coroutine.append(_refuse_dropped)

@@ -6,22 +6,43 @@ Such a coroutine has not called its operations, so the attempt cannot have count
 from __future__ import annotations
 
 import asyncio
+import functools
 import gc
 import inspect
-import warnings
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextlib import suppress
 from contextvars import Context
-from itertools import chain, compress, repeat
-from operator import is_
-from types import CoroutineType, ModuleType
+from itertools import chain
+from types import CoroutineType, ModuleType, SimpleNamespace
 from typing import Any
 
-from ._lending import SEARCH_LIMIT, parts_of
+from . import _native
+from ._lending import SEARCH_LIMIT, on_dropped_coroutine, parts_of
 
 #: These lead to the whole program.
 _SHARED = (type, ModuleType, Context, asyncio.Future, asyncio.AbstractEventLoop)
+#: How many young objects there may be while the garbage collector is off.
+_MAX_YOUNG = 10_000
+
+#: The extension sets `is_running` around each collection. While there are `watches`, it also counts
+#: the collections in `number`, and notes the awaitables that each is about to age. `aged` maps a
+#: weak reference to each of those to its collection's number, until that is dropped.
+_collector = SimpleNamespace(is_running=False, watches=set(), number=0, aged={})
+# The first call has imports to do. It would deadlock if a collection interrupted it with another.
+_native.young_awaitables()
+gc.callbacks.append(functools.partial(_native.on_collection, _collector))
+
+
+def _forget(coroutine: Any) -> None:
+    """Leaves no note of a coroutine that is being freed. See `may_yet_start` in the extension."""
+    coroutine.__name__ = ""
+    for weak in weakref.getweakrefs(coroutine):
+        _collector.aged.pop(weak, None)
+
+
+on_dropped_coroutine.insert(0, _forget)
 
 
 def reachable(*roots: object) -> Iterator[Any]:
@@ -50,60 +71,67 @@ def arguments(coroutine: Any) -> Iterator[Any]:
 
 
 class Watch:
-    """Finds the unstarted coroutines that were made since it began, and some older ones.
+    """Finds the futures and unstarted coroutines made since it began, and some older ones.
 
-    To search the whole heap would take too long. The garbage collector's young generations are
-    small, and what leaves them while a watch is open is noted first.
+    To search the whole heap would take too long. The garbage collector's youngest generation is
+    small, and what leaves it while a watch is open is noted first.
     """
 
-    __slots__ = ("_since",)
-
-    #: The last of a chain of `[coroutines, next]` pairs. A watch keeps those from its start on.
-    _latest: list[Any] = [(), None]
-    _open: set[Watch] = set()
+    __slots__ = ("_excused", "_since")
 
     def __init__(self) -> None:
-        self._since = Watch._latest
-        self._open.add(self)
+        self._since = _collector.number
+        self._excused: list[tuple[object, object]] = []
+        _collector.watches.add(id(self))
 
     def close(self) -> None:
-        self._open.remove(self)
+        _collector.watches.remove(id(self))
+        self._excused.clear()
+
+    @staticmethod
+    def mark() -> object:
+        """A future that marks this moment, as the collector lists objects oldest first."""
+        return asyncio.Future()
+
+    def excuse_since(self, mark: object) -> None:
+        """Leaves out what was made since `mark`."""
+        self._excused.append((mark, self.mark()))
 
     def coroutines(self) -> list[Any]:
-        found, link = recent_coroutines(), self._since
-        while link := link[1]:
-            found += (weak() for weak in link[0])
-        return list(filter(is_unstarted, dict.fromkeys(found)))
+        return list(filter(is_unstarted, self._awaitables()))
 
-    @classmethod
-    def before_ageing(cls, phase: str, info: dict[str, int]) -> None:
-        if cls._open and phase == "start" and info["generation"]:
-            if aged := list(map(weakref.ref, filter(is_unstarted, recent_coroutines()))):
-                cls._latest[1] = cls._latest = [aged, None]
+    def futures(self) -> list[Any]:
+        return list(filter(asyncio.isfuture, self._awaitables()))
 
-
-gc.callbacks.append(Watch.before_ageing)
-
-
-def recent_coroutines() -> list[Any]:
-    """The coroutines among the few thousand objects that the garbage collector has not yet aged."""
-    if not (gc.isenabled() and gc.get_threshold()[0]):
-        return []  # Nothing ages, so this would search the whole heap.
-    return _coroutines_in(0) + _coroutines_in(1)
+    def _awaitables(self) -> list[Any]:
+        if gc.get_count()[0] > _MAX_YOUNG and not (gc.isenabled() and gc.get_threshold()[0]):
+            _age_without_collecting()  # Otherwise each search would take longer than the last.
+        young = _native.young_awaitables()
+        aged = _native.aged_since(_collector.aged, self._since)
+        found: list[Any] = list(dict.fromkeys(aged[::-1] + young))
+        places = {it: place for place, it in enumerate(found)}
+        for first, last in self._excused:
+            for place in range(places.get(first, 0), places.get(last, 0)):
+                found[place] = None
+        return found
 
 
-def _coroutines_in(generation: int) -> list[Any]:
-    # A thread that is building a tuple fails if a list refers to that. So the list is filled,
-    # searched and cleared by built-in iterators in one call, during which no other thread runs.
-    objects: list[Any] = []
-    fill = map(objects.extend, map(gc.get_objects, [generation]))
-    search = compress(objects, map(is_, map(type, objects), repeat(CoroutineType)))
-    return list(filter(None, chain(fill, search, map(list.clear, [objects]))))
+def _age_without_collecting() -> None:
+    """A program that has turned the collector off may need its finalizers to run elsewhere."""
+    for phase in ("start", "stop"):
+        _native.on_collection(_collector, phase, {})
+    gc.freeze()
+    gc.unfreeze()
 
 
-def pending_callbacks() -> Iterator[tuple[Any, Context]]:
-    """The handle and the context of each callback that the loop has yet to run."""
+def pending_callbacks(watch: Watch) -> Iterator[tuple[Any, Context]]:
+    """Each callback that the loop or a future has yet to run, or its handle, and its context."""
     loop = asyncio.get_running_loop()
+    for future in [*asyncio.all_tasks(), *watch.futures()]:
+        with suppress(RuntimeError):  # Another thread may still be making the future.
+            # The search from a tuple enters a function, even one that the future shares.
+            callbacks = getattr(future, "_callbacks", None) or ()
+            yield from (((it,), context) for it, context in callbacks)
     if isinstance(loop, asyncio.BaseEventLoop):
         for handle in [*loop._ready, *loop._scheduled]:  # type: ignore[attr-defined]
             yield handle, handle._context
@@ -123,20 +151,6 @@ def other_tasks() -> Iterator[tuple[Any, Context]]:
         yield from ((task.get_coro(), it) for it in found if isinstance(it, Context))
 
 
-def on_dropped_coroutine(report: Callable[[Any, bool], None]) -> None:
-    """Has `report` called with each coroutine that is dropped without having been started, and with
-    whether the garbage collector is running.
-
-    The interpreter announces that only by calling the function that issues its "never awaited"
-    warning, so this wraps that function. The warning is still issued.
-    """
-    collector = {"phase": "stop"}
-    gc.callbacks.append(lambda phase, _: collector.update(phase=phase))
-    name = "_warn_unawaited_coroutine"
-    if warn := getattr(warnings, name, None):
-
-        def report_and_warn(coroutine: Any) -> None:
-            report(coroutine, collector["phase"] == "start")
-            warn(coroutine)
-
-        setattr(warnings, name, report_and_warn)
+def is_collecting() -> bool:
+    """Whether the garbage collector is running."""
+    return _collector.is_running

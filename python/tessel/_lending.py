@@ -8,14 +8,18 @@ from __future__ import annotations
 
 import functools
 import gc
+import queue
 import sys
 import threading
 import time
+import warnings
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from contextlib import suppress
 from contextvars import Context
-from itertools import pairwise
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType, TracebackType
+from itertools import filterfalse, pairwise
+from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, TracebackType
 
 from ._attempt import Attempt
 from ._running import in_body, running
@@ -26,25 +30,31 @@ _PATIENCE_SECONDS = 5.0
 _POLL_SECONDS = 0.001
 #: How many objects a search looks at, so that its cost does not grow with the program's data.
 SEARCH_LIMIT = 2000
+#: The same for the quick look that each wrapped call in a body begins with.
+_GLANCE_LIMIT = 100
+
+#: The flags of code that is a function, and of code that is a coroutine.
+_IS_FUNCTION, _IS_COROUTINE = 0x1, 0x80
 
 #: What a call is made of. To hand over one of these is to hand over its contents.
 _CALL_PARTS = (FunctionType, CellType, MethodType, functools.partial, tuple)
 #: These lead to the whole program, or have a `tx` only as a record of what was running.
 _OPAQUE = (type, ModuleType, Context, BaseException, TracebackType)
 
-_watches_pools = False
 
-
-def holder_of(tx: Attempt, roots: Iterable[object], is_its_own: bool) -> Any:
+def holder_of(
+    tx: Attempt, roots: Iterable[object], is_its_own: bool, locals: Iterable[int] = ()
+) -> Any:
     """One of `roots` that was given `tx`, or None.
 
     The search passes only through objects that nothing else refers to. An object that the program
     shares, such as a service with a `tx` attribute, may have been handed over for another purpose.
     If the roots are known to be the body's own work, it also passes through shared closures.
+    `locals` has an object's id once for each reference to it that will end with the body.
     """
     pending = deque((root, root, True) for root in roots)
     budget, probe = SEARCH_LIMIT + 8 * len(pending), object()
-    references: Counter[int] = Counter()
+    references: Counter[int] = Counter(locals)
     seen: set[int] = set()
     while pending and budget > 0:
         root, it, is_owned = pending.popleft()
@@ -55,7 +65,7 @@ def holder_of(tx: Attempt, roots: Iterable[object], is_its_own: bool) -> Any:
             kind = type(part)
             if issubclass(kind, Attempt) and getattr(part, "_native", None) is tx._native:
                 return root
-            if not gc.is_tracked(part) or issubclass(kind, _OPAQUE) or _is_future(kind):
+            if _is_dead_end(part):
                 continue
             references[id(part)] += is_owned
             if references[id(part)] == sys.getrefcount(part) - sys.getrefcount(probe):
@@ -90,8 +100,23 @@ def _only_describes(code: CodeType, name: str, cell: CellType) -> bool:
     )
 
 
-def _is_future(kind: type) -> bool:
-    return hasattr(kind, "_asyncio_future_blocking")
+def _is_dead_end(it: object) -> bool:
+    kind = type(it)
+    return (
+        not gc.is_tracked(it)
+        or issubclass(kind, _OPAQUE)
+        or hasattr(kind, "_asyncio_future_blocking")
+    )
+
+
+def _may_have_a_tx(roots: Iterable[object]) -> bool:
+    """This is false for most of what a body hands over, such as a log's record."""
+    found = list(roots)
+    for it in found:
+        if issubclass(type(it), Attempt) or len(found) > _GLANCE_LIMIT:
+            return True
+        found += filterfalse(_is_dead_end, parts_of(it))
+    return False
 
 
 def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]:
@@ -107,10 +132,57 @@ def pauses(tx: Attempt, has_timer: Callable[[], bool] = bool) -> Iterator[float]
         yield _POLL_SECONDS
 
 
-def _lender(*roots: object) -> Attempt | None:
-    """The running attempt, if `roots` have its `tx`."""
+#: Each of these is called with each coroutine that is dropped without having been started.
+on_dropped_coroutine: list[Callable[[Any], None]] = []
+
+
+def _watch_coroutines() -> None:
+    """The interpreter announces such a coroutine only by calling the function that warns of it."""
+    name = "_warn_unawaited_coroutine"
+    original: Any = getattr(warnings, name, None)
+
+    def report_and_warn(coroutine: Any) -> None:
+        for report in on_dropped_coroutine:
+            report(coroutine)
+        if coroutine.cr_origin:  # The warning is to show where the coroutine was made.
+            return original(coroutine)
+        # The original would name this line, and not the program's.
+        message = f"coroutine '{coroutine.__qualname__}' was never awaited"
+        warnings.warn(message, RuntimeWarning, stacklevel=2, source=coroutine)
+
+    setattr(warnings, name, report_and_warn)
+
+
+def _lender(*roots: Any) -> Attempt | None:
+    """The running attempt, if `roots` have its `tx`. Only the wrappers below call this."""
     tx = running.get()
-    return tx if tx and not tx._ended and holder_of(tx, roots, True) is not None else None
+    if tx is None or tx._ended or not _may_have_a_tx(roots):
+        return None
+    locals = _locals_of_body(sys._getframe(1).f_back)
+    if sys.version_info < (3, 11) and type(roots[0]) is tuple:
+        locals += map(id, roots[0])  # The caller keeps the arguments on its stack.
+    return None if holder_of(tx, roots, True, locals) is None else tx
+
+
+def _locals_of_body(frame: FrameType | None) -> list[int]:
+    """The ids of what the body's running functions refer to, or those of a task that it started.
+
+    This is slow, and before Python 3.13 it updates the dictionary that `locals()` gave them.
+    """
+    frames: list[FrameType] = []
+    while frame and not (frame.f_code.co_name == "_run" and frame.f_globals.get("_native")):
+        frames.append(frame)
+        frame = frame.f_back
+    while not frame and frames and not frames[-1].f_code.co_flags & _IS_COROUTINE:
+        frames.pop()
+    ids: list[int] = []
+    for frame in frames:
+        if frame.f_code.co_flags & _IS_FUNCTION:
+            for name, value in frame.f_locals.items():
+                # Before Python 3.13, `f_locals` is a copy that the frame keeps.
+                count = (name not in frame.f_code.co_freevars) + (sys.version_info < (3, 13))
+                ids += [id(value)] * count
+    return ids
 
 
 def _watch_threads() -> None:
@@ -135,12 +207,71 @@ def _watch_threads() -> None:
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
 
 
-def watch_pools() -> None:
-    """Watches thread pools, once the program has loaded them. Others should not pay for that."""
-    global _watches_pools
-    if _watches_pools or "concurrent.futures" not in sys.modules:
-        return
-    _watches_pools = True
+class _QueuedLoan:
+    """An item that has a `tx`, and was put in a queue."""
+
+    #: The thread that took the item, and an event that is set once that waits for more.
+    taker: tuple[int, threading.Event] | None = None
+
+    def has_ended(self, tx: Attempt, jobs: Any) -> bool:
+        if self.taker and (self.taker[0] == tx._thread or self.taker[1].is_set()):
+            return True
+        return tx._lent() is None or not jobs.unfinished_tasks
+
+
+def _watch_queues() -> None:
+    """A queue that has been given a `tx` keeps its loans by their items' ids, and their takers."""
+    kind: Any = queue.Queue
+    original_put, original_get = kind.put, kind.get
+
+    @functools.wraps(original_put)
+    def put(jobs: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if not (tx := _lender(args, kwargs)):
+            return original_put(jobs, *args, **kwargs)
+        loans, _ = vars(jobs).setdefault("_tessel_loans", ({}, {}))
+        loan = loans.setdefault(id(args[0] if args else kwargs["item"]), _QueuedLoan())
+        original_put(jobs, *args, **kwargs)
+        tx._threads.append(lambda: loan.has_ended(tx, jobs))
+
+    @functools.wraps(original_get)
+    def get(jobs: Any, /, block: bool = True, timeout: float | None = None) -> Any:
+        if jobs._tessel_loans and block and jobs.empty():
+            _, takers = jobs._tessel_loans
+            if is_waiting := takers.pop(threading.get_ident(), None):
+                is_waiting.set()
+        item = original_get(jobs, block, timeout)
+        if jobs._tessel_loans:
+            (loans, takers), thread = jobs._tessel_loans, threading.get_ident()
+            if loan := loans.pop(id(item), None):
+                loan.taker = thread, takers.setdefault(thread, threading.Event())
+        return item
+
+    with suppress(TypeError):  # gevent puts an immutable class in its place.
+        kind._tessel_loans, kind.put, kind.get = None, put, get
+
+
+def _watch_futures() -> None:
+    original = Future.add_done_callback
+
+    @functools.wraps(original)
+    def add_done_callback(future: Any, fn: Any) -> Any:
+        if not (tx := _lender((fn,))):
+            return original(future, fn)
+        has_run = threading.Event()
+
+        def run(future: Any) -> None:
+            try:
+                fn(future)
+            finally:
+                has_run.set()
+
+        tx._threads.append(has_run.is_set)
+        return original(future, run)
+
+    Future.add_done_callback = add_done_callback  # type: ignore[method-assign, assignment]
+
+
+def _watch_pools() -> None:
     try:
         from concurrent.futures import ThreadPoolExecutor
     except RuntimeError:
@@ -159,4 +290,8 @@ def watch_pools() -> None:
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]
 
 
+_watch_coroutines()
 _watch_threads()
+_watch_queues()
+_watch_futures()
+_watch_pools()

@@ -10,8 +10,9 @@ from __future__ import annotations
 
 import asyncio
 import gc
+import inspect
 import sys
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
@@ -51,6 +52,90 @@ def show_doubts() -> None:
         tasks._cancel_and_wait = _wrap_cancel(tasks._cancel_and_wait)
 
 
+class _AnyioTasks(set[Any]):
+    """The tasks of a task group of anyio, which removes each just before discarding its error."""
+
+    note: Callable[[list[InDoubt]], None]
+
+    def remove(self, task: Any) -> None:
+        super().remove(task)
+        if task.cancelled() and (doubts := _doubts_in(task)):
+            self.note(doubts)
+
+
+#: For the cancel scope of each open task group of anyio, the doubts that its tasks have ended with.
+_anyio_doubts: dict[object, list[InDoubt]] = {}
+
+
+def watch_anyio() -> None:
+    """Has the task groups of anyio pass on doubts. A call runs this as it raises one.
+
+    anyio loads its classes late, and a group may by now be waiting for its tasks. So this wraps
+    only what such a group has yet to look up: its set of tasks, and the exit of its cancel scope.
+    """
+    backend = sys.modules.get("anyio._backends._asyncio")
+    kind: Any = getattr(backend, "TaskGroup", None)
+    # Version 3, which has an `ExceptionGroup` of its own, keeps its tasks' errors.
+    if not backend or not kind or hasattr(backend, "ExceptionGroup"):
+        return
+    # Versions 4.0 and 4.1 have only the set of the group's cancel scope.
+    is_oldest = _leaves_scope_first(kind) and "_tasks" not in _names_in(kind.__init__)
+    name = "cancel_scope" if is_oldest else "_tasks"
+    if name in vars(kind):
+        return
+
+    def look_up(group: Any) -> Any:
+        owner = vars(vars(group)[name] if is_oldest else group)
+        if type(owner["_tasks"]) is set and owner["_tasks"]:
+            tasks = owner["_tasks"] = _AnyioTasks(owner["_tasks"])
+            tasks.note = _noter(group)
+        return vars(group)[name]
+
+    setattr(kind, name, property(look_up, lambda group, it: vars(group).update({name: it})))
+    backend.CancelScope.__exit__ = _wrap_cancel_scope(backend.CancelScope.__exit__)
+
+
+def _noter(group: Any) -> Callable[[list[InDoubt]], None]:
+    """A function that has a group of anyio raise some doubts. It does not keep the group alive."""
+    scope, errors = vars(group)["cancel_scope"], vars(group).get("_exceptions", [])
+    if _leaves_scope_first(type(group)):
+        return lambda doubts: errors.append(_join(InDoubt, doubts))
+    return lambda doubts: _anyio_doubts.setdefault(scope, []).extend(doubts)
+
+
+def _leaves_scope_first(group: Any) -> bool:
+    """Before version 4.6, a group leaves its cancel scope before it waits for its tasks."""
+    return "ignore_exception" in _names_in(group.__aexit__)
+
+
+def _names_in(function: Any) -> tuple[str, ...]:
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    return code.co_names + code.co_varnames if code else ()
+
+
+def _wrap_cancel_scope(original: Any) -> Any:
+    def exit(scope: Any, kind: Any, error: Any, traceback: Any) -> Any:
+        doubts = _Tasks(_anyio_doubts.pop(scope, ()))
+        try:
+            is_swallowed = original(scope, kind, error, traceback)
+        except BaseException as rest:  # The scope has taken its cancellations out of a group.
+            if _is_group(rest):
+                _add_doubts(rest, doubts)
+            raise
+        else:
+            if doubts and (is_swallowed or error is None):
+                raise _join(InDoubt, _doubts_in(doubts))
+            if doubts and _is_group(error):
+                _add_doubts(error, doubts)
+            elif doubts:
+                _raise_doubts(error, doubts)
+            return is_swallowed
+        finally:
+            del error, traceback  # They hold this frame.
+
+    return exit
+
+
 def _inside(it: Any) -> Iterable[Any]:
     """The places in an error or a task where a doubt may be, even one that is still unwinding it.
 
@@ -82,7 +167,8 @@ def _state_of(task: Any) -> list[Any]:
 
 
 def _is_group(error: BaseException) -> bool:
-    return sys.version_info >= (3, 11) and isinstance(error, BaseExceptionGroup)  # noqa: F821
+    """Before Python 3.11, the class comes from the `exceptiongroup` package."""
+    return any(kind.__name__ == "BaseExceptionGroup" for kind in type(error).__mro__)
 
 
 def _doubts_in(*places: Any) -> list[InDoubt]:
@@ -111,6 +197,13 @@ def _raise_doubts(error: BaseException, *places: Any) -> None:
     if doubts and not (isinstance(error, InDoubt) and _doubts_in(error) == doubts):
         kind = Cancelled if isinstance(error, asyncio.CancelledError) else InDoubt
         raise _join(kind, doubts) from error
+
+
+def _add_doubts(failures: Any, *places: Any) -> None:
+    """Raises an exception group with a doubt added, unless it shows all in `places` already."""
+    shown = _doubts_in(failures)
+    if hidden := [it for it in _doubts_in(*places) if it not in shown]:
+        raise failures.derive([*failures.exceptions, _join(InDoubt, hidden)]) from None
 
 
 @coroutine
@@ -167,10 +260,7 @@ def _wrap_group(original: Any) -> Any:
             _raise_doubts(stop, error, aborted)
             raise
         except Exception as failures:
-            shown = _doubts_in(failures)
-            if hidden := [it for it in _doubts_in(error, aborted) if it not in shown]:
-                errors: Any = failures
-                raise errors.derive([*errors.exceptions, _join(InDoubt, hidden)]) from None
+            _add_doubts(failures, error, aborted)
             raise
         finally:
             aborted.clear()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import signal
 import sys
@@ -14,7 +15,8 @@ from test_aio import asynchronous
 from test_mistakes import Picker, decorated, take_later
 
 import tessel
-from tessel import _blocking, _forgotten
+import tessel.aio
+from tessel import _blocking, _native
 
 USES = {
     "write": lambda tx, counter: counter.add(tx),
@@ -98,7 +100,7 @@ def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
     with ThreadPoolExecutor() as pool:
         building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
         while not building.done():
-            _forgotten.recent_coroutines()
+            _native.young_awaitables()
         building.result()
 
 
@@ -256,3 +258,81 @@ def test_a_thread_that_uses_a_tx_after_its_body_applies_nothing(t):
             t.atomically(move)
         finally:
             returned.set()
+
+
+@pytest.mark.parametrize("form", [_blocking, tessel.aio])
+def test_a_signal_just_before_a_body_leaves_its_thread_able_to_call(t, form, cluster):
+    def interrupt(frame, event, function):
+        if event == "c_return" and function == form.running.set:
+            sys.setprofile(None)
+            raise Shutdown
+
+    async def main():
+        async with await tessel.aio.connect(cluster.address) as other:
+            sys.setprofile(interrupt)
+            with pytest.raises(Shutdown):
+                await (t if form is _blocking else other).atomically(repr)
+            assert t.atomically(lambda tx: 7) == 7
+
+    asyncio.run(main())
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("call", [lambda tx, it: it(tx), lambda tx, it: tx.or_else(it, repr)])
+def test_a_blocking_body_that_calls_an_async_helper_applies_nothing(t, call):
+    source, target = t.counter(10), t.counter(0)
+
+    def move(tx):
+        call(tx, lambda tx: take_later(tx, source))
+        target.add(tx, 10)
+
+    with pytest.raises(tessel.Misuse, match="tessel.aio"):
+        t.atomically(move)
+
+
+class Alarm(Exception):
+    pass
+
+
+def ring(*_):
+    raise Alarm
+
+
+def retry_and_be_signalled(tx):
+    try:
+        tx.retry()
+    finally:
+        signal.raise_signal(signal.SIGUSR1)
+
+
+@pytest.mark.parametrize("handler", [ring, functools.partial(ring, 1)])
+@pytest.mark.parametrize("is_in_branch", [True, False])
+@pytest.mark.parametrize("form", [_blocking, tessel.aio])
+def test_an_error_from_a_signal_is_not_dropped_with_a_retry(
+    t, form, is_in_branch, handler, cluster
+):
+    def body(tx):
+        if is_in_branch:
+            return tx.or_else(retry_and_be_signalled, repr)
+        retry_and_be_signalled(tx)
+
+    async def main():
+        async with await tessel.aio.connect(cluster.address) as other:
+            await other.atomically(body)
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    try:
+        with pytest.raises(Alarm):
+            t.atomically(body) if form is _blocking else asyncio.run(main())
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_an_error_that_a_branch_makes_of_its_retry_is_dropped_with_it(t):
+    def translate(tx):
+        try:
+            tx.retry()
+        except Exception as error:
+            raise Alarm from error
+
+    assert t.atomically(lambda tx: tx.or_else(translate, lambda tx: 7)) == 7

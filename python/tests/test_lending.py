@@ -1,15 +1,20 @@
 """An attempt does not commit while unfinished work has its `tx`, and waits for no other work."""
 
 import asyncio
+import contextlib
 import functools
 import gc
+import logging.handlers
 import queue
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import pytest
 from test_aio import asynchronous
+from test_interpreter import output_of
 from test_mistakes import Picker, take_later
 
 import tessel
@@ -44,7 +49,39 @@ class Adder(threading.Thread):
         add_slowly(self.tx, self.counter)
 
 
+def lend_a_local_method(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(adder.run)
+
+
+def lend_a_local_argument(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(Adder.run, adder)
+
+
+def lend_a_captured_local(pool, tx, counter):
+    adder = Adder(tx, counter)
+    pool.submit(lambda: adder.run())
+
+
+def lend_a_local_list(pool, tx, counter):
+    arguments = [tx, counter]
+    threading.Thread(target=add_slowly, args=arguments).start()
+
+
+def lend_to_a_callback(pool, tx, counter):
+    has_callback = threading.Event()
+    pool.submit(has_callback.wait).add_done_callback(lambda _: add_slowly(tx, counter))
+    has_callback.set()
+
+
 LOANS = {
+    "local method": lend_a_local_method,
+    "local argument": lend_a_local_argument,
+    "captured local": lend_a_captured_local,
+    "local list": lend_a_local_list,
+    "callback": lend_to_a_callback,
+    "temporary": lambda pool, tx, it: pool.submit(Adder.run, Adder(tx, it)),
     "argument": lambda pool, tx, it: pool.submit(add_slowly, tx, it),
     "keyword": lambda pool, tx, it: pool.submit(add_slowly, tx=tx, counter=it),
     "closure": lambda pool, tx, it: pool.submit(lambda: add_slowly(tx, it)),
@@ -227,9 +264,8 @@ async def test_known_issue_a_stored_method_of_a_shared_object_applies_nothing(t,
         await t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_after_an_abandoned_branch_applies_nothing(t, cluster):
+async def test_a_coroutine_stored_after_an_abandoned_branch_applies_nothing(t, cluster):
     source = await t.counter(10)
 
     async def body(tx):
@@ -240,9 +276,8 @@ async def test_known_issue_a_coroutine_stored_after_an_abandoned_branch_applies_
         await t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_with_the_collector_off_applies_nothing(t, cluster):
+async def test_a_coroutine_stored_with_the_collector_off_applies_nothing(t, cluster):
     source = await t.counter(10)
     gc.disable()
     try:
@@ -252,8 +287,7 @@ async def test_known_issue_a_coroutine_stored_with_the_collector_off_applies_not
         gc.enable()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t):
+def test_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t):
     late, jobs, returned = t.counter(0), queue.Queue(), threading.Event()
     with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
         pool.submit(lambda: returned.wait() and add_slowly(*jobs.get_nowait()))
@@ -261,3 +295,340 @@ def test_known_issue_a_tx_that_is_queued_for_a_running_thread_applies_nothing(t)
             t.atomically(lambda tx: jobs.put((tx, late)))
         finally:
             returned.set()
+
+
+def test_a_body_commits_once_a_queue_has_let_go_of_its_tx(t):
+    count, jobs = t.counter(0), queue.Queue()
+
+    def body(tx):
+        own = queue.Queue()
+        own.put((tx, 1))
+        count.add(*own.get())
+        jobs.put(lambda: repr(tx))
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lambda: jobs.get()())
+        t.atomically(body)
+    assert t.atomically(count.get) == 1
+
+
+@asynchronous
+async def test_an_asyncio_body_that_queues_its_tx_for_a_thread_applies_nothing(t, cluster):
+    late, jobs = await t.counter(0), queue.Queue()
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse, match="thread"):
+        pool.submit(lambda: add_slowly(*jobs.get()))
+        await t.atomically(lambda tx: jobs.put_nowait((tx, late)))
+
+
+@asynchronous
+async def test_a_body_that_waits_for_a_thread_of_anyio_commits(t, cluster):
+    anyio, count = pytest.importorskip("anyio"), await t.counter(0)
+
+    async def body(tx):
+        await anyio.to_thread.run_sync(repr, tx)
+        count.add(tx)
+
+    await t.atomically(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing(t):
+    late, service, returned = t.counter(0), Service(), threading.Event()
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
+        pool.submit(lambda: returned.wait() and add_slowly(service.tx, late))
+        try:
+            t.atomically(lambda tx: setattr(service, "tx", tx))
+        finally:
+            returned.set()
+
+
+def test_a_pool_that_the_body_itself_imports_is_watched(cluster):
+    program = """if True:
+        import sys, time, tessel
+        t = tessel.connect(sys.argv[1])
+        def body(tx):
+            from concurrent.futures import ThreadPoolExecutor
+            ThreadPoolExecutor().submit(lambda: time.sleep(0.05) or tx.var(0))
+        try:
+            t.atomically(body)
+        except tessel.Misuse:
+            print("refused")"""
+    assert output_of(program, cluster.address) == "refused\n"
+
+
+@asynchronous
+async def test_what_a_tasks_callback_does_is_part_of_the_attempt(t, cluster):
+    count = await t.counter(0)
+
+    def body(tx):
+        asyncio.create_task(asyncio.sleep(0.05)).add_done_callback(lambda _: count.add(tx))
+
+    await t.atomically(body)
+    assert await t.atomically(count.get) == 1
+
+
+@asynchronous
+async def test_a_coroutine_stored_before_an_abandoned_branch_applies_nothing(t, cluster):
+    source = await t.counter(10)
+
+    async def body(tx):
+        STORED.append(take_later(tx, source))
+        await tx.or_else(lambda tx: tx.retry(), lambda tx: None)
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(body)
+
+
+@asynchronous
+async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cluster):
+    source, is_abandoned, has_made, may_end = await t.counter(10), *(asyncio.Event() for _ in "123")
+
+    async def straggle(tx):
+        await is_abandoned.wait()
+        take = take_later(tx, source)
+        has_made.set()
+        await may_end.wait()
+        take.close()
+
+    async def branch(tx):
+        STORED.extend([take_later(tx, source), asyncio.create_task(straggle(tx))])
+        gc.collect()
+        tx.retry()
+
+    async def body(tx):
+        await tx.or_else(branch, lambda tx: is_abandoned.set())
+        await has_made.wait()
+
+    await t.atomically(body)
+    may_end.set()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(
+    t, cluster
+):
+    source, is_open, is_stored = await t.counter(10), asyncio.Event(), asyncio.Event()
+
+    async def branch(tx):
+        is_open.set()
+        await is_stored.wait()
+        tx.retry()
+
+    async def store(tx):
+        await is_open.wait()
+        STORED.append(take_later(tx, source))
+        is_stored.set()
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(lambda tx: asyncio.gather(tx.or_else(branch, repr), store(tx)))
+
+
+@asynchronous
+async def test_a_long_body_does_not_keep_a_note_of_every_coroutine(t, cluster):
+    def notes():
+        return sum(type(it) is weakref.ref for it in gc.get_objects())
+
+    async def body(tx):
+        before = notes()
+        for _ in range(10):
+            others = [Service().flush() for _ in range(1000)]
+            gc.collect(1)
+            while others:
+                await others.pop()
+        return notes() - before
+
+    assert await t.atomically(body) < 1000
+
+
+def test_a_body_commits_beside_a_thread_that_has_a_shared_object_from_a_local_variable(t):
+    may_end = threading.Event()
+    STORED.append(Service())
+
+    def start(service):
+        pool.submit(service.log, may_end)
+        pool.submit(Service.log, service, may_end)
+        pool.submit(lambda: service.log(may_end))
+
+    def body(tx):
+        service = alias = STORED[0]
+        service.tx = tx
+        pool.submit(Service.log, alias, may_end)
+        start(service)
+
+    with ThreadPoolExecutor() as pool:
+        try:
+            t.atomically(body)
+        finally:
+            may_end.set()
+
+
+def test_the_package_loads_where_queues_cannot_be_wrapped():
+    """gevent puts such a class in the place of `Queue`."""
+    assert output_of("import queue; queue.Queue = queue.SimpleQueue; import tessel") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize("way", ["another thread", "a pool of multiprocessing"])
+def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t, way):
+    late, returned = t.counter(0), threading.Event()
+
+    def body(tx):
+        def add():
+            returned.wait()
+            add_slowly(tx, late)
+
+        if way == "another thread":
+            threads.submit(lambda: threads.submit(add)).result()
+        else:
+            pool.apply_async(add)
+
+    with ThreadPoolExecutor(2) as threads, ThreadPool(1) as pool, pytest.raises(tessel.Misuse):
+        try:
+            t.atomically(body)
+        finally:
+            returned.set()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_tx_that_is_queued_for_an_older_task_applies_nothing(t, cluster):
+    late, jobs = await t.counter(0), asyncio.Queue()
+
+    async def consume():
+        add_slowly(await jobs.get(), late)
+
+    STORED.append(asyncio.create_task(consume()))
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(jobs.put_nowait)
+        if await t.atomically(late.get):
+            raise tessel.Misuse  # To apply all of it would be right too.
+
+
+@pytest.mark.parametrize("collections", [0, 3])
+@pytest.mark.parametrize("maker", ["gather", "executor"])
+@asynchronous
+async def test_what_a_futures_callback_does_is_part_of_the_attempt(t, maker, collections, cluster):
+    count, loop = await t.counter(0), asyncio.get_running_loop()
+    make = {
+        "gather": lambda: asyncio.gather(asyncio.sleep(0.05)),
+        "executor": lambda: loop.run_in_executor(None, time.sleep, 0.05),
+    }
+
+    def body(tx):
+        make[maker]().add_done_callback(lambda _: count.add(tx))
+        for _ in range(collections):
+            gc.collect()
+
+    await t.atomically(body)
+    assert await t.atomically(count.get) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@asynchronous
+async def test_known_issue_what_an_older_futures_callback_does_is_part_of_the_attempt(t, cluster):
+    count, future = await t.counter(0), asyncio.Future()
+    gc.collect()
+
+    def body(tx):
+        future.add_done_callback(lambda _: count.add(tx))
+        tx.after_commit(future.cancel)
+
+    with contextlib.suppress(tessel.Misuse):  # To apply none of it would be right too.
+        await t.atomically(body)
+        assert await t.atomically(count.get) == 1
+
+
+def test_a_body_commits_once_it_has_emptied_a_queue_of_its_own(t):
+    count = t.counter(0)
+
+    def body(tx):
+        steps = queue.LifoQueue()
+
+        def visit(depth):  # It refers to itself, so it keeps `tx` after the body.
+            count.add(tx)
+            if depth:
+                steps.put(lambda: visit(depth - 1))
+
+        visit(2)
+        while not steps.empty():
+            steps.get_nowait()()
+
+    t.atomically(body)
+    assert t.atomically(count.get) == 3
+
+
+def test_a_body_commits_once_a_queues_consumer_waits_for_more(t):
+    jobs, seen = queue.Queue(), []
+
+    def consume():
+        for picker in iter(jobs.get, None):
+            seen.append(picker)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(consume)
+        try:
+            t.atomically(lambda tx: [jobs.put(Picker(tx)) for _ in range(2)])
+            assert len(seen) == 2
+        finally:
+            jobs.put(None)
+
+
+def test_a_consumer_that_takes_a_batch_is_waited_for(t):
+    late, jobs, is_full = t.counter(0), queue.Queue(), threading.Event()
+
+    def consume():
+        is_full.wait()
+        batch = [jobs.get(), jobs.get()]
+        with contextlib.suppress(queue.Empty):
+            jobs.get_nowait()
+        add_slowly(*batch[0])
+
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse, match="thread"):
+        pool.submit(consume)
+        t.atomically(lambda tx: (jobs.put((tx, late)), jobs.put(None), is_full.set()))
+
+
+def test_to_log_through_a_queue_leaves_a_bodys_variables_alone(t):
+    logger = logging.Logger("queued")
+    logger.addHandler(logging.handlers.QueueHandler(queue.Queue()))
+
+    def body(tx):
+        for name in locals():
+            logger.info("%s", name)
+        service = Service()
+        weak = weakref.ref(service)
+        logger.info("made")
+        del service
+        return weak()
+
+    assert t.atomically(body) is None
+
+
+@asynchronous
+async def test_no_finalizer_runs_while_the_collector_is_off(t, cluster):
+    source = await t.counter(10)
+
+    def body(tx):
+        STORED.append(take_later(tx, source))
+        STORED.extend([] for _ in range(20_000))
+
+    gc.disable()
+    try:
+        garbage = Service()
+        garbage.cycle, weak = garbage, weakref.ref(garbage)
+        del garbage
+        with pytest.raises(tessel.Misuse):
+            await t.atomically(body)
+        assert weak() and gc.get_count()[0] < 10_000
+    finally:
+        gc.enable()
+
+
+@asynchronous
+async def test_a_branch_does_not_search_the_young_objects(t, monkeypatch, cluster):
+    """There are very many in a program that has raised the collector's threshold."""
+    searches = []
+    monkeypatch.setattr(tessel._native, "young_awaitables", lambda: searches.append(1) or [])
+    await t.atomically(lambda tx: tx.or_else(lambda tx: tx.retry(), lambda tx: None))
+    assert not searches
