@@ -10,13 +10,16 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 
-Together the fixes cost no measurable speed. These are the medians and ranges of three alternating runs of
+Together the fixes cost about 5% of the rate of commits. These are the medians and ranges of three alternating runs of
 `tessel bench dispatch --nodes 8 --workers 256 --bins 3000000 --seconds 20`, in release builds on one idle machine of 32 cores:
 
 | commit | commits a second | p99, ms |
 | --- | --- | --- |
-| `4bc972f`, before the fixes | 81,816 (79,638 to 83,845) | 8.3 (8.0 to 8.5) |
-| `161ed3c` | 83,490 (80,876 to 83,885) | 8.2 (8.1 to 8.4) |
+| `4bc972f`, before the fixes | 82,926 (82,121 to 87,426) | 8.2 (7.7 to 8.3) |
+| `7f1ac9f` | 78,846 (78,061 to 79,701) | 8.6 (8.4 to 8.8) |
+
+The earlier fixes, up to `161ed3c`, cost nothing measurable: 83,490 against 81,816 in the same comparison. Which of the later ones
+cost the time was not traced.
 
 ### Replicas and moving nodes
 
