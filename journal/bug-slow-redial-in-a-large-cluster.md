@@ -10,7 +10,11 @@ anything from another.
 connect within 500 ms (`Pacer` in `tessel-node/src/network/dial.rs`). That happens at most once in the time between a dial's
 connects, so it cannot feed on itself in a network that is only congested.
 
-**The cost.** A node with over 16 failing dials may connect a little over twice as often as before. This was not measured under
+At first, a dial that was under 300 ms old was not hurried, so its link could still come back seconds after all the others. And the
+connect every 100 ms could go to a peer that had just been reached and had hung up, which may be overloaded. Both are fixed.
+
+**The cost.** A node with over 16 failing dials may connect a little over twice as often as before, on average. Among 1,000 nodes,
+the hurried connects are a burst of twelve times the usual rate. This was not measured under
 congestion, or on a large cluster.
 
 **What is still open.** If only a few peers come back, each is found only when its turn comes, unless it dials first. And if more come
@@ -18,5 +22,6 @@ back just after the dials were hurried, they wait too. To find any one of 999 wi
 second, which is the storm again.
 
 **The tests.** In `tessel-node/src/network/tests/links.rs`: `of_a_thousand_dials_one_is_repeated_every_tenth_of_a_second` and
-`each_of_a_thousand_dials_is_repeated_within_a_second_of_the_first_link`. In `dial.rs`,
+`each_of_a_thousand_dials_is_repeated_within_a_second_of_the_first_link`, then
+`a_dial_that_began_just_before_the_first_link_is_hurried_too` and `among_many_dials_each_is_repeated_a_tenth_as_often`. In `dial.rs`,
 `known_issue_each_of_a_thousand_dials_is_repeated_within_a_second` is still expected to fail. None of them runs a cluster.

@@ -112,7 +112,9 @@ impl Pacer {
     pub fn scout(&mut self, dials: &mut Dials, dialler: &Dialler, now: Instant) -> Option<NodeId> {
         self.next_timer(dials).filter(|&at| at <= now)?;
         self.scout_at = now + CONNECT_EVERY * dialler.slowdown;
-        let dial = overdue(dials, now).min_by_key(|dial| dial.due)?;
+        // A peer that has just been reached is not cut off, and may be too busy for another connect.
+        let is_overdue = |dial: &&mut Dial| !dial.has_connected && dial.began + STALL <= now;
+        let dial = dials.values_mut().filter(is_overdue).min_by_key(|dial| dial.due)?;
         dial.due = now;
         Some(dial.peer)
     }
@@ -131,19 +133,14 @@ impl Pacer {
         }
         self.hurry_at = now + dialler.pause(CONNECT_EVERY);
         let apart = HURRY_WITHIN * dialler.slowdown / dials.len() as u32;
-        for (dial, place) in overdue(dials, now).zip(0..) {
-            dial.due = dial.due.min(now + apart * place);
+        for (dial, place) in dials.values_mut().filter(|dial| !dial.has_said_hello()).zip(0..) {
+            dial.due = dial.due.min((now + apart * place).max(dial.began + STALL));
         }
         true
     }
 }
 
 pub type Dials = FxHashMap<NodeId, Dial>;
-
-/// The dials that should have connected by now, and have not.
-fn overdue(dials: &mut Dials, now: Instant) -> impl Iterator<Item = &mut Dial> {
-    dials.values_mut().filter(move |dial| !dial.has_said_hello() && dial.began + STALL <= now)
-}
 
 pub enum Progress {
     Pending,
@@ -165,6 +162,8 @@ pub struct Dial {
     connecting: Vec<(Connection, Instant)>,
     /// A connection that has sent its hello. While there is one, `connecting` is empty.
     awaiting_greeting: Option<Connection>,
+    /// Whether a connect has succeeded since the latest was started.
+    has_connected: bool,
     began: Instant,
     /// How many connects this dial has started.
     pub tries: usize,
@@ -183,6 +182,7 @@ impl Dial {
             peer,
             connecting: Vec::new(),
             awaiting_greeting: None,
+            has_connected: false,
             began: now,
             tries: 0,
             hellos: 0,
@@ -244,6 +244,7 @@ impl Dial {
 
     fn step(&mut self, dialler: &mut Dialler, now: Instant) -> Result<Progress, Broken> {
         if let Some(connection) = self.take_connected()? {
+            self.has_connected = true;
             self.send_hello(connection, dialler)?;
             self.due = now + CONNECT_TIMEOUT * (1 << self.hellos.min(MAX_DOUBLINGS));
             self.hellos += 1;
@@ -283,7 +284,7 @@ impl Dial {
     }
 
     fn connect(&mut self, dialler: &mut Dialler, now: Instant) -> io::Result<()> {
-        self.awaiting_greeting = None;
+        (self.awaiting_greeting, self.has_connected) = (None, false);
         self.due = now + dialler.pause(CONNECT_EVERY);
         self.connecting.retain(|(_, deadline)| now < *deadline);
         self.connecting.truncate(1);

@@ -587,6 +587,23 @@ fn of_a_thousand_dials_one_is_repeated_every_tenth_of_a_second() {
     assert_eq!(rig.network.links.tries().sum::<usize>(), 999 + 18);
 }
 
+/// The last peer is dialled just before the network is mended, so its dial is not overdue yet.
+#[test]
+fn a_dial_that_began_just_before_the_first_link_is_hurried_too() {
+    // No dial falls due by itself, however slow this machine is.
+    let (early, late) = (Instant::now() - Duration::from_secs(1), Instant::now() + 10 * PATIENCE);
+    let mut rig = Rig::first(&["255.255.255.255:1"; 999]);
+    let links = &mut rig.network.links;
+    (2..1000).for_each(|it| links.send(NodeId(it), &PeerMessage::Epoch(1), early));
+    poll_while_sending_to_all(&mut rig, 2, late);
+    assert!(rig.network.links.tries().eq([1; 999]));
+    let (_link, greeting) = rig.greet_as_two(1, 1);
+    assert!(matches!(greeting, Greeting::Peer(_)));
+    poll_while_sending_to_all(&mut rig, 3, late + Duration::from_millis(600));
+    let waiting = rig.network.links.tries().filter(|&tries| tries < 2).count();
+    assert_eq!(waiting, 0, "a link may come back only after seconds");
+}
+
 /// The node's parked calls have a second to wake once the network is mended.
 #[test]
 fn each_of_a_thousand_dials_is_repeated_within_a_second_of_the_first_link() {
