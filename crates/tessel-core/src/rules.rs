@@ -81,6 +81,10 @@ rules! {
     FenceBeforeNo,
     /// A commit or prepare is sent at most once.
     PrepareOnce,
+    /// A commit is handed back as having had no effect only if it has been sent to no host.
+    OnlyUnsentAreHandedBack,
+    /// A request for a commit's outcome that is handed back says nothing of that outcome.
+    StuckIsNoOutcome,
     /// A leader deposed with a yes in its log answers "unknown", never "no".
     DeposedSaysUnknown,
     /// A commit or prepare born below the watermark is refused.

@@ -58,6 +58,11 @@ pub struct History {
     running: FxHashSet<AttemptId>,
     /// The commit that each worker's unanswered request is about.
     asked: FxHashMap<(usize, RequestId), TxId>,
+    /// Those of them that were last sent as the commit itself.
+    sent_as_commits: FxHashSet<(usize, RequestId)>,
+    /// Whether gateways keep so few stuck requests that any call may be beyond their limit. Such a call
+    /// fails at once if its gateway has yet to hear that an unreachable host is back.
+    pub(crate) has_few_last_chances: bool,
     /// The priority of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Priority>,
     /// The queries whose answers are already confirmed.
@@ -248,10 +253,12 @@ impl History {
                 let (attempt, sent) = (self.priorities[priority], self.now);
                 let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
                 self.commits.entry(*id).or_insert(commit);
+                self.sent_as_commits.insert((worker, message.id));
                 self.asked.insert((worker, message.id), *id);
             }
             // A refusal of another worker's commit may only mean that its record was dropped.
             Request::Resolve { id, .. } if self.committer(*id) == Some(worker) => {
+                self.sent_as_commits.remove(&(worker, message.id));
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Query { priority, queries, .. } => {
@@ -278,6 +285,19 @@ impl History {
         self.arrivals.entry(id).or_insert(place);
     }
 
+    /// The way in which this message hands back a commit, if it does.
+    pub(crate) fn hand_back_in(&self, worker: usize, message: &ToWorker) -> Option<&'static str> {
+        let request = (worker, message.id);
+        match (&message.response, self.sent_as_commits.contains(&request)) {
+            (Response::Stuck, true) => Some("handed back: an unsent commit"),
+            (Response::Again, true) => Some("handed back: a commit that goes on"),
+            (Response::Stuck, false) if self.asked.contains_key(&request) => {
+                Some("handed back: a request for an outcome")
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
         self.heard.insert(worker, self.now);
         if let Some(priority) = self.queried.remove(&(worker, message.id))
@@ -299,10 +319,12 @@ impl History {
                 self.attempt_mut(self.priorities[&priority]).confirmed = start;
             }
         }
+        let is_commit = self.sent_as_commits.remove(&(worker, message.id));
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),
             Response::Refused(Refusal::PerhapsForgotten) => return,
             Response::Refused(_) | Response::Unreachable(_) => None,
+            Response::Stuck if is_commit => None,
             Response::Invalid(why) => panic!("a worker's request was invalid: {why}"),
             _ => return,
         };

@@ -25,6 +25,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
+use tessel_core::gateway::with_stuck_limit;
 use tessel_core::rules::Rule;
 
 pub use self::dice::{ms, us};
@@ -65,6 +66,8 @@ pub struct Options {
     pub twins: bool,
     /// Half of the faults break the link between just two nodes.
     pub links: bool,
+    /// Whether outages are long, and gateways hand back all but a few of the requests that wait for them.
+    pub hand_backs: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -91,16 +94,20 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };
+    let plan = if options.hand_backs { plan.with_long_outages(&mut dice) } else { plan };
+    let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
+    world.excuse_lost_last_chances(options.hand_backs);
     world.loses_clocks = options.twins;
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
-    let verdict = catching(|| {
+    let story = || {
         let mix = lay_out(&mut world, &plan, &mut dice)?;
         match options.restores {
             true => restore::play(&mut world, &plan, &mix, &mut dice),
             false => play(&mut world, &plan, &mix, &mut dice, |_, _| {}),
         }
-    });
+    };
+    let verdict = with_stuck_limit(stuck_limit, || catching(story));
     let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
     Report { verdict, probes: world.probes, trace, digest }
 }

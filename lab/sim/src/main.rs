@@ -56,6 +56,9 @@ struct Arguments {
     /// Make half of the faults break the link between just two nodes
     #[arg(long, conflicts_with = "hours")]
     links: bool,
+    /// Make outages long, and have gateways hand back all but a few of the requests that wait for them
+    #[arg(long, conflicts_with = "hours")]
+    hand_backs: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         stops: arguments.stops,
         twins: arguments.twins,
         links: arguments.links,
+        hand_backs: arguments.hand_backs,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

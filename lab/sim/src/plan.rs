@@ -137,6 +137,14 @@ impl Plan {
         Self { lull: dice.span(ms(100), ms(800)), length: self.length + ms(1000), ..self }
     }
 
+    /// Makes faults last long enough for gateways to take hosts for lost.
+    pub fn with_long_outages(mut self, dice: &mut Dice) -> Self {
+        self.hardware.nodes = self.hardware.nodes.max(2);
+        self.hazards.extend((0..2).map(|_| dice.pick(Hazard::ALL)));
+        let outage = dice.pick(&[ms(3000), ms(3000), ms(8000)]);
+        Self { outage, length: self.length + ms(2000), ..self }
+    }
+
     /// A run of hours at the default collection period, in which a fault may last an hour.
     pub fn draw_hours(dice: &mut Dice) -> Self {
         let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));

@@ -30,7 +30,7 @@ fn is_wrong_answer(verdict: &Verdict) -> bool {
     verdict.as_ref().is_err_and(|it| matches!(it.promise, Saved | InOrder | Consistent | Woken))
 }
 
-/// Each of these shows in more than one seed in a hundred, so no lucky seed is needed.
+/// Each of these shows in about one seed in a hundred or more, so no lucky seed is needed.
 fn seeds_need(rule: Rule) {
     seeds_with_options_need(rule, Options::default());
 }
@@ -371,6 +371,18 @@ fn watermark_refuses() {
 #[test]
 fn prepare_once() {
     seeds_need(Rule::PrepareOnce);
+}
+
+#[test]
+fn only_unsent_are_handed_back() {
+    let options = Options { hand_backs: true, ..Options::default() };
+    seeds_with_options_need(Rule::OnlyUnsentAreHandedBack, options);
+}
+
+#[test]
+fn stuck_is_no_outcome() {
+    let options = Options { hand_backs: true, ..Options::default() };
+    seeds_with_options_need(Rule::StuckIsNoOutcome, options);
 }
 
 #[test]

@@ -104,6 +104,16 @@ fn so_do_they_when_single_links_break() {
     check_seeds(Options { links: true, ..Options::default() }, &["commit relayed"]);
 }
 
+#[test]
+fn so_do_they_when_gateways_hand_back_what_waits_for_an_outage() {
+    let paths = [
+        "handed back: an unsent commit",
+        "handed back: a commit that goes on",
+        "handed back: a request for an outcome",
+    ];
+    check_seeds(Options { hand_backs: true, ..Options::default() }, &paths);
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

@@ -5,12 +5,15 @@
 //! commit is sent, and stays undecided for as long as a test likes.
 
 use std::pin::pin;
-use std::sync::Once;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use tessel::{Attempt, DoubtId, Error, Failure, HostId, NodeId, Outcome, TVar, Tessel, Tx};
 use tessel_launch::Node;
+use tessel_wire::limits;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::rig::{Rig, freeze, in_time, read};
@@ -103,6 +106,64 @@ async fn a_worker_whose_node_dies_in_a_cross_host_commit_learns_the_outcome_else
     let (mut rig, worker, vars) = scene().await;
     lose_the_gateway_in_mid_commit(&mut rig, &worker, &vars).await;
     assert_eq!(values(&rig, &vars).await, [1, 1]);
+}
+
+/// Makes more commits for a host without a majority than one connection has room for, and then one for
+/// another host. Each of them must be applied exactly if its call succeeds.
+async fn fill_a_connection_with_commits(kills_gateway: bool) {
+    const CALLS: usize = limits::OPEN_REQUESTS + 1000;
+    let (mut rig, worker, [read_only, on_host_two]) = scene().await;
+    let counter = worker.on(HostId(2)).counter(0).await.unwrap();
+    let other = worker.on(HostId(1)).var(0).await.unwrap();
+    rig.nodes()[FOLLOWERS].iter().filter_map(Node::pid).for_each(freeze);
+    let (mut calls, bodies) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..CALLS {
+        let (worker, bodies) = (worker.clone(), bodies.clone());
+        let (read_only, counter) = (read_only.clone(), counter.clone());
+        calls.spawn(async move {
+            let body = async move |tx: &Tx| {
+                // A commit that reads is admitted at once. But host 1 could settle its outcome alone.
+                if !kills_gateway {
+                    read_only.read(tx).await?;
+                }
+                bodies.fetch_add(1, Ordering::Relaxed);
+                counter.add(tx, 1)
+            };
+            worker.atomically(body).await
+        });
+    }
+    in_time(async {
+        while bodies.load(Ordering::Relaxed) < limits::OPEN_REQUESTS {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    if kills_gateway {
+        rig.node_mut(GATEWAY).kill();
+    }
+    in_time(worker.atomically(async |tx| other.write(tx, 1))).await.unwrap();
+    resume_followers(&mut rig);
+    let mut applied = 0;
+    for result in in_time(calls.join_all()).await {
+        match result {
+            Ok(()) => applied += 1,
+            Err(error) => assert!(matches!(error, Error::Unreachable(_)), "{error}"),
+        }
+    }
+    // This waits until the worker's node has heard that host 2 is served again.
+    read(&worker, &on_host_two).await;
+    let count = in_time(worker.atomically(async |tx| counter.get(tx).await)).await.unwrap();
+    assert_eq!(count, applied);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_that_are_handed_back_in_an_outage_are_applied_at_most_once() {
+    fill_a_connection_with_commits(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_that_are_in_doubt_for_a_whole_outage_stop_no_other_call() {
+    fill_a_connection_with_commits(true).await;
 }
 
 async fn leave_in_doubt(rig: &Rig, worker: &Tessel, vars: &[TVar<i64>]) -> DoubtId {

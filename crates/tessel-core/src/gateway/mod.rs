@@ -44,6 +44,8 @@ use self::ids::Caller;
 use self::parking::{Ending, Parking, Rerun};
 use self::reads::{Gathered, Reads};
 pub(crate) use self::scheduler::wants_lock;
+#[cfg(feature = "sabotage")]
+pub use self::scheduler::with_stuck_limit;
 use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
 pub(crate) use self::sessions::charged_bytes;
 use self::sessions::{Open, Sessions};
@@ -775,8 +777,10 @@ impl Gateway {
                     self.revoke_locks(priority);
                 } else {
                     // The commit goes on, and its worker asks for the outcome instead.
+                    let is_kept = Rule::OnlyUnsentAreHandedBack.kept();
+                    let response = if is_kept { Response::Again } else { Response::Stuck };
                     self.cancel(caller, now);
-                    self.respond(caller.conn, caller.id, Response::Again, now);
+                    self.respond(caller.conn, caller.id, response, now);
                 }
             }
             Some(Open::Resolve(_)) => {

@@ -77,6 +77,9 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
                         .into_iter()
                         .any(overflows)
             }
+            Error::Unreachable(Some(_)) if history.has_few_last_chances => {
+                !history.troubles.is_calm(call.worker, Time(0), *ended)
+            }
             Error::Unreachable(_) => !history.troubles.is_calm(call.worker, call.began, *ended),
             _ => false,
         };

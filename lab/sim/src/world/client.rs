@@ -284,6 +284,8 @@ impl World {
                 }
                 Arrival::Closed => return self.hang_up(worker),
             };
+            let hand_back = self.history.borrow().hand_back_in(worker, &message);
+            hand_back.into_iter().for_each(|path| self.probes.hit(path));
             self.history.borrow_mut().got(worker, &message);
             if let Response::Unreachable(host) = message.response
                 && message.id == RequestId::default()

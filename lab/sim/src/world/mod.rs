@@ -217,6 +217,11 @@ impl World {
         self.history.borrow()
     }
 
+    /// See [`History::has_few_last_chances`].
+    pub(crate) fn excuse_lost_last_chances(&mut self, is_excused: bool) {
+        self.history.borrow_mut().has_few_last_chances = is_excused;
+    }
+
     /// Changes what work costs from now on.
     pub fn set_costs(&mut self, costs: Costs) {
         self.hardware.costs = costs;

@@ -19,6 +19,8 @@ use tessel_wire::worker::Request;
 use tessel_wire::{Ask, HostId, Key, Lock, Part, Priority, Query, Want, host};
 
 use self::admission::Admission;
+#[cfg(feature = "sabotage")]
+pub use self::admission::with_stuck_limit;
 use self::call::Call;
 pub use self::leases::Eviction;
 pub use self::priority::Occasion;

@@ -118,7 +118,7 @@ impl Open {
 
     /// Whether what was last sent is a commit itself, and not a request to resolve it.
     pub fn was_sent_as_commit(&self) -> bool {
-        self.left.is_some() && !self.resolving
+        self.left.is_some() && !(self.resolving && Rule::StuckIsNoOutcome.kept())
     }
 
     /// Whether a correct gateway could give this response.

@@ -40,6 +40,8 @@ use tessel_wire::*;
 
 use self::credits::{Accounts, Use};
 use self::stuck::StuckRequests;
+#[cfg(feature = "sabotage")]
+pub use self::stuck::with_stuck_limit;
 use self::window::{Policy, Window};
 use super::wants_lock;
 use crate::gateway::ids::Caller;
@@ -605,7 +607,7 @@ impl Admission {
 /// To hand back a commit costs its call an attempt, or delays its outcome. So small commits, and requests
 /// to resolve one, stay for as long as their connection has room to spare.
 fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bool {
-    bytes >= LARGE_BYTES || accounts.is_nearly_full(caller.conn)
+    bytes >= LARGE_BYTES || accounts.is_nearly_full(caller.conn) || stuck::test_limit().is_some()
 }
 
 fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {

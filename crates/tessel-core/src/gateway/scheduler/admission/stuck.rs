@@ -18,6 +18,33 @@ use crate::io::ConnId;
 const MAX_KEPT: usize = limits::OPEN_REQUESTS / 4;
 const MAX_KEPT_BYTES: usize = limits::CONNECTION_BYTES / 16;
 
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static TEST_LIMIT: std::cell::Cell<Option<usize>> = const { std::cell::Cell::new(None) };
+}
+
+/// Runs `test` with gateways that keep only `limit` stuck requests for each connection, and spare no
+/// commit. A few calls then reach the paths that otherwise take thousands. It acts on this thread only.
+#[cfg(feature = "sabotage")]
+pub fn with_stuck_limit<T>(limit: Option<usize>, test: impl FnOnce() -> T) -> T {
+    struct Restore(Option<usize>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            TEST_LIMIT.set(self.0);
+        }
+    }
+    let _restore = Restore(TEST_LIMIT.replace(limit));
+    test()
+}
+
+/// The limit that a test has set. Without the `sabotage` feature there is never one.
+pub fn test_limit() -> Option<usize> {
+    #[cfg(feature = "sabotage")]
+    return TEST_LIMIT.get();
+    #[cfg(not(feature = "sabotage"))]
+    None
+}
+
 /// The size of each of one connection's stuck requests, and their sum. A worker numbers its requests
 /// in order, and a request that is sent again keeps its number.
 #[derive(Clone, Debug, Default)]
@@ -28,7 +55,8 @@ struct Kept {
 
 impl Kept {
     fn is_over_limit(&self) -> bool {
-        self.requests.len() > MAX_KEPT || (self.requests.len() > 1 && self.bytes > MAX_KEPT_BYTES)
+        let count = self.requests.len();
+        count > test_limit().unwrap_or(MAX_KEPT) || (count > 1 && self.bytes > MAX_KEPT_BYTES)
     }
 }
 
