@@ -25,10 +25,12 @@ other nodes are down.
 **A crash while a host is away.** A goodbye that a host refuses, or has not taken in 250 ms, is also logged by the hosts that have
 replicas on the gateway's node (`Mutation::Goodbye`). After a crash the node finds it there when it is asked about that session.
 A goodbye never becomes false, so the record needs no upkeep. Each host keeps up to 65,536, and then replaces them at random.
+A node has one such request outstanding for each host, apart from its other requests. At first they queued without limit behind a
+host that was silent, and held up the goodbyes for every other host.
 
 **Still open.** A goodbye is still lost if its node crashes before any host has logged it. To end that, every exit would have to
 wait for a host. A program that is its
 own node also sends none if it closes while it has handles, or drops its connection without `close`.
 
-**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the seven after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
+**The tests.** `a_goodbye_outlasts_a_restart_of_its_node` and the eight after it, in `lab/sim/tests/reclaiming/leaks.rs`. The last
 of those is `known_issue_a_goodbye_outlasts_a_crash_that_follows_it_at_once`.

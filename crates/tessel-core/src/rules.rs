@@ -298,6 +298,8 @@ rules! {
     EveryEnrolmentIsRead,
     /// A collection tells a host of all its silent sessions before it validates, however many there are.
     EverySilentWorkerIsReported,
+    /// A leader acknowledges such a report only once it has proved that it still leads.
+    ReportsProveLead,
     /// A host takes a collection's snapshot only while its counts of references are exact.
     SnapshotsWaitForRecounts,
     /// A connection's horizon at a host moves up with each of its commits and confirmations there.

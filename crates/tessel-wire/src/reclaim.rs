@@ -124,11 +124,14 @@ pub enum Request {
     NodesOn(String),
     /// Gives a node's deposit to another to keep, or returns it to that node. Gets `Done` at once.
     Deposit(NodeId, Deposit),
-    /// Gives a host, ahead of its validation, the sessions that do not fit in that. Gets `Done`.
+    /// Gives a host, ahead of its validation, the sessions that do not fit in that. Gets `Done`
+    /// from the true leader only.
     Report(CollectionId, Missing),
     /// Has a host keep these sessions' goodbyes for the asker's node, which has a replica of it, because
     /// another host has not taken them. Gets `Done` once that is durable.
     KeepGoodbyes(Vec<SessionId>),
+    /// Has a host void its logged horizons, after an override. Gets `Done` once that is durable.
+    VoidHorizons,
 }
 
 /// What a gateway knew of its workers when it stopped. None of it can ever become false.

@@ -27,6 +27,10 @@ const MAX_KEPT: usize = 1 << 16;
 pub struct Goodbyes {
     pub exchange: Exchange,
     untold: BTreeMap<HostId, Untold>,
+    /// The requests to keep goodbyes. They must not wait behind those to the hosts that are away.
+    pub keeping: Exchange,
+    /// For each host that has such a request outstanding, the goodbyes that wait for its next.
+    unkept: BTreeMap<HostId, Vec<SessionId>>,
 }
 
 /// The goodbyes that one host has yet to log. It has at most one request outstanding.
@@ -47,7 +51,7 @@ impl Goodbyes {
         self.untold
             .values()
             .map(|it| it.due.min(it.keep_at.unwrap_or(Time::NEVER)))
-            .fold(self.exchange.next_timer(), Time::min)
+            .fold(self.exchange.next_timer().min(self.keeping.next_timer()), Time::min)
     }
 
     /// Whether every goodbye has been logged, except at hosts that have been failing for a while.
@@ -72,7 +76,7 @@ impl Goodbyes {
             let sessions = untold.sessions.iter().take(HOLDERS_AT_ONCE).copied().collect();
             self.exchange.ask(Party::Host(host), Request::Goodbyes(sessions));
         }
-        self.have_late_ones_kept(site);
+        self.have_late_ones_kept(site, out);
         self.exchange.poll(Urgency::Due, site, out);
         while let Some((party, request, reply)) = self.exchange.take() {
             let (Party::Host(host), Request::Goodbyes(told)) = (party, request) else { continue };
@@ -95,18 +99,37 @@ impl Goodbyes {
     }
 
     /// Asks once, since the goodbyes are still in memory and still on their way to their own hosts.
-    fn have_late_ones_kept(&mut self, site: &Site) {
-        let mut late = BTreeSet::new();
+    fn have_late_ones_kept(&mut self, site: &Site, out: &mut Outbox) {
+        let mut late = BTreeSet::<SessionId>::new();
         for untold in self.untold.values_mut() {
             if untold.keep_at.take_if(|at| *at <= site.now).is_some() {
                 let first = std::mem::replace(&mut untold.kept, untold.sessions.len());
                 late.extend(&untold.sessions[first..]);
             }
         }
-        for sessions in Vec::from_iter(late).chunks(HOLDERS_AT_ONCE) {
-            for &host in site.replicas.keys() {
-                self.exchange.ask(Party::Host(host), Request::KeepGoodbyes(sessions.into()));
+        for &host in site.replicas.keys().filter(|_| !late.is_empty()) {
+            let is_idle = !self.unkept.contains_key(&host);
+            let unkept = self.unkept.entry(host).or_default();
+            unkept.extend(late.iter().take(MAX_KEPT - unkept.len()));
+            if is_idle {
+                self.ask_to_keep(host);
             }
+        }
+        loop {
+            self.keeping.poll(Urgency::Due, site, out);
+            let Some((Party::Host(host), ..)) = self.keeping.take() else { break };
+            self.ask_to_keep(host);
+        }
+    }
+
+    /// Gives a host that has no request outstanding its next page of goodbyes to keep, if there are any.
+    fn ask_to_keep(&mut self, host: HostId) {
+        match self.unkept.get_mut(&host).filter(|unkept| !unkept.is_empty()) {
+            Some(unkept) => {
+                let page = unkept.drain(..unkept.len().min(HOLDERS_AT_ONCE)).collect();
+                self.keeping.ask(Party::Host(host), Request::KeepGoodbyes(page));
+            }
+            None => _ = self.unkept.remove(&host),
         }
     }
 }

@@ -93,6 +93,10 @@ impl Server {
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }
             Request::Report(collection, missing) => {
+                // A deposed leader may have a snapshot too, and its revocations would not count.
+                if Rule::ReportsProveLead.kept() {
+                    leader.participant().log_time(step);
+                }
                 self.note_missing(collection, &missing, leader, step).map(|()| Reply::Done)
             }
             Request::Validate(collection, missing) => {
@@ -139,6 +143,11 @@ impl Server {
             }
             Request::KeepGoodbyes(sessions) => {
                 goodbyes::keep(sessions, step.speculative);
+                Some(Reply::Done)
+            }
+            Request::VoidHorizons => {
+                leader.participant().void_horizons(step);
+                leader.participant().log_time(step);
                 Some(Reply::Done)
             }
             Request::Roots(..) | Request::NodesOn(_) | Request::Deposit(..) => None,

@@ -52,9 +52,10 @@
 //! # Why what is deleted is garbage
 //!
 //! Let `G` be the variables that a collection deletes, and `T` a moment after its last `Roots`
-//! reply and before its first `Validate`. (The `Report`s that go ahead of a long `Validate` count as part
-//! of it.) A collection that keeps a variable also keeps all that
-//! the variable refers to. Every host of a member of `G` took one snapshot before the first `Roots`
+//! reply and before its first `Validate`. (The `Report`s that go ahead of a long `Validate` count as
+//! part of it. Each proves its leader's lead, so they all reach the leader that validates.)
+//! A collection that keeps a variable also keeps all that the variable refers to.
+//! Every host of a member of `G` took one snapshot before the first `Roots`
 //! request, and proved that it had the same leader from then until after `T`. Otherwise the
 //! collection would have kept that member.
 //!
@@ -113,6 +114,7 @@ mod holds;
 mod host;
 mod machines;
 mod outcomes;
+mod overrides;
 mod roots;
 mod why;
 
@@ -132,6 +134,7 @@ pub(crate) use self::holds::Holds;
 use self::host::{Caller, Server};
 use self::machines::Machines;
 pub use self::outcomes::Retention;
+use self::overrides::Overrides;
 use crate::disk::{DiskJob, Litter};
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
@@ -273,8 +276,7 @@ pub(crate) struct Reclaimer {
     led: BTreeMap<HostId, Led>,
     /// The hosts that have had an override since this node last became their leader.
     overridden: BTreeSet<HostId>,
-    /// The hosts for which this node was given an override, and has seen no leader since.
-    leaderless: BTreeSet<HostId>,
+    overrides: Overrides,
     enrolling: Enrolling,
     goodbyes: Goodbyes,
     machines: Machines,
@@ -299,7 +301,7 @@ impl Reclaimer {
             machine,
             led,
             overridden: BTreeSet::new(),
-            leaderless: BTreeSet::new(),
+            overrides: Overrides::default(),
             enrolling,
             goodbyes,
             machines,
@@ -322,7 +324,7 @@ impl Reclaimer {
     pub fn note_override(&mut self, host: HostId, gateway: &Gateway) {
         if gateway.map().hosts.contains_key(&host) && Rule::OverridesVoidHorizons.kept() {
             self.overridden.insert(host);
-            self.leaderless.insert(host);
+            self.overrides.add(host);
             let me = self.out.me;
             for node in gateway.map().holders(host).filter(|&node| node != me) {
                 self.out.send(node, RequestId::default(), Body::Overridden(host));
@@ -345,7 +347,6 @@ impl Reclaimer {
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
         self.follow_leads(site);
-        self.repeat_overrides(site);
         self.void_horizons(site);
         let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);
@@ -369,6 +370,7 @@ impl Reclaimer {
             self.enrolling.poll(site, &mut self.out);
             self.goodbyes.poll(site, &mut self.out);
             self.deposits.poll(site, &mut self.out);
+            self.overrides.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -391,6 +393,7 @@ impl Reclaimer {
             self.goodbyes.next_timer(),
             self.machines.next_timer(),
             self.deposits.next_timer(),
+            self.overrides.next_timer(),
         ];
         led.chain(others).fold(self.yielded_at, Time::min)
     }
@@ -424,7 +427,9 @@ impl Reclaimer {
         self.led.values_mut().map(|led| &mut led.collector.exchange).chain([
             &mut self.enrolling.exchange,
             &mut self.goodbyes.exchange,
+            &mut self.goodbyes.keeping,
             &mut self.deposits.exchange,
+            &mut self.overrides.exchange,
         ])
     }
 
@@ -455,21 +460,6 @@ impl Reclaimer {
                 self.led.entry(host).or_insert_with(new);
             }
         }
-    }
-
-    /// Repeats the word of an override to the first leader that this node follows, which may have been
-    /// cut off the first time. That is ahead of the acknowledgement that lets the leader serve.
-    fn repeat_overrides(&mut self, site: &Site) {
-        self.leaderless.retain(|&host| {
-            match site.replicas.get(&host).map(|it| it.replica.lead()) {
-                Some(Lead::Elsewhere(None)) => true,
-                Some(Lead::Elsewhere(Some(leader))) => {
-                    self.out.send(leader, RequestId::default(), Body::Overridden(host));
-                    false
-                }
-                _ => false,
-            }
-        });
     }
 
     /// Has each leader that follows an override void its horizons, before any collection reads them.

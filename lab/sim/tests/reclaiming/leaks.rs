@@ -167,6 +167,34 @@ fn a_goodbye_outlasts_a_crash_while_a_host_is_silent() {
     assert_goes_with(world, 1, garbage);
 }
 
+/// Host 2 answers nothing about goodbyes, while its workers leave one after another. It has a replica on
+/// their node, so it is also asked to keep each goodbye.
+#[test]
+fn goodbyes_for_a_silent_host_do_not_hold_up_one_for_another() {
+    use reclaim::Request::{Goodbyes, KeepGoodbyes};
+
+    let world = &mut ready(3);
+    let mut start = |host| {
+        let worker = world.start_worker_on("app".into(), ONE);
+        make(world, worker, host).unwrap();
+        worker
+    };
+    let (crowd, last) = ([2; 40].map(&mut start), start(3));
+    let is_goodbye = |it: &reclaim::Request| matches!(it, Goodbyes(_) | KeepGoodbyes(_));
+    world.hold(move |it| is_request(it, Party::Host(HostId(2)), is_goodbye));
+    for worker in crowd {
+        world.inflict(Fault::ExitWorker(worker));
+        world.run_for(ms(300));
+    }
+    let enrolled = |world: &World| {
+        world.node(THREE).and_then(|node| node.state(HostId(3))).unwrap().state().holders().len()
+    };
+    let before = enrolled(world);
+    world.inflict(Fault::ExitWorker(last));
+    world.run_for(ms(100));
+    assert_eq!(enrolled(world), before - 1);
+}
+
 #[test]
 #[should_panic(expected = "the garbage is still Dormant")]
 fn known_issue_a_goodbye_outlasts_a_crash_that_follows_it_at_once() {

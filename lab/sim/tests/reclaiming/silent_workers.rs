@@ -43,13 +43,16 @@ fn hands_over(packet: &Packet) -> bool {
 
 /// An override loses the end of host 1's log, where a silent worker's horizon was withdrawn. Only node 1
 /// is given the order. If its disk is older than node 2's, then node 2 is elected, and stays. Node 2 may
-/// still be cut off when the order is given.
+/// still be cut off when the order is given, and the notices that it is sent afterwards may be lost too.
 #[test]
 fn overrides_void_horizons() {
-    let story = |is_older, is_cut_off: bool| {
+    let story = |(is_older, is_cut_off, is_lost): (bool, bool, bool)| {
         let world = &mut World::ready(5, 5, 0)?;
         make(world, 3, 1)?;
-        world.hold(|it| is_request(it, Party::Gateway(NodeId(4)), |_| true) || hands_over(it));
+        world.hold(move |packet| {
+            let is_notice = matches!(&packet.message, PeerMessage::Reclaim(it) if matches!(it.body, Body::Overridden(_)));
+            is_request(packet, Party::Gateway(NodeId(4)), |_| true) || hands_over(packet) || is_notice && is_lost
+        });
         world.run_for(2 * MINUTE);
         let var = plant(world, 4, 1, A)?;
         world.inflict(Fault::BackUp(ONE));
@@ -79,9 +82,11 @@ fn overrides_void_horizons() {
         world.run_for(2 * MINUTE);
         Verdict::Ok(world.residence(var))
     };
-    for (is_older, is_cut_off) in [(false, false), (true, false), (true, true)] {
-        assert_eq!(story(is_older, is_cut_off).unwrap(), Residence::Dormant);
-        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(is_older, is_cut_off));
+    for case in
+        [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
+    {
+        assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
+        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(case));
         assert_eq!(broken.unwrap(), Residence::Gone);
     }
 }
