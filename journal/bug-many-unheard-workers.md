@@ -21,8 +21,8 @@ an index. The horizons of silent sponsored sessions are read, added and dropped 
 **Why that is safe.** A revocation had to come after every gateway had answered, and before the validation was answered.
 It still does. A collection that loses a report gives the host up, and keeps all that the host may refer to.
 A report must also reach the leader that validates. A request that is repeated at another replica can leave a deposed leader with a
-snapshot for the same collection, and at first that leader could acknowledge a report. The true leader then revoked nothing, and would
-have accepted a slow commit with a reference to a deleted variable. Now each report writes to the log (`ReportsProveLead`).
+snapshot for the same collection, and at first that leader could acknowledge a report. The true leader then revoked nothing, and
+accepted a slow commit with a reference to a deleted variable. Now each report writes to the log (`ReportsProveLead`).
 
 **What it cost.** A collection takes two more round trips and a flush for each further page. The collectors' messages
 changed format. A new leader still builds its index of the enrolments in one turn, as it does its other indexes.
@@ -31,4 +31,4 @@ With 500,000 unheard workers, the longest step of a simulated collection took ab
 **The tests.** `a_collection_lists_only_so_many_workers_in_one_turn`, its like for a sponsor,
 `every_enrolment_is_read`, `every_page_of_a_sponsor_is_read`, `a_validation_names_only_so_many_workers`,
 `no_message_of_a_collection_names_every_silent_worker` and `every_silent_worker_is_reported`, in
-`lab/sim/tests/reclaiming/turns.rs`, and `reports_prove_lead` in `barrier.rs` beside it.
+`lab/sim/tests/reclaiming/turns.rs`. So is `reports_prove_lead`.

@@ -154,47 +154,6 @@ fn validation_proves_lead() {
     });
 }
 
-/// Host 3's leader has been deposed in the same way. A collection's question and report go astray to it,
-/// though the next leader may have the snapshot that is validated. That one would revoke nothing.
-#[test]
-fn reports_prove_lead() {
-    let is_acknowledged = |is_deposed| {
-        let world = &mut World::ready(5, 5, 0).unwrap();
-        let replicas = world.map().hosts[&HostId(3)].clone();
-        let followers: Vec<_> = replicas.iter().copied().filter(|&node| node != THREE).collect();
-        let origin = world.nodes().into_iter().find(|node| !replicas.contains(node)).unwrap();
-        let worker = world.start_worker(origin);
-        world.hold(move |it| (it.from, it.to) == (origin, THREE));
-        world.call(worker, [Read(VarId::root(HostId(3)).at(0))]);
-        world.run_for(ms(20));
-        let mut packet = world.held()[0].clone();
-        world.release();
-        world.run_for(ms(20));
-        if is_deposed {
-            world.inflict(Fault::Skew(THREE, ms(0), 10));
-            world.inflict(Fault::Cut(vec![THREE], followers.clone()));
-            world.inflict(Fault::Cut(followers, vec![THREE]));
-            world.run_for(ms(1000));
-        }
-        let (id, collection) = (RequestId(7), (HostId(origin.0), 7));
-        world.hold(move |it| matches!(&it.message, PeerMessage::Reclaim(it) if it.id == id));
-        let examine = reclaim::Request::Examine(collection, Default::default());
-        for request in [examine, reclaim::Request::Report(collection, Default::default())] {
-            let body = Body::Request(Party::Host(HostId(3)), request.into());
-            packet.message = PeerMessage::Reclaim(reclaim::Message { origin, id, body });
-            world.pass(packet.clone());
-            world.run_for(ms(50));
-        }
-        let done = Body::Reply(Some(reclaim::Reply::Done.into()));
-        world
-            .held()
-            .iter()
-            .any(|it| matches!(&it.message, PeerMessage::Reclaim(it) if it.body == done))
-    };
-    assert_eq!([false, true].map(is_acknowledged), [true, false]);
-    assert!(Rule::ReportsProveLead.broken_in(|| is_acknowledged(true)));
-}
-
 /// A chain runs from node 1 to node 2 and back twice over, and each question about it is slow.
 #[test]
 fn a_chain_that_is_read_slowly_is_kept() {

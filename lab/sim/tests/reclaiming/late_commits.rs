@@ -80,7 +80,7 @@ fn share_through_b(world: &mut World) -> Verdict {
 }
 
 /// Lets only the held commit arrive.
-fn deliver_slow_commit(world: &mut World) -> Verdict {
+pub fn deliver_slow_commit(world: &mut World) -> Verdict {
     let is_commit = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
     let slow = std::mem::take(world.held()).into_iter().find(is_commit).expect("one was sent");
     world.pass(slow);

@@ -145,6 +145,74 @@ fn every_silent_worker_is_reported() {
     });
 }
 
+/// A like story, in which host 3 has a deposed leader whose clock is too slow for it to notice. Messages are
+/// lost, so that host 1's first question and its report reach that leader, and the validation the true one.
+#[test]
+fn reports_prove_lead() {
+    use reclaim::Request::{Examine, Report};
+
+    needs(Rule::ReportsProveLead, 5, |world| {
+        let (host, followers) = (HostId(3), vec![NodeId(4), NodeId(5)]);
+        world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+        let process = Arc::<Process>::default();
+        for node in world.map().hosts[&host].clone() {
+            for session in (0..HOLDERS_AT_ONCE as u64).map(|it| SessionId(u64::MAX - it)) {
+                let holder = Holder { session, connection: 1, node: ONE, process: process.clone() };
+                world.tamper(node, host, Mutation::Holder(session, Some(holder)));
+            }
+        }
+        for node in world.nodes() {
+            world.inflict(Fault::Restart(node, Comeback::Intact));
+        }
+        world.run_for(MINUTE);
+        let [keeper, doomed] = [ONE, TWO].map(|node| world.start_worker(node));
+        // This renews the leader's bound on timestamps, so that a report gives it nothing to log.
+        transact(world, keeper, [Read(VarId::root(host).at(0))])?;
+        world.inflict(Fault::Skew(THREE, ms(0), 1));
+        world.inflict(Fault::Cut(vec![THREE], followers.clone()));
+        world.inflict(Fault::Cut(followers, vec![THREE]));
+        let asks_three =
+            |it: &Packet| it.to == THREE && (it.request().is_some() || it.collecting().is_some());
+        world.hold(asks_three);
+        world.run_for(ms(5000));
+
+        make(world, doomed, 3)?;
+        transact(world, doomed, [Discard(0)])?;
+        plant(world, keeper, 3, A)?;
+        transact(world, doomed, [Grab(A)])?;
+        world.run_for(MINUTE);
+        let is_slow = |it: &Packet| {
+            it.from == TWO
+                && matches!(it.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
+        };
+        let asks_gateway = |it: &Packet| is_request(it, Party::Gateway(TWO), |_| true);
+        let is_from_one =
+            |it: &Packet| matches!(&it.message, PeerMessage::Reclaim(it) if it.origin == ONE);
+        world.hold(move |it| is_slow(it) || asks_gateway(it) && !is_from_one(it));
+        world.call(doomed, [Pass(0, VarId::root(host).at(0))]);
+        world.run_for(ms(20));
+        world.inflict(Fault::KillWorker(doomed));
+        world.run_for(2 * MINUTE);
+
+        let slow = Vec::from_iter(std::mem::take(world.held()).into_iter().filter(is_slow));
+        world.release();
+        world.hold(move |it| match (it.collecting(), &it.message) {
+            (Some(Examine((HostId(1), _), _)), _) => false,
+            (Some(Report((HostId(1), _), _)), _) => it.to != THREE,
+            (_, PeerMessage::Reclaim(reclaim::Message { body: Body::Reply(Some(reply)), .. })) => {
+                it.from == THREE && **reply != reclaim::Reply::Done
+            }
+            _ => asks_three(it) || is_slow(it) || asks_gateway(it),
+        });
+        transact(world, keeper, [Set(A)])?;
+        world.run_for(2 * MINUTE);
+        *world.held() = slow;
+        late_commits::deliver_slow_commit(world)?;
+        world.condemn("");
+        Ok(())
+    });
+}
+
 /// Worker 1 adopts variables that host 1 lacks. The host hears of them from its gateway, or else from
 /// a call.
 #[test]
