@@ -180,7 +180,6 @@ fn reports_prove_lead() {
         transact(world, doomed, [Discard(0)])?;
         plant(world, keeper, 3, A)?;
         transact(world, doomed, [Grab(A)])?;
-        world.run_for(MINUTE);
         let is_slow = |it: &Packet| {
             it.from == TWO
                 && matches!(it.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
