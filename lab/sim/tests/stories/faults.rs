@@ -1,5 +1,7 @@
 //! Paused workers, slow links and silent nodes.
 
+use tessel_wire::host::Decision;
+
 use super::*;
 
 #[test]
@@ -64,7 +66,11 @@ fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
 fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
     tell(|world| {
         let parked = world.call(1, [AwaitChange(B)]);
-        world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Decide(..))));
+        // The aborts of the earlier attempts must get through, or no later attempt could read B.
+        world.hold(|it| {
+            it.from == NodeId(3)
+                && matches!(it.request(), Some(Request::Decide(_, Decision::Commit(_))))
+        });
         world.repeat(0, [Set(A), Sleep(ms(10))], ms(8000));
         let slow = world.call(2, [Read(A), Sleep(ms(30)), Append(A), Append(B)]);
         for attempt in 2..=4 {
@@ -79,6 +85,7 @@ fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() 
         let committed = world.now();
         world.run_until("the wake", |world| the_call(world, parked).end.is_some())?;
         let took = world.now() - committed;
+        assert!(!world.held().is_empty(), "the decision was never held");
         assert!(took < ms(1000), "the wake took {took:?}");
         Ok(())
     });
