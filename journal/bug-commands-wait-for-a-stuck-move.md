@@ -10,7 +10,11 @@ The planner also ordered such moves just to even out the load, for hosts that ha
 `drain` then fails, as `remove` does. The orders stay in force, and are carried out when a node returns or joins. Load is evened out only for hosts
 that have all their replicas.
 
+A command still waits for each host's home to take the lead, even beside a stuck move. That wait too ends after 90 seconds, since a home on a slow machine
+may never be given the lead.
+
 **The cost.** None.
 
 **The tests.** `commands_end_while_a_growing_host_waits_for_a_lost_node` in `tessel-cli/tests/processes/membership.rs`, and
-`load_is_not_evened_out_while_a_host_lacks_a_replica` in `placement/tests.rs`. No test waits the 90 seconds.
+`load_is_not_evened_out_while_a_host_lacks_a_replica` in `placement/tests.rs`. The tests in `tessel-cli/src/membership.rs` cover the 90 seconds,
+with made-up surveys and times.
