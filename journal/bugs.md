@@ -56,6 +56,7 @@ cost the time was not traced.
 - [A program that exits on a machine with no node can leak what it held](bug-exit-without-goodbye.md). Fixed except in Go. **Open.**
 - [Saying goodbye at exit could abort the program](bug-goodbye-aborts.md).
 - [A handle that was sent to another process before its variable was committed did not keep it](bug-handle-sent-before-its-commit.md).
+- [A timer that fired before its queue existed dropped its item](bug-timer-fires-before-its-target.md). **(safety)**
 - [A read of a missing array did not conflict with the array's creation](bug-read-of-a-missing-array.md). **(safety)**
 - [A call was applied twice after `tessel gone`](bug-call-applied-twice-after-gone.md). **(safety)**
 - [Dead letters were deleted if their host heard of the handle on them too late](bug-dead-letters-adopted-late.md).

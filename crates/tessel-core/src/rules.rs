@@ -125,6 +125,10 @@ rules! {
     DelaysRestart,
     /// A firing waits for the undecided transactions that use its timer's cell.
     FiringWaitsForIntents,
+    /// A firing waits for the undecided transaction that creates its target.
+    FiringWaitsForTarget,
+    /// A timer cannot be armed to deliver to a variable that does not exist, and is not being created.
+    TimersNeedTargets,
     /// A new leader fires the timers that were armed under earlier leaders.
     TimersAreInherited,
     /// An armed timer is a root, since it will fire even if nothing refers to it.

@@ -14,6 +14,7 @@ mod leaks;
 mod lists;
 mod silent_workers;
 mod sponsors;
+mod timer_targets;
 mod turns;
 
 use std::cell::Cell;

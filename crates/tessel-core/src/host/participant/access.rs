@@ -3,6 +3,7 @@
 //! A prepared part's key accesses are the same whenever they are worked out, since a variable's kind
 //! and capacity never change. So the log holds only the part, and a new leader restores the same intents.
 
+use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
 use crate::rules::Rule;
@@ -57,6 +58,23 @@ impl<'a> Preview<'a> {
             Content::Count(count) => Ok(*count),
             Content::Value(_) => Err(Refusal::WrongKind(key)),
         }
+    }
+
+    /// The variables that the part arms timers to deliver to, and that are neither live nor dormant.
+    pub fn absent_targets<'p>(
+        &'p self,
+        part: &'p Part,
+    ) -> impl Iterator<Item = VarId> + use<'p, 'a> {
+        let created = self.created.iter().filter_map(|(_, variable)| variable.timer());
+        let written = part.writes.iter().filter_map(|write| match write {
+            Write::Set(key, cell) if !cell.refs().is_empty() => {
+                self.variable(key.var)?.timer().map(|_| cell)
+            }
+            _ => None,
+        });
+        created.chain(written).filter_map(|cell| Some(Delivery::of(cell)?.target)).filter(|&var| {
+            self.variable(var).is_none() && self.state.heap().residence(var) == Residence::Gone
+        })
     }
 
     /// The shape of a bag or queue.

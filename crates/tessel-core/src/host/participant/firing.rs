@@ -6,6 +6,8 @@
 //! - A timer fires at most once each time that it is armed. Both writes are in one entry of the log,
 //!   and wait for any undecided transaction that has read or written the cell.
 //! - A timer does not fire before this leader's wall clock shows its due time.
+//! - A timer is armed only if its target exists, or is being created. In that case the firing waits
+//!   for the decision, of which the worker that armed it may have heard long before this host does.
 //!
 //! If a delay was started by a wall clock far ahead of this leader's, the timer could take any time
 //! to come due. Firing such a timer only writes its cell again, which restarts the delay. So no
@@ -69,6 +71,9 @@ impl Participant {
         if !wake_dormant([timer, target].into_iter(), step) {
             return Err(Unfired::Busy);
         }
+        if self.is_being_created(target, step.state()) && Rule::FiringWaitsForTarget.kept() {
+            return Err(Unfired::Wait(Wait::Queued(target.head(), Access::READ)));
+        }
         let proposal = self.propose(firing, restarts, step);
         let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
@@ -99,7 +104,8 @@ impl Participant {
             {
                 vec![empty, Write::Put(target, item)]
             }
-            // Only a faulty client can name a target that is no bag or queue. Its item is dropped.
+            // The target's creation was aborted, or a faulty client has named something that is no
+            // bag or queue. The item is dropped.
             _ => vec![empty],
         };
         let part = Part {

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Access, Bounds, Refusal, TxId};
+use tessel_wire::{Access, Bounds, Refusal, TxId, VarId};
 
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
@@ -91,6 +91,12 @@ impl Participant {
         }
         let preview = Preview::new(state, part);
         let accesses = preview.accesses(part).map_err(|it| self.unless_being_created(it))?;
+        if Rule::TimersNeedTargets.kept()
+            && let Some(target) =
+                preview.absent_targets(part).find(|&it| !self.is_being_created(it, state))
+        {
+            return Err(Refusal::Missing(target.head()).into());
+        }
         if !access::keeps_queue_order(state, &accesses) || policy.refuses(&accesses) {
             return Err(Refusal::Conflict.into());
         }
@@ -122,6 +128,11 @@ impl Participant {
     fn is_new(&self, id: TxId, state: &State) -> bool {
         let too_old = id.born < state.watermark() && Rule::WatermarkRefuses.kept();
         !too_old && state.outcome(id).is_none() && !self.members.is_undecided(id)
+    }
+
+    /// Whether `var` does not exist yet, and an undecided transaction would create it.
+    pub(super) fn is_being_created(&self, var: VarId, state: &State) -> bool {
+        state.variable(var).is_none() && self.intents.conflict_with(var.head(), Access::READ)
     }
 
     /// A variable that an undecided transaction creates is a conflict, rather than missing.
