@@ -19,13 +19,17 @@ Before version 4.6, a group leaves its scope first, and only then waits for its 
 was lost there, and every later group's scope was kept for ever. The doubt is now added to such a group's
 own errors, so it comes in an `ExceptionGroup`.
 
-**What is open.** anyio 3 passes on its tasks' doubts by itself, except from a `TaskGroup.start` that is
-cancelled. To add the doubt to its errors was tried, but a plain `Cancelled` then became a group of anyio's
-own, which `except InDoubt` misses. The tests have only one version of anyio, so none shows this.
+From Python 3.11 on, the cancel scopes of those versions also swallowed any `CancelledError`, whatever its
+context, if no one else had cancelled the task. They ask their `_uncancel` method, which is now wrapped.
+
+The cancel scopes of anyio 3 swallow any `CancelledError` in `__exit__` itself. A `with` statement looks
+that up before the call begins, so it is too late to wrap it. `tessel.aio` therefore refuses a
+transaction once anyio 3 has been imported.
 
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
 it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and
-was tried with eight versions from 4.0 to 4.16.
+was tried with eight versions from 4.0 to 4.16. A program that imports anyio 3, even through another
+package, must upgrade it to use `tessel.aio`.
 
 **Tests.** `test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt` and those after it, in
-`python/tests/test_cancelling.py`.
+`python/tests/test_cancelling.py`. They use stand-ins for the versions before 4.6.

@@ -12,7 +12,8 @@ integer as it is.
 its deserializer to check that (`exact.rs`). Python compares what a class has made with what was stored.
 
 **Cost.** A program that relied on the rounding must read an integer. Python walks each pydantic model
-that it has read. The time was not measured.
+that it has read. The time was not measured. Pydantic does not validate a default, so a model with
+`limit: float = sys.maxsize` stores an integer, which it then cannot read. Its default must be a float.
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was

@@ -16,7 +16,7 @@ from collections.abc import Callable, Generator, Iterable
 from types import CoroutineType, FrameType, GeneratorType, coroutine
 from typing import Any
 
-from ._errors import InDoubt, Interruption
+from ._errors import InDoubt, Interruption, Misuse
 
 #: For how many turns of the loop a cancelled `gather` lets the cancellation spread. It needs one or
 #: two to pass through each nested `TaskGroup` or `wait_for`.
@@ -67,6 +67,13 @@ class _AnyioTasks(set[Any]):
 _anyio_doubts: dict[object, list[InDoubt]] = {}
 
 
+def refuse_anyio_3() -> None:
+    """Its cancel scopes swallow any kind of `CancelledError`, in code that is too late to wrap."""
+    # Only versions before 4 have an `ExceptionGroup` of their own.
+    if "ExceptionGroup" in getattr(sys.modules.get("anyio"), "__dict__", ()):
+        raise Misuse("anyio 3 can hide that a cancelled call has committed; upgrade to anyio 4")
+
+
 def watch_anyio() -> None:
     """Has the task groups of anyio pass on doubts. A call runs this as it raises one.
 
@@ -75,7 +82,7 @@ def watch_anyio() -> None:
     """
     backend = sys.modules.get("anyio._backends._asyncio")
     kind: Any = getattr(backend, "TaskGroup", None)
-    # Version 3, which has an `ExceptionGroup` of its own, keeps its tasks' errors.
+    # Version 3 may have been imported since the call began.
     if not backend or not kind or hasattr(backend, "ExceptionGroup"):
         return
     # Versions 4.0 and 4.1 have only the set of the group's cancel scope.
@@ -93,6 +100,8 @@ def watch_anyio() -> None:
 
     setattr(kind, name, property(look_up, lambda group, it: vars(group).update({name: it})))
     backend.CancelScope.__exit__ = _wrap_cancel_scope(backend.CancelScope.__exit__)
+    if uncancel := getattr(backend.CancelScope, "_uncancel", None):
+        backend.CancelScope._uncancel = _wrap_uncancel(uncancel)
 
 
 def _noter(group: Any) -> Callable[[list[InDoubt]], None]:
@@ -111,6 +120,15 @@ def _leaves_scope_first(group: Any) -> bool:
 def _names_in(function: Any) -> tuple[str, ...]:
     code = getattr(inspect.unwrap(function), "__code__", None)
     return code.co_names + code.co_varnames if code else ()
+
+
+def _wrap_uncancel(original: Any) -> Any:
+    """Before version 4.6, a scope swallows any cancellation if no one else cancelled its task."""
+
+    def is_swallowed(scope: Any, error: BaseException) -> bool:
+        return original(scope, error) and not isinstance(error, InDoubt)
+
+    return is_swallowed
 
 
 def _wrap_cancel_scope(original: Any) -> Any:

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import sys
 import types
-from collections import abc
+from collections import abc, deque
 
 from . import _native
 from ._codecs import Codec, codec_for, mark_of_codec
@@ -400,7 +400,8 @@ def _unrounded(stored: Any, made: Any) -> Any:
     """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
     parts: list[tuple[Any, Any]] = []
     if isinstance(made, float):
-        if type(stored) is int and made != stored and made == float(stored):
+        # A subclass, such as NumPy's, may round an integer to compare with it.
+        if type(stored) is int and stored != float(made) == float(stored):
             raise WrongType(f"{stored} would be rounded if it were read as a float")
     elif made is stored:
         pass
@@ -410,12 +411,21 @@ def _unrounded(stored: Any, made: Any) -> Any:
         parts = [(it, made.get(key)) for key, it in stored.items()]
         parts.append((set(stored), set(made)))
     elif isinstance(stored, (set, frozenset)) and isinstance(made, (set, frozenset)):
-        parts = [(it, float(it)) for it in stored - made if type(it) is int and float(it) in made]
-    elif isinstance(stored, (list, tuple)) and isinstance(made, (list, tuple)):
+        if missing := stored - made:
+            by_floats = {_as_floats(it): it for it in made}
+            parts = [(it, by_floats.get(_as_floats(it))) for it in missing]
+    elif isinstance(stored, (list, tuple, deque)) and isinstance(made, (list, tuple, deque)):
         parts = list(zip(stored, made, strict=False))
     for part in parts:
         _unrounded(*part)
     return made
+
+
+def _as_floats(key: Any) -> Any:
+    """What a key or a set's item would be if all its integers were rounded."""
+    if isinstance(key, tuple):
+        return tuple(map(_as_floats, key))
+    return float(key) if type(key) is int else key
 
 
 def _entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[Any, Any]]:

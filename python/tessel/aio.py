@@ -46,7 +46,7 @@ from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVa
 from ._lending import holder_of, on_dropped_coroutine, pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
-from ._timeouts import Cancelled, show_doubts, unsettled, watch_anyio
+from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -275,6 +275,7 @@ class Tessel(Client):
         If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
+        refuse_anyio_3()
         call = self._call(body, timeout)
         unsettled.add(id(call))
         try:

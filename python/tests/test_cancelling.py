@@ -259,8 +259,11 @@ class EarlyScope:
     def __init__(self):
         self._tasks = set()
 
-    def __exit__(self, *_):
-        return False
+    def __exit__(self, kind, error, traceback):
+        return isinstance(error, asyncio.CancelledError) and self._uncancel(error)
+
+    def _uncancel(self, error):
+        return True
 
 
 def early_anyio(has_tasks):
@@ -307,3 +310,23 @@ async def test_a_group_of_an_early_anyio_shows_a_doubt_and_is_not_kept(
     del group
     gc.collect()
     assert scope() is None
+
+
+@asynchronous
+async def test_a_cancel_scope_of_an_early_anyio_swallows_all_but_a_doubt(t, monkeypatch, cluster):
+    monkeypatch.setitem(sys.modules, "anyio._backends._asyncio", backend := early_anyio(True))
+    scope, task = backend.CancelScope(), await hanging_after_commit(t)
+    leave = scope.__exit__  # A `with` statement looks this up before its block runs.
+    task.cancel()
+    await asyncio.wait([task])
+    assert not leave(None, tessel.aio.Cancelled("id"), None)
+    assert leave(None, asyncio.CancelledError(), None)
+
+
+@asynchronous
+async def test_a_call_is_refused_under_anyio_3(t, monkeypatch, cluster):
+    count = await t.counter(0)
+    with monkeypatch.context() as patch, pytest.raises(tessel.Misuse, match="upgrade to anyio 4"):
+        patch.setitem(sys.modules, "anyio", SimpleNamespace(ExceptionGroup=BaseException))
+        await t.atomically(count.add)
+    assert await t.atomically(count.get) == 0

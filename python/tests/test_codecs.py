@@ -1,6 +1,7 @@
 """Dates, decimals, UUIDs, pydantic models and a program's own codecs."""
 
 import enum
+from collections import deque
 from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
@@ -280,3 +281,27 @@ def test_an_integer_is_read_as_a_float_only_if_that_is_exact(t):
     for value, kind in [(odd, Metres), *rounded]:
         with pytest.raises(tessel.WrongType):
             read_as(t, value, kind)
+
+
+class Lenient(float):
+    """Like NumPy's floats, it rounds an integer to compare with it."""
+
+    def __ne__(self, other):
+        return float(self) != float(other)
+
+
+@pytest.mark.parametrize(
+    ("hint", "holding"),
+    [
+        (Lenient, lambda it: it),
+        (deque[float], lambda it: [it]),
+        (set[tuple[float, int]], lambda it: [[it, 2**53 + 1]]),
+        (dict[tuple[float, int], int], lambda it: {(it, 2**53 + 1): 0}),
+    ],
+)
+def test_nor_is_one_rounded_in_a_rarer_place(t, hint, holding):
+    config = pydantic.ConfigDict(arbitrary_types_allowed=True)
+    kind = pydantic.create_model("Holder", __config__=config, held=(hint, ...))
+    read_as(t, {"held": holding(2**53 + 2)}, kind)
+    with pytest.raises(tessel.WrongType):
+        read_as(t, {"held": holding(2**53 + 1)}, kind)
