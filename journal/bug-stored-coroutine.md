@@ -20,6 +20,11 @@ With the collector off, the youngest generation would grow to the whole heap. Th
 it, since a program may need its finalizers to run on one thread. So a search that finds over 10,000 young
 objects ages them, with `gc.freeze` and `gc.unfreeze`.
 
+A search may hold the last reference to a coroutine that another thread has dropped. At first that was
+counted against the body, which refused about one correct body in a hundred in a stress run. So once the body
+has returned, a dropped coroutine counts only if it has `tx`. In Python 3.10 the search also followed a
+frame's globals, and failed if another thread ended a coroutine while it was being looked at.
+
 **What is open.** Both cases need a coroutine that the search from the body cannot reach.
 
 - It reaches `tx` only through a shared object. A body that sets `service.tx` and stores

@@ -59,7 +59,10 @@ def reachable(*roots: object) -> Iterator[Any]:
 
 
 def is_unstarted(it: object) -> bool:
-    return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
+    try:
+        return type(it) is CoroutineType and inspect.getcoroutinestate(it) == inspect.CORO_CREATED
+    except AttributeError:  # Python 3.10 raises this if another thread ends it meanwhile.
+        return False
 
 
 def arguments(coroutine: Any) -> Iterator[Any]:

@@ -84,7 +84,10 @@ def parts_of(it: Any) -> list[Any]:
         return [*used, it.__defaults__, it.__kwdefaults__]
     if type(it) is functools.partial:
         return [it.func, it.args, *it.keywords.values()]
-    return gc.get_referents(it)[:SEARCH_LIMIT]
+    parts = gc.get_referents(it)[:SEARCH_LIMIT]
+    if type(it) is FrameType:  # In Python 3.10, it refers to its globals.
+        return [part for part in parts if part is not it.f_globals and part is not it.f_builtins]
+    return parts
 
 
 def _only_describes(code: CodeType, name: str, cell: CellType) -> bool:

@@ -111,13 +111,14 @@ async def _settle(result: Any) -> Any:
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("_scopes", "_watch")
+    __slots__ = ("_has_returned", "_scopes", "_watch")
 
     _DONE = _Done()
 
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
+        self._has_returned = False
         if twin:
             self._watch: Watch = twin._watch
 
@@ -352,6 +353,7 @@ async def _run(
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = await _settle(body(Tx(tx._native, tx), *args, **kwargs))
+        tx._has_returned = True
         # A task can still be using the attempt only if the body's `tx` has outlived it, so most
         # attempts need not search the loop's tasks.
         if tx._lent() is not None:
@@ -414,12 +416,13 @@ def _count_dropped(coroutine: Any) -> None:
     """Counts a coroutine that a body drops as an unfinished operation.
 
     The garbage collector runs in whichever body it interrupts, so what it frees may be another's.
+    So may what the search after the body frees, if another thread has dropped it meanwhile.
     """
     tx = running.get()
     if (
         isinstance(tx, Tx)
         and _is_helper(coroutine)
-        and (not is_collecting() or _has(coroutine, tx))
+        and (not (is_collecting() or tx._has_returned) or _has(coroutine, tx))
     ):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
 

@@ -6,6 +6,7 @@ import functools
 import gc
 import logging.handlers
 import queue
+import sys
 import threading
 import time
 import weakref
@@ -632,3 +633,27 @@ async def test_a_branch_does_not_search_the_young_objects(t, monkeypatch, cluste
     monkeypatch.setattr(tessel._native, "young_awaitables", lambda: searches.append(1) or [])
     await t.atomically(lambda tx: tx.or_else(lambda tx: tx.retry(), lambda tx: None))
     assert not searches
+
+
+@asynchronous
+async def test_a_body_commits_though_its_search_frees_anothers_coroutine(t, monkeypatch, cluster):
+    """It is as if another thread dropped each of these while the search had it."""
+    monkeypatch.setattr(tessel._native, "young_awaitables", lambda: [Service().flush()])
+    await t.atomically(STORED.append)
+
+
+@pytest.mark.parametrize("lines", range(8))
+def test_another_thread_may_end_a_coroutine_at_any_line_of_a_search(lines):
+    coroutine, before, left = Service().flush(), sys.gettrace(), iter(range(lines))
+
+    def trace(frame, event, _):
+        if event == "line" and next(left, None) is None:
+            coroutine.close()
+        return trace
+
+    sys.settrace(trace)
+    try:
+        tessel._forgotten.is_unstarted(coroutine)
+    finally:
+        sys.settrace(before)
+        coroutine.close()
