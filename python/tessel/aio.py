@@ -46,7 +46,7 @@ from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVa
 from ._lending import holder_of, on_dropped_coroutine, pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
-from ._timeouts import Cancelled, show_doubts, unsettled, watch_anyio
+from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
@@ -111,13 +111,14 @@ async def _settle(result: Any) -> Any:
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("_scopes", "_watch")
+    __slots__ = ("_has_returned", "_scopes", "_watch")
 
     _DONE = _Done()
 
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
+        self._has_returned = False
         if twin:
             self._watch: Watch = twin._watch
 
@@ -275,6 +276,7 @@ class Tessel(Client):
         If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
+        refuse_anyio_3()
         call = self._call(body, timeout)
         unsettled.add(id(call))
         try:
@@ -351,6 +353,7 @@ async def _run(
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = await _settle(body(Tx(tx._native, tx), *args, **kwargs))
+        tx._has_returned = True
         # A task can still be using the attempt only if the body's `tx` has outlived it, so most
         # attempts need not search the loop's tasks.
         if tx._lent() is not None:
@@ -413,12 +416,13 @@ def _count_dropped(coroutine: Any) -> None:
     """Counts a coroutine that a body drops as an unfinished operation.
 
     The garbage collector runs in whichever body it interrupts, so what it frees may be another's.
+    So may what the search after the body frees, if another thread has dropped it meanwhile.
     """
     tx = running.get()
     if (
         isinstance(tx, Tx)
         and _is_helper(coroutine)
-        and (not is_collecting() or _has(coroutine, tx))
+        and (not (is_collecting() or tx._has_returned) or _has(coroutine, tx))
     ):
         tx._scopes.start(f"`{coroutine.__qualname__}`")
 
