@@ -24,11 +24,11 @@ context, if no one else had cancelled the task. They ask their `_uncancel` metho
 
 The cancel scopes of anyio 3 swallow any `CancelledError` in `__exit__` itself. A `with` statement looks
 that up before the call begins, so it is too late to wrap it. `tessel.aio` therefore refuses a
-transaction once anyio 3 has been imported.
+transaction once anyio 3 has been used.
 
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
 it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and
-was tried with eight versions from 4.0 to 4.16. A program that imports anyio 3, even through another
+was tried with eight versions from 4.0 to 4.16. A program that uses anyio 3, even through another
 package, must upgrade it to use `tessel.aio`.
 
 **Tests.** `test_a_cancel_scope_of_anyio_does_not_swallow_a_doubt` and those after it, in

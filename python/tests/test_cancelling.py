@@ -327,6 +327,7 @@ async def test_a_cancel_scope_of_an_early_anyio_swallows_all_but_a_doubt(t, monk
 async def test_a_call_is_refused_under_anyio_3(t, monkeypatch, cluster):
     count = await t.counter(0)
     with monkeypatch.context() as patch, pytest.raises(tessel.Misuse, match="upgrade to anyio 4"):
-        patch.setitem(sys.modules, "anyio", SimpleNamespace(ExceptionGroup=BaseException))
+        backend = SimpleNamespace(ExceptionGroup=BaseException)
+        patch.setitem(sys.modules, "anyio._backends._asyncio", backend)
         await t.atomically(count.add)
     assert await t.atomically(count.get) == 0
