@@ -10,7 +10,7 @@ since it could not tell whether the `Modify` in its way was its own.
 those whose changes are waiting. It is refused only when all are waiting, which is a deadlock: a change
 has written its own variable, or two have written each other's.
 
-**Cost.** The writes of one attempt share a lock, where each variable had its own.
+**Cost.** None remains, since each variable [has a line of its own](bug-go-writers-wake-each-other.md) again.
 
-**Tests.** `TestAChangeMayWriteAVariableThatAnotherGoroutineIsModifying` and the two after it, in
+**Tests.** `TestAChangeMayWriteAVariableThatAnotherGoroutineIsModifying` and the four after it, in
 `clients/go/tessel_test.go`.

@@ -75,6 +75,7 @@ Together the fixes cost no measurable speed. These are the medians and ranges of
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in part, except in Go. **Open.**
 - [The wait for late work slowed, cancelled and hung correct bodies](bug-wait-harms-correct-bodies.md).
 - [Go refused a change that wrote a variable which another goroutine was modifying](bug-go-refuses-a-nested-write.md).
+- [Many goroutines that modified one variable took quadratic time](bug-go-writers-wake-each-other.md).
 - [An integer was rounded when it was read as a float](bug-integer-rounded-to-a-float.md). Fixed except in some Rust types. **Open.**
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).
 - [A task of an earlier attempt left its action in a later one](bug-action-of-an-earlier-attempt.md).

@@ -28,29 +28,20 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
-	lock, err := tx.lock(v.Handle)
-	if err != nil {
-		return err
-	}
-	defer lock.Unlock()
-	return tx.do(nil, "var.write", v.Handle, value)
+	return tx.locked(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, value) })
 }
 
 // Modify writes what change makes of its value. Other goroutines' writes to it come before or after,
 // so change must not wait for one.
 func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
-	lock, err := tx.lock(v.Handle)
-	if err != nil {
-		return err
-	}
-	lock.beginModify(v.Handle)
-	defer lock.endModify(v.Handle)
-	value, err := v.Read(tx)
-	if err != nil {
-		return err
-	}
-	runChange(func() { value = change(value) })
-	return tx.do(nil, "var.write", v.Handle, value)
+	return tx.locked(v.Handle, func() error {
+		value, err := v.Read(tx)
+		if err != nil {
+			return err
+		}
+		runChange(func() { value = change(value) })
+		return tx.do(nil, "var.write", v.Handle, value)
+	})
 }
 
 // ReadVars reads variables in one round, whichever hosts they are on.

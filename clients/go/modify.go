@@ -5,59 +5,79 @@ import (
 	"sync"
 )
 
-// A writeLock orders one attempt's writes. It is never held during the change of a Modify.
-type writeLock struct {
+// writeLocks order one attempt's writes to each variable. A Modify keeps its lock during its change.
+type writeLocks struct {
 	sync.Mutex
-	modifying map[packed]bool // The variables that have a running Modify.
-	stalled   int             // How many of those have a change that is waiting for ended.
-	ended     chan struct{}   // Closed when any Modify ends. It is nil if no one is waiting.
+	lines      map[packed][]writer // For each locked variable, those who are waiting for it.
+	stalled    int                 // How many of the locks are held by waiting goroutines.
+	deadlocked chan struct{}       // Closed once all of them are.
 }
 
-// lock waits until no Modify of v is running, and returns the attempt's lock, held.
-func (tx *Tx) lock(v Handle) (*writeLock, error) {
-	l := new(writeLock)
-	// If there is no attempt, the operation itself reports the mistake.
-	if tx != nil && tx.attempt != nil {
-		l = &tx.writes
+// A writer is a goroutine that is waiting for a lock.
+type writer struct {
+	holds int           // How many locks it has already.
+	turn  chan struct{} // Closed when the lock is handed to it.
+}
+
+// locked runs write while no other goroutine is writing v.
+func (tx *Tx) locked(v Handle, write func() error) error {
+	if tx == nil || tx.attempt == nil {
+		return write() // It reports the mistake.
 	}
-	for l.Lock(); l.modifying[keyOf(v)]; l.Lock() {
-		// If every running Modify is waiting for another, or for itself, none will ever end.
-		if l.stalled += changesOnStack(); l.stalled >= len(l.modifying) {
-			l.Unlock()
-			return nil, tx.do(nil, "refuse", "the change of a Modify wrote its own variable, or two changes wrote each other's")
-		}
-		if l.ended == nil {
-			l.ended = make(chan struct{})
-		}
-		ended := l.ended
-		l.Unlock()
+	if turn := tx.writes.join(keyOf(v)); turn != nil {
+		// A writer that gives up stays in its line, but then all the later ones give up too.
 		select {
-		case <-ended:
+		case <-turn:
+		case <-tx.writes.deadlocked:
+			return tx.do(nil, "refuse", "the change of a Modify wrote its own variable, or two changes wrote each other's")
 		case <-tx.ctx.Done():
-			return nil, tx.ctx.Err() // No attempt commits once its context has ended.
+			return tx.ctx.Err() // No attempt commits once its context has ended.
 		}
 	}
-	return l, nil
+	defer tx.writes.leave(keyOf(v))
+	return write()
 }
 
-// beginModify releases the lock, but keeps other writers of v waiting until endModify.
-func (l *writeLock) beginModify(v Handle) {
-	defer l.Unlock()
-	if l.modifying == nil {
-		l.modifying = map[packed]bool{}
-	}
-	l.modifying[keyOf(v)] = true
-}
-
-// endModify wakes every waiting writer. One that must wait again counts its changes again.
-func (l *writeLock) endModify(v Handle) {
+// join takes a lock and returns nil, or else returns the turn to wait for.
+func (l *writeLocks) join(key packed) <-chan struct{} {
 	l.Lock()
 	defer l.Unlock()
-	delete(l.modifying, keyOf(v))
-	if l.ended != nil {
-		close(l.ended)
+	if l.lines == nil {
+		l.lines, l.deadlocked = map[packed][]writer{}, make(chan struct{})
 	}
-	l.ended, l.stalled = nil, 0
+	line, isLocked := l.lines[key]
+	if !isLocked {
+		l.lines[key] = nil
+		return nil
+	}
+	w := writer{changesOnStack(), make(chan struct{})}
+	l.lines[key], l.stalled = append(line, w), l.stalled+w.holds
+	l.noteDeadlock()
+	return w.turn
+}
+
+// leave hands a lock to the first in its line, and wakes no one else.
+func (l *writeLocks) leave(key packed) {
+	l.Lock()
+	defer l.Unlock()
+	if line := l.lines[key]; len(line) == 0 {
+		delete(l.lines, key)
+	} else {
+		l.lines[key], l.stalled = line[1:], l.stalled-line[0].holds
+		close(line[0].turn)
+	}
+	l.noteDeadlock()
+}
+
+// noteDeadlock ends every wait if each lock's holder is waiting for another, or for itself.
+func (l *writeLocks) noteDeadlock() {
+	select {
+	case <-l.deadlocked:
+	default:
+		if l.stalled > 0 && l.stalled >= len(l.lines) {
+			close(l.deadlocked)
+		}
+	}
 }
 
 // keyOf is the same for all handles on one variable, and is zero for a zero handle.

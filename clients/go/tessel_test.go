@@ -414,6 +414,44 @@ func TestChangesMayAllModifyOneTotal(t *testing.T) {
 	}
 }
 
+// A writer allocates each time that it begins to wait, so this counts the waits with no clock.
+func TestEachOfManyWritersWaitsOnlyOnce(t *testing.T) {
+	const writers = 1000
+	c := connect(t)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got := must(Atomically(t.Context(), c, func(tx *Tx) (int, error) {
+		total := must(NewVar(tx, 0))
+		slowly := func(n int) int { time.Sleep(20 * time.Microsecond); return n + 1 }
+		var group sync.WaitGroup
+		for range writers {
+			group.Go(func() { _ = total.Modify(tx, slowly) })
+		}
+		group.Wait()
+		return total.Read(tx)
+	}))
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / writers; got != writers || each > 200_000 {
+		t.Errorf("the total is %d, and each writer allocated %d bytes", got, each)
+	}
+}
+
+func TestAChangeThatWritesItsOwnVariableIsRefusedOnceTheOthersHaveEnded(t *testing.T) {
+	expectError(t, connect(t).Atomically(t.Context(), func(tx *Tx) error {
+		own, other, ended := must(NewVar(tx, 0)), must(NewVar(tx, 0)), make(chan error, 1)
+		isWriting := make(chan struct{})
+		write := func(n int) int { close(isWriting); _ = own.Write(tx, 10); return n }
+		_ = other.Modify(tx, func(n int) int {
+			go func() { ended <- own.Modify(tx, write) }()
+			<-isWriting
+			time.Sleep(50 * time.Millisecond)
+			return n
+		})
+		<-ended
+		return nil
+	}), ErrMisuse)
+}
+
 func TestChangesThatWaitForEachOtherCannotCommit(t *testing.T) {
 	expectError(t, connect(t).Atomically(t.Context(), func(tx *Tx) error {
 		vars, outer := []Var[int]{must(NewVar(tx, 0)), must(NewVar(tx, 0))}, must(NewVar(tx, 0))

@@ -32,7 +32,7 @@ type attempt struct {
 	number  int
 	reason  string
 	ended   atomic.Bool
-	writes  writeLock
+	writes  writeLocks
 	unknown unknown
 }
 
