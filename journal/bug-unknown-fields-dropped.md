@@ -48,5 +48,6 @@ is missed if it has over 1,024, if it knows none of them, if it moves to another
 field, or if it is beside a newer type's record with the same fields. In a large value it may be missed if the write also
 removes records of over 32 other sets of fields.
 
-**The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has the
-expected failures; and `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.
+**The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has Rust's
+expected failures; `clients/conformance/test_records.py`, which has that of Go and Java; and
+`test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.

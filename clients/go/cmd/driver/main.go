@@ -225,6 +225,7 @@ func (p place) functions() map[string]any {
 		},
 		"drop_unknown_fields": func() { p.tx.DropUnknownFields() },
 		"older":               func(from, to any) error { return older(p.tx, untyped(from), untyped(to)) },
+		"older_record":        func(v tessel.Var[stock]) (stock, error) { return v.Read(p.tx) },
 		"name.register":       p.tx.Register,
 		"name.replace": func(name string, v tessel.Variable) (any, error) {
 			previous, _, err := p.tx.Replace(name, v)

@@ -289,6 +289,34 @@ async fn known_issue_a_flattened_record_that_moves_and_gains_a_field_keeps_its_u
 }
 
 #[tokio::test]
+#[should_panic(expected = "the write was refused")]
+async fn known_issue_another_type_with_just_the_fields_that_were_read_may_be_written() {
+    #[derive(Serialize, Deserialize)]
+    struct Total {
+        count: i64,
+    }
+    let (t, _folder) = alone().await;
+    let job: TVar<Old> = t.var(newer()).await.unwrap().erase().cast().unwrap();
+    let made = t.atomically(async |tx| tx.var(Total { count: job.read(tx).await?.count })).await;
+    assert!(!matches!(made, Err(Error::Misuse(_))), "the write was refused");
+    made.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the write was refused")]
+async fn known_issue_a_type_may_leave_out_a_field_that_it_writes_and_never_reads() {
+    #[derive(Serialize, Deserialize)]
+    struct Computing {
+        count: i64,
+        #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+    let (t, _folder) = alone().await;
+    let stored = record([("count", 1.into()), ("note", "its own".into())]);
+    assert!(!is_refused::<Computing>(&t, stored, |_| ()).await, "the write was refused");
+}
+
+#[tokio::test]
 async fn a_struct_is_not_blamed_for_what_it_ignores_on_purpose_or_writes_itself() {
     #[derive(Serialize, Deserialize)]
     struct Ignoring {

@@ -233,6 +233,9 @@ public final class Driver {
       case "wrap" -> ((TVar<Object>) first).modify(tx, value -> List.of(value));
       case "drop_unknown_fields" -> tx.dropUnknownFields();
       case "older" -> older(tx, (Handle) first, (Handle) args[1]);
+      case "older_record" -> {
+        return ((Handle) first).as(new TypeOf<TVar<Stock>>() {}).read(tx);
+      }
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
