@@ -1,4 +1,4 @@
-"""A record keeps the stored fields that its type lacks. `cases/records.yaml` has the other tests."""
+"""A record keeps the stored fields that its type lacks. `cases/records.yaml` has more tests."""
 
 import pytest
 from clusters import PATIENCE, cluster_of
