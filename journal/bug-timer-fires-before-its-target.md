@@ -8,9 +8,11 @@ The decision usually takes a round trip, but seconds if the gateway dies. A time
 handle had been passed on early.
 
 **The fix.** A firing waits while an undecided transaction would create its target. A commit that arms a timer for a target that neither exists nor is being
-created fails with `NotFound`, as a `put` does (`host/participant/firing.rs` and `validate.rs`).
+created fails with `NotFound`, as a `put` does (`host/participant/firing.rs` and `validate.rs`). The leader's own restart of a delay, after its wall clock
+is set back, is not checked. At first it was, and a timer whose queue's creation had been aborted then stayed armed for ever.
 
 **The cost.** A host looks up the target of each timer that is armed. If a handle is used before its commit has ended, and that commit is then aborted, the item
 is still dropped, since its queue never existed.
 
 **The tests.** `firing_waits_for_target` and `timers_need_targets` in `lab/sim/tests/reclaiming/timer_targets.rs` show the two rules to be needed.
+The other stories there add failovers, collections, a backup, an aborted creation and a dormant target.

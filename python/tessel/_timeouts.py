@@ -82,7 +82,7 @@ def watch_anyio() -> None:
     """
     backend = sys.modules.get("anyio._backends._asyncio")
     kind: Any = getattr(backend, "TaskGroup", None)
-    # Version 3 may have been imported since the call began.
+    # Version 3 may have been loaded since the call began.
     if not backend or not kind or hasattr(backend, "ExceptionGroup"):
         return
     # Versions 4.0 and 4.1 have only the set of the group's cancel scope.

@@ -91,7 +91,9 @@ impl Participant {
         }
         let preview = Preview::new(state, part);
         let accesses = preview.accesses(part).map_err(|it| self.unless_being_created(it))?;
-        if Rule::TimersNeedTargets.kept()
+        // A firing that restarts a delay arms nothing new, and would wait for ever if it were refused.
+        if proposal.id.session != firing::LEADER
+            && Rule::TimersNeedTargets.kept()
             && let Some(target) =
                 preview.absent_targets(part).find(|&it| !self.is_being_created(it, state))
         {
