@@ -26,6 +26,12 @@ The cancel scopes of anyio 3 swallow any `CancelledError` in `__exit__` itself. 
 that up before the call begins, so it is too late to wrap it. `tessel.aio` therefore refuses a
 transaction once anyio 3 has been used.
 
+**Open.** A call that began before that first use is not refused. With anyio 3.6 and 3.7, `fail_after` around
+an `await` of its task raised a plain `TimeoutError`, though the call committed. Raising a plain `InDoubt`
+was tried and does not help: the scope cancels the waiting task again, which replaces the error. To refuse
+as soon as anyio 3 is imported would close most of the gap, but would stop programs that never use it.
+`test_known_issue_a_late_first_use_of_anyio_3_hides_no_doubt` shows it with a stand-in.
+
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
 it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and
 was tried with eight versions from 4.0 to 4.16. A program that uses anyio 3, even through another

@@ -5,6 +5,7 @@ import gc
 import subprocess
 import sys
 import weakref
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -331,3 +332,17 @@ async def test_a_call_is_refused_under_anyio_3(t, monkeypatch, cluster):
         patch.setitem(sys.modules, "anyio._backends._asyncio", backend)
         await t.atomically(count.add)
     assert await t.atomically(count.get) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@asynchronous
+async def test_known_issue_a_late_first_use_of_anyio_3_hides_no_doubt(t, monkeypatch, cluster):
+    version_3 = SimpleNamespace(ExceptionGroup=BaseException)
+    monkeypatch.setitem(sys.modules, "anyio", version_3)
+    with pytest.raises((tessel.InDoubt, tessel.Misuse)):
+        await t.atomically(lambda tx: None)  # If this is refused, the next call would be too.
+        task = await hanging_after_commit(t)
+        monkeypatch.setitem(sys.modules, "anyio._backends._asyncio", version_3)
+        task.cancel()
+        with suppress(asyncio.CancelledError):  # As its cancel scopes do.
+            await task
