@@ -69,7 +69,7 @@ _anyio_doubts: dict[object, list[InDoubt]] = {}
 
 def refuse_anyio_3() -> None:
     """Its cancel scopes swallow any kind of `CancelledError`, in code that is too late to wrap."""
-    # The first use of anyio loads its backend. Only versions before 4 have an `ExceptionGroup` there.
+    # Its first use loads its backend. Only versions before 4 have an `ExceptionGroup` there.
     if hasattr(sys.modules.get("anyio._backends._asyncio"), "ExceptionGroup"):
         raise Misuse("anyio 3 can hide that a cancelled call has committed; upgrade to anyio 4")
 
