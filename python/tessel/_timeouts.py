@@ -69,7 +69,7 @@ _anyio_doubts: dict[object, list[InDoubt]] = {}
 
 def refuse_anyio_3() -> None:
     """Its cancel scopes swallow any kind of `CancelledError`, in code that is too late to wrap."""
-    # The first use of anyio loads its backend. Only versions before 4 have an `ExceptionGroup` there.
+    # Its first use loads its backend. Only versions before 4 have an `ExceptionGroup` there.
     if hasattr(sys.modules.get("anyio._backends._asyncio"), "ExceptionGroup"):
         raise Misuse("anyio 3 can hide that a cancelled call has committed; upgrade to anyio 4")
 
@@ -82,7 +82,7 @@ def watch_anyio() -> None:
     """
     backend = sys.modules.get("anyio._backends._asyncio")
     kind: Any = getattr(backend, "TaskGroup", None)
-    # Version 3 may have been imported since the call began.
+    # Version 3 may have been loaded since the call began.
     if not backend or not kind or hasattr(backend, "ExceptionGroup"):
         return
     # Versions 4.0 and 4.1 have only the set of the group's cancel scope.
