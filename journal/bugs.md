@@ -38,6 +38,7 @@ cost the time was not traced.
 - [Removing a node could put two replicas on its machine](bug-two-replicas-on-a-leavers-machine.md).
 - [A mounted snapshot of a lone node's disk passed for the disk itself](bug-mounted-snapshot.md).
 - [A newcomer made a majority with a superseded process](bug-newcomer-and-original.md).
+- [A host that had moved took a superseded process back](bug-moved-host-forgot-a-replacement.md).
 
 ### Handles
 

@@ -188,6 +188,8 @@ rules! {
     LaterRunsTakeLinksDown,
     /// A leader tells all the replicas of each other's latest runs before it gives a learner a vote.
     NewcomersAreBriefed,
+    /// Questions and answers also carry the runs of nodes that have no replica of the host.
+    RunsOutliveReplicas,
 
     // Moving replicas.
 

@@ -42,8 +42,8 @@ impl From<&Configuration> for KnownReplicas {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// Asks for the other's term and the end of its log. `runs` has the sender's, and those of the
-    /// receiver and the host's replicas as far as it knows. Their nodes fill it in and check it.
+    /// Asks for the other's term and the end of its log. `runs` has the sender's, and those of
+    /// the cluster's other nodes as far as it knows. Their nodes fill it in and check it.
     Ask { incarnation: Incarnation, question: u64, runs: Runs },
     /// `end` counts unflushed entries too. `saved_epoch` is of the map on the sender's disk.
     /// `runs` is as in `Ask`.

@@ -448,3 +448,141 @@ fn a_move_goes_on_after_a_briefing_is_lost() {
     });
     verdict.unwrap();
 }
+
+/// Gives an order, and waits until host 2 has arrived on nodes that `is_goal` accepts.
+fn order_move(world: &mut World, orders: &[Order], is_goal: impl Fn(&[NodeId]) -> bool) -> Verdict {
+    for &order in orders {
+        world.inflict(Fault::Order(order));
+        world.run_for(ms(300));
+    }
+    world.run_until("the move to end", |world| {
+        !world.map().moves.contains_key(&MOVING) && is_goal(&world.map().hosts[&MOVING])
+    })
+}
+
+fn drain(node: NodeId) -> Order {
+    Order::Stand(node, Standing::Drained)
+}
+
+/// From now on, nodes hear of each other's runs only from the replicas of host 2.
+fn hear_of_runs_from_one_host(world: &mut World) {
+    world.hold(|packet| match packet.message {
+        PeerMessage::Replica(host, Message::Ask { .. } | Message::Answer { .. }) => host != MOVING,
+        PeerMessage::Runs(..) => true,
+        _ => false,
+    });
+}
+
+/// Replaces `twin`, lets the replacement join host 2, and pauses it. The original is cut off.
+fn replace_and_sleep(world: &mut World, twin: NodeId) {
+    world.inflict(Fault::Replace(twin, Comeback::Intact));
+    world.run_for(ms(2000));
+    assert!(world.has_twin(twin));
+    world.inflict(Fault::Isolate(twin));
+    world.inflict(Fault::Swap(twin));
+}
+
+/// Host 2, which no longer has a replica on `twin`, moves to three nodes that have never met the
+/// replacement. Then it takes `twin` back. If the original is let in, it commits a write with one
+/// replica, and the replacement wakes beside the other.
+fn move_away_and_back(world: &mut World, twin: NodeId) -> Verdict {
+    let old = world.map().hosts[&MOVING].clone();
+    let orders = Vec::from_iter(old.iter().copied().map(drain));
+    order_move(world, &orders, |new| new.iter().all(|it| !old.contains(it)))?;
+    let new = world.map().hosts[&MOVING].clone();
+    world.inflict(Fault::Heal);
+    cut_between(world, twin, &old);
+    world.run_for(ms(1000));
+    order_move(world, &[Order::Undrain(twin), drain(new[2])], |it| it.contains(&twin))?;
+
+    world.inflict(Fault::Isolate(new[1]));
+    let writer = world.start_worker(new[0]);
+    world.complete(writer, [Set(B)])?;
+    world.inflict(Fault::Heal);
+    cut_between(world, twin, &old);
+    world.inflict(Fault::Isolate(new[0]));
+    world.inflict(Fault::Swap(twin));
+    let reader = world.start_worker(new[1]);
+    world.call(reader, [Read(B)]);
+    world.run_for(ms(3000));
+    order::check(&world.history(), &Serial::replay(&world.history())?)?;
+    world.release();
+    world.judge(Fences::MayStay)
+}
+
+#[test]
+fn a_host_that_has_moved_away_from_a_replaced_voter_still_refuses_the_original() {
+    newcomer_needs(Rule::RunsOutliveReplicas, || {
+        let world = &mut World::ready(7, 7, 1)?;
+        world.complete(1, [Set(B)])?;
+        hear_of_runs_from_one_host(world);
+        replace_and_sleep(world, FOUR);
+        order_move(world, &[drain(FOUR)], |it| !it.contains(&FOUR))?;
+        move_away_and_back(world, FOUR)
+    });
+}
+
+/// The replacement joins, but the move that was to add it is called off before it has a vote.
+#[test]
+fn a_host_that_has_moved_away_from_a_replaced_newcomer_still_refuses_the_original() {
+    newcomer_needs(Rule::RunsOutliveReplicas, || {
+        let world = &mut World::ready(7, 7, 1)?;
+        world.complete(1, [Set(B)])?;
+        hear_of_runs_from_one_host(world);
+        let newcomer = NodeId(7);
+        world.hold(move |packet| {
+            matches!(packet.message, PeerMessage::Replica(MOVING, Message::Answer { .. }))
+                && (packet.from, packet.to) == (newcomer, TWO)
+        });
+        let others = [ONE, FIVE, NodeId(6)];
+        for node in others.into_iter().chain([FOUR]) {
+            world.inflict(Fault::Order(drain(node)));
+            world.run_for(ms(1000));
+        }
+        assert_eq!(world.map().wanted(MOVING), [TWO, THREE, newcomer]);
+        replace_and_sleep(world, newcomer);
+        order_move(world, &[Order::Undrain(FOUR), drain(newcomer)], |it| it.contains(&FOUR))?;
+        world.held().clear();
+        world.release();
+        hear_of_runs_from_one_host(world);
+        order_move(world, &others.map(Order::Undrain), |_| true)?;
+        move_away_and_back(world, newcomer)
+    });
+}
+
+/// The learner waits for its vote, since node 3 cannot be briefed. Meanwhile one replica restarts, and
+/// the move may be called off and ordered again.
+#[test]
+fn a_move_ends_whoever_restarts_during_the_briefing() {
+    for node in [ONE, TWO, THREE, FOUR] {
+        for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
+            for orders in [&[][..], &[Order::Undrain(FOUR), drain(ONE), drain(FOUR)], &[drain(ONE)]]
+            {
+                let verdict = catching(|| {
+                    let world = &mut begin_move(5, &[FIVE, FOUR])?;
+                    world.inflict(Fault::BackUp(node));
+                    world.release();
+                    world.hold(|packet| {
+                        matches!(packet.message, PeerMessage::Replica(MOVING, Message::Ask { .. }))
+                            && (packet.from, packet.to) == (TWO, THREE)
+                    });
+                    world.run_for(ms(1000));
+                    world.complete(1, [Set(B)])?;
+                    assert!(world.map().moves.contains_key(&MOVING));
+                    for &order in orders.iter().chain(&[Order::Undrain(FIVE)]) {
+                        world.inflict(Fault::Order(order));
+                        world.run_for(ms(300));
+                    }
+                    restart(world, node, comeback);
+                    world.run_for(ms(500));
+                    world.held().clear();
+                    world.release();
+                    world.run_until("the moves to end", |world| world.map().moves.is_empty())?;
+                    world.complete(1, [Read(B)])?;
+                    world.judge(Fences::MayStay)
+                });
+                verdict.unwrap_or_else(|it| panic!("{node}, {comeback:?}, {orders:?}: {it}"));
+            }
+        }
+    }
+}

@@ -39,6 +39,14 @@
 //! entry and does.) A may be a learner too, since questions carry the learners' runs. It would be too
 //! early to brief D before it is a learner: that entry may be lost from one log, and survive in another.
 //!
+//! A may later lose its replica, and be given another when none of the nodes that answered A2 has one.
+//! A2 may have slept through all that, and would not wait for anyone again. Hence the last rule:
+//!
+//! 5. Questions and answers also carry the runs of nodes that have no replica of the host, unless they
+//!    have left the cluster for good.
+//!
+//! So each briefing passes A2 on to the next voter, and every later voter refuses A1.
+//!
 //! Nothing else depends on which of two runs is the greater. A run starts above the last one on its
 //! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
 //! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
@@ -232,21 +240,17 @@ impl Node {
     pub(super) fn attach_runs(&self, effects: &mut [Effect]) {
         for effect in effects {
             let Effect::Peer(to, PeerMessage::Replica(host, message)) = effect else { continue };
-            let pair = [self.id, *to];
-            match message {
-                Message::Ask { runs, .. } => {
-                    let replica = self.replicas.get(host).map(|hosted| &hosted.replica);
-                    let others = replica.into_iter().flat_map(|it| it.known_replicas().nodes);
-                    let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());
-                    *runs = self.fence.runs_of(others.chain(pair));
-                }
-                Message::Answer { runs, known_replicas, .. } => {
-                    let others = self.map().holders(*host).chain(known_replicas.nodes.clone());
-                    let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());
-                    *runs = self.fence.runs_of(others.chain(pair));
-                }
-                Message::Linked { .. } => {}
-            }
+            let (Message::Ask { runs, .. } | Message::Answer { runs, .. }) = message else {
+                continue;
+            };
+            let map = self.map();
+            let may_hold_replica = |node: &NodeId| match Rule::RunsOutliveReplicas.kept() {
+                true => map.members.contains_key(node) || !map.has_dismissed(*node),
+                false => map.holders(*host).any(|holder| holder == *node),
+            };
+            let others = self.fence.known.keys().copied().filter(may_hold_replica);
+            let others = others.filter(|_| Rule::AnswersCarryAllRuns.kept());
+            *runs = self.fence.runs_of(others.chain([self.id, *to]));
         }
     }
 }
