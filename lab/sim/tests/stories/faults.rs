@@ -64,6 +64,11 @@ fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
 /// committed.
 #[test]
 fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
+    [ms(400), ms(1000)].into_iter().for_each(slow_call_dies_before_its_decision);
+}
+
+/// The call's worker is paused three times, for `pause` each time.
+fn slow_call_dies_before_its_decision(pause: Duration) {
     tell(|world| {
         let parked = world.call(1, [AwaitChange(B)]);
         // The aborts of the earlier attempts must get through, or no later attempt could read B.
@@ -76,7 +81,7 @@ fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() 
         for attempt in 2..=4 {
             world.run_until("a rerun", |world| the_call(world, slow).attempts.len() == attempt)?;
             world.inflict(Fault::PauseWorker(2));
-            world.run_for(ms(400));
+            world.run_for(pause);
             world.inflict(Fault::ResumeWorker(2));
         }
         world.run_until("its commit", |world| the_call(world, slow).end.is_some())?;
