@@ -51,8 +51,11 @@ pub struct Accounts {
     stalled: usize,
     /// The sessions that have gained a waiting request while they had no credit to spare.
     maybe_short: Vec<ConnId>,
-    /// How far the fair queue has got: the latest tag or turn of any request that has been admitted.
+    /// The latest turn of any request that has been admitted, from whichever queue.
     virtual_time: u64,
+    /// How far the budget's queue has got: the latest tag of any request that has left its front. That
+    /// queue falls behind the virtual time while it shares the budget with others.
+    front_tag: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -63,9 +66,9 @@ struct Account {
     stuck: usize,
     /// The credits that the session was last granted.
     granted: usize,
-    /// The start tag of its last request in the fair queue.
+    /// The start tag of its last request in the budget's queue.
     tag: u64,
-    /// Counts its requests as they are admitted, as `tag` counts them as they arrive.
+    /// Counts its requests as they are admitted.
     turn: u64,
 }
 
@@ -119,28 +122,32 @@ impl Accounts {
         self.accounts.remove(&conn);
     }
 
-    /// The start tag of a session's next request. A session that has used less than its share goes
-    /// ahead of those that have used all of theirs.
+    /// The start tag of a session's next request in the budget's queue. A session that has used less
+    /// than its share goes ahead of those that have used all of theirs.
     pub fn next_tag(&mut self, conn: ConnId) -> u64 {
         let account = self.accounts.entry(conn).or_default();
-        account.tag = self.virtual_time.saturating_sub(SAVED_TURNS).max(account.tag + 1);
+        account.tag = self.front_tag.saturating_sub(SAVED_TURNS).max(account.tag + 1);
         account.tag
     }
 
-    /// The tag that a session's next request would have, if none of its others were waiting. The
-    /// session with the earliest turn has lately been served least.
+    /// Notes that the request with this start tag has left the front of the budget's queue.
+    pub fn on_left_front(&mut self, tag: u64) {
+        self.front_tag = self.front_tag.max(tag);
+    }
+
+    /// The turn of a session's next admission. The session with the earliest turn has lately been
+    /// served least.
     pub fn next_turn(&self, conn: ConnId) -> u64 {
         let last = self.accounts.get(&conn).map_or(0, |account| account.turn);
         self.virtual_time.saturating_sub(SAVED_TURNS).max(last + 1)
     }
 
-    /// Notes that a session's request has been admitted, with its start tag if it still has one.
-    /// Virtual time moves on either way, or a light session would stop saving turns while a backlog
-    /// was being served.
-    pub fn on_admitted(&mut self, conn: ConnId, tag: Option<u64>) {
+    /// Notes that a session's request has been admitted. Virtual time moves on whatever queue it came
+    /// from, or a light session would stop saving turns while a backlog was being served.
+    pub fn on_admitted(&mut self, conn: ConnId) {
         let turn = self.next_turn(conn);
         self.accounts.entry(conn).or_default().turn = turn;
-        self.virtual_time = self.virtual_time.max(turn).max(tag.unwrap_or(0));
+        self.virtual_time = self.virtual_time.max(turn);
     }
 
     pub fn grant(&mut self, conn: ConnId, budget: usize) -> u32 {
@@ -174,7 +181,7 @@ impl Accounts {
             + account.stalled.min(STALLED_ALLOWANCE / self.stalled.max(1))
             + account.stuck;
         let saved =
-            self.virtual_time.saturating_sub(account.tag).min(SAVED_TURNS) / TURNS_PER_CREDIT;
+            self.virtual_time.saturating_sub(account.turn).min(SAVED_TURNS) / TURNS_PER_CREDIT;
         (share.max(saved as usize).max(limits::MIN_CREDITS) + excused).min(limits::OPEN_REQUESTS)
     }
 }

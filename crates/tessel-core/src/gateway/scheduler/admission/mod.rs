@@ -222,8 +222,7 @@ impl Admission {
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
             Some(gate) => {
                 self.arrivals += 1;
-                let tag = self.accounts.next_tag(caller.conn);
-                self.enqueue(gate, (tag, self.arrivals), new);
+                self.enqueue(gate, self.arrivals, new);
                 None
             }
             None => Some(self.start(new, transport, now)),
@@ -239,11 +238,13 @@ impl Admission {
         loop {
             let (gate, place) = self.next_open_gate()?;
             let waiting = self.dequeue(gate, place);
+            if gate == Gate::Budget {
+                self.accounts.on_left_front(place.0);
+            }
             match self.obstacle(&waiting, transport, now) {
-                Some(other) => self.enqueue(other, place, waiting),
+                Some(other) => self.enqueue(other, place.1, waiting),
                 None => {
-                    let tag = (gate == Gate::Budget).then_some(place.0);
-                    self.accounts.on_admitted(waiting.caller.conn, tag);
+                    self.accounts.on_admitted(waiting.caller.conn);
                     self.admissions += 1;
                     self.served.insert(gate, self.admissions);
                     return Some((waiting.caller, self.start(waiting, transport, now)));
@@ -453,8 +454,7 @@ impl Admission {
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
             self.stuck.remove(waiting.caller);
-            let tag = self.accounts.next_tag(waiting.caller.conn);
-            self.enqueue(Gate::Budget, (tag, arrival), waiting);
+            self.enqueue(Gate::Budget, arrival, waiting);
         }
     }
 
@@ -514,15 +514,17 @@ impl Admission {
         self.large_bytes.get(&host).is_none_or(|&bytes| bytes < MAX_LARGE_BYTES)
     }
 
-    fn enqueue(&mut self, gate: Gate, place: Place, waiting: Waiting) {
+    fn enqueue(&mut self, gate: Gate, arrival: u64, waiting: Waiting) {
         let usage = match gate {
             Gate::Budget => Use::Active,
             Gate::Node(_) | Gate::Large(_) => Use::Blocked,
             Gate::Leader(_) => Use::Stuck,
         };
         let place = match gate {
-            Gate::Node(_) | Gate::Large(_) => self.place_at(gate, waiting.caller.conn, place),
-            Gate::Budget | Gate::Leader(_) => place,
+            Gate::Budget => (self.accounts.next_tag(waiting.caller.conn), arrival),
+            Gate::Node(_) | Gate::Large(_) => self.place_at(gate, waiting.caller.conn, arrival),
+            // This queue is emptied all at once.
+            Gate::Leader(_) => (0, arrival),
         };
         self.record(waiting.caller, State::Waiting(gate, place), usage);
         self.queues.entry(gate).or_default().insert(place, waiting);
@@ -532,7 +534,7 @@ impl Admission {
     /// virtual time, so a tag from anywhere else would put the request behind everything there, or a
     /// flood's whole backlog ahead of it. Instead, each session's requests are numbered from the front
     /// of that queue, so the sessions take turns.
-    fn place_at(&mut self, gate: Gate, conn: ConnId, (_, arrival): Place) -> Place {
+    fn place_at(&mut self, gate: Gate, conn: ConnId, arrival: u64) -> Place {
         let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
         let front = front.map_or(0, |&(front, _)| front);
         let last = self.gate_tags.entry(gate).or_default().entry(conn).or_default();

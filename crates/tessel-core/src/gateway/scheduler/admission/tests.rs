@@ -266,6 +266,31 @@ fn a_light_session_does_not_wait_for_the_backlogs_of_other_nodes() {
     assert!(passed_by < 1000, "the light session waited behind the flood");
 }
 
+/// The flood has a backlog at eight nodes that were slow, and another that waits only for the budget.
+/// The second gets few of the admissions, so its queue moves slowly.
+#[test]
+fn a_light_session_goes_ahead_of_a_backlog_that_shares_the_budget_with_others() {
+    let (mut rig, mut sent) = (Rig::new(), Vec::new());
+    (0..4000).for_each(|nth| _ = rig.commit(FLOOD, &[HostId(3 + nth % 8)]));
+    for _ in 0..60 {
+        rig.now = rig.now + timing::MIN_TIMEOUT;
+        sent.extend(rig.sent());
+    }
+    (0..3000).for_each(|nth| _ = rig.commit(FLOOD, &[HostId(11 + nth % 20)]));
+    // Answers one commit at a time, and returns whether that let the light session's in.
+    let mut answer_one = |rig: &mut Rig| {
+        rig.answer(&sent.remove(0));
+        let next = rig.sent();
+        let is_light = next.iter().any(|commit| born(commit).0 == LIGHT.0);
+        sent.extend(next);
+        is_light
+    };
+    (0..1500).for_each(|_| _ = answer_one(&mut rig));
+    rig.commit(LIGHT, &[A]);
+    let passed_by = (0..).take_while(|_| !answer_one(&mut rig)).count();
+    assert!(passed_by < 10, "the light session waited behind {passed_by} commits");
+}
+
 #[test]
 fn a_host_that_asks_about_a_lock_is_not_taken_to_be_down() {
     let (mut rig, mut detector, mut out) = (Rig::new(), Detector::default(), Vec::new());
