@@ -166,6 +166,7 @@ cost the time was not traced.
 - [Commits that waited for a lost host filled their connection](bug-commits-fill-a-connection-in-an-outage.md).
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
+- [After a failover, light workers still waited behind a flood](bug-light-worker-behind-the-budgets-queue.md).
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
@@ -194,6 +195,7 @@ cost the time was not traced.
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
+- [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Small steps of a leader's clock are fixed, and large ones and failovers are not. **Open.**
 

@@ -53,6 +53,10 @@ rules! {
     DurableVersionsGoAhead,
     /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
     DecisionsGoAhead,
+    /// So it does for a watch that is set after the decision, while that record is still waiting.
+    NewWatchesHearOfDecisions,
+    /// What is logged just before a large part does not share its entry, and so is durable sooner.
+    LargePartsStartAnEntry,
     /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
     InheritedChangesAreAwaited,
     /// The watchers of a key are told when the last inherited transaction on it is decided, either way.

@@ -12,6 +12,7 @@ use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Key, VarId, frame};
 
 use super::{Chores, Fetch, Fetched, State, Undo};
+use crate::rules::Rule;
 
 /// A batch this large takes no further transaction. A log entry is one batch, so it holds at most
 /// this much and the writes of one more transaction.
@@ -66,10 +67,12 @@ impl SpeculativeState {
         self.undo.push_back(self.state.exchange(mutation));
     }
 
-    /// Starts another batch if this one is full. A leader calls this before it logs a transaction's
-    /// writes, so the state between two batches never has part of a transaction.
-    pub fn begin_transaction(&mut self) {
-        if self.batch.len() >= FULL_BATCH_BYTES
+    /// Starts another batch if this one is full, or if writes of this `weight` would fill one alone. The
+    /// wakeups for the mutations so far then do not wait for those writes. A leader calls this before
+    /// it logs a transaction's writes, so the state between two batches never has part of a transaction.
+    pub fn begin_transaction(&mut self, weight: usize) {
+        let is_large = weight >= FULL_BATCH_BYTES && Rule::LargePartsStartAnEntry.kept();
+        if (is_large || self.batch.len() >= FULL_BATCH_BYTES)
             && let Some(batch) = self.close_batch()
         {
             self.full_bytes += batch.0.len();

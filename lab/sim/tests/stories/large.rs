@@ -94,8 +94,7 @@ fn a_wakeup_does_not_wait_behind_the_large_commits_of_many_gateways() {
 /// A small commit across hosts has returned, and its decision reaches a host just after a large
 /// commit. The parked call's node then dies, and the host must log its new node as a subscriber.
 #[test]
-#[should_panic(expected = "the wakeup took")]
-fn known_issue_a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
+fn a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
     let delay_of_wakeup = |mbit_per_second| {
         let (mbit_per_second, flag) = (Some(mbit_per_second), A.var.at(100));
         let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(5, 5) }, 1);
@@ -114,9 +113,22 @@ fn known_issue_a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link() 
         world.run_for(ms(20_000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    assert!(delay_of_wakeup(1000) < ms(1000));
-    let took = delay_of_wakeup(10);
+    let took = delay_of_wakeup(1000).max(delay_of_wakeup(10));
     assert!(took < ms(1000), "the wakeup took {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "the small commit took")]
+fn known_issue_a_call_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
+    let mut world = World::new(Hardware { mbit_per_second: Some(10), ..Hardware::plain(3, 3) }, 1);
+    world.run_for(ms(1000));
+    world.call(0, largest(A, 0));
+    world.run_for(ms(100));
+    let (start, small) = (world.now(), world.call(1, [Set(A.var.at(100))]));
+    world.run_for(ms(20_000));
+    assert_done(&world, small);
+    let took = the_call(&world, small).ended() - start;
+    assert!(took < ms(2000), "the small commit took {took:?}");
 }
 
 /// The link takes over a second to carry the decision, which logs the commit's writes again.
@@ -134,6 +146,76 @@ fn decisions_go_ahead() {
     };
     assert!(delay_of_wakeup() < ms(1000));
     assert!(Rule::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+}
+
+/// A small commit across hosts is decided just behind a large entry, and only then is its key watched.
+/// That is usual for a consumer, whose watch is set some time after it parks.
+#[test]
+fn new_watches_hear_of_decisions() {
+    let delay_of_wakeup = |is_consumer| {
+        let (mbit_per_second, flag) = (Some(50), A.var.at(100));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        world.run_for(ms(1000));
+        let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0]);
+        let (wait, write) =
+            if is_consumer { (Pop(bag), Put(bag)) } else { (AwaitChange(flag), Set(flag)) };
+        world.hold(|it| {
+            matches!(
+                it.request(),
+                Some(Request::Watch(_) | Request::Decide(..) | Request::QueryAndFence(_))
+            )
+        });
+        let parked = world.call(2, [wait]);
+        world.run_for(ms(50));
+        let writer = world.complete(1, [write, Set(B)]).unwrap();
+        world.call(0, largest(A, 0));
+        world.run_for(ms(20));
+        let is_watch = |it: &mut Packet| matches!(it.request(), Some(Request::Watch(_)));
+        let watches = Vec::from_iter(world.held().extract_if(.., is_watch));
+        world.release();
+        world.run_for(ms(20));
+        watches.into_iter().for_each(|watch| world.pass(watch));
+        world.run_for(ms(6000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    for is_consumer in [false, true] {
+        let story = || delay_of_wakeup(is_consumer);
+        let delays = [story(), Rule::NewWatchesHearOfDecisions.broken_in(story)];
+        assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{is_consumer}: {delays:?}");
+    }
+}
+
+/// A small commit's decision reaches a host just before a large commit, while the log's next entry is
+/// still open.
+#[test]
+fn large_parts_start_an_entry() {
+    let delay_of_wakeup = || {
+        let (mbit_per_second, flag) = (Some(50), A.var.at(100));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        world.run_for(ms(1000));
+        world.complete(0, [Set(A)]).unwrap();
+        let parked = world.call(2, [AwaitChange(flag)]);
+        world.run_for(ms(100));
+        world.hold(|it| {
+            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        let writer = world.complete(1, [Set(flag), Set(B)]).unwrap();
+        // Two entries that are not yet durable keep the third open.
+        for node in world.nodes() {
+            world.inflict(Fault::StallDisk(node, ms(120)));
+        }
+        for nth in [101, 102] {
+            world.call(0, [Set(A.var.at(nth))]);
+            world.run_for(ms(10));
+        }
+        world.release();
+        world.run_for(ms(5));
+        world.call(0, largest(A, 0));
+        world.run_for(ms(4000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    let delays = [delay_of_wakeup(), Rule::LargePartsStartAnEntry.broken_in(delay_of_wakeup)];
+    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
 }
 
 /// A watch arrives when its key's change is not yet durable, and has a large entry behind it,

@@ -35,7 +35,7 @@ impl Participant {
         self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
-        step.speculative.begin_transaction();
+        step.speculative.begin_transaction(proposal.part.weight());
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
         let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
         self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
@@ -78,7 +78,7 @@ impl Participant {
         timestamp: Timestamp,
         step: &mut Step,
     ) -> Vec<Key> {
-        step.speculative.begin_transaction();
+        step.speculative.begin_transaction(proposal.part.weight());
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {

@@ -74,6 +74,10 @@ pub struct Watches {
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// The changes that are not yet durable, each with the earliest time at which to send it.
     for_disk: VecDeque<(Position, NodeId, Time, Fired)>,
+    /// What has been [foretold](Self::foretell) of each key, for the watches that are set later.
+    foretold: FxHashMap<Key, Change>,
+    /// The keys and versions in `foretold`, each with the position of its decision, in log order.
+    foretold_until: VecDeque<(Position, Key, Timestamp)>,
     unacked: BTreeMap<(NodeId, u64), Unacked>,
     /// The number of the latest news.
     last_number: u64,
@@ -158,7 +162,7 @@ impl Watches {
     ///
     /// The version's own entry may be large too. So two earlier versions of the key are also sent,
     /// each as soon as it is durable: the version that is durable now, and the one that replaced
-    /// it.
+    /// it. A change that has been foretold to earlier watchers is sent at once.
     fn announce_when_durable(
         &mut self,
         node: NodeId,
@@ -166,6 +170,11 @@ impl Watches {
         step: &Step,
         participant: &Participant,
     ) {
+        let foretold = versions.iter().filter_map(|it| Some((*self.foretold.get(&it.key)?, None)));
+        let foretold: Vec<_> = foretold.collect();
+        if !foretold.is_empty() && Rule::NewWatchesHearOfDecisions.kept() {
+            self.post(node, foretold, step.now);
+        }
         for &change in versions.iter().filter(|_| Rule::DurableVersionsGoAhead.kept()) {
             let Some(last) = participant.durable_at(change.version) else { continue };
             let mut announce = |position, change| {
@@ -267,10 +276,13 @@ impl Watches {
         for (key, old) in before {
             // To report the key's current version would tell gateways that it is durable.
             if step.state().version(key) > old.next() {
-                for &asker in self.watchers.get(&key).into_iter().flatten() {
-                    let change = Change { version: old.next(), ..self.current(key, asker, step) };
-                    news.entry(asker.node).or_default().push((unnamed(change), began));
+                let unnamed = self.current(key, Asker::unprompted(NodeId::default()), step);
+                let change = Change { version: old.next(), ..unnamed };
+                for asker in self.watchers.get(&key).into_iter().flatten() {
+                    news.entry(asker.node).or_default().push((change, began));
                 }
+                self.foretold.insert(key, change);
+                self.foretold_until.push_back((step.speculative.head(), key, change.version));
             }
         }
         news.into_iter().for_each(|(node, changes)| self.post(node, changes, step.now));
@@ -365,6 +377,11 @@ impl Watches {
 
     /// Sends the news that has become durable, or is to be sent again.
     pub fn send_news(&mut self, durable: Position, now: Time, outbox: &mut Outbox) {
+        while let Some((_, key, version)) = self.foretold_until.pop_front_if(|it| it.0 <= durable) {
+            if self.foretold.get(&key).is_some_and(|change| change.version == version) {
+                self.foretold.remove(&key);
+            }
+        }
         let mut fresh = BTreeMap::<(NodeId, Time), Vec<Fired>>::new();
         while let Some((_, node, at, fired)) = self.for_disk.pop_front_if(|it| it.0 <= durable) {
             fresh.entry((node, at.max(now))).or_default().push(fired);
