@@ -118,6 +118,13 @@ pub enum Event {
         at: Nanos,
         job: Job,
     },
+    /// The body of a call that had parked has begun again. An attempt is recorded only as it ends, and
+    /// its process may be killed first.
+    Resumed {
+        task: usize,
+        at: Nanos,
+        reason: Reason,
+    },
     Attempt {
         task: usize,
         attempt: Attempt,

@@ -98,14 +98,21 @@ pub enum Scope {
 
 impl Record {
     pub fn add(&mut self, process: usize, events: Vec<Event>) {
-        let mut open = HashMap::new();
+        let (mut open, mut unfinished) = (HashMap::new(), HashMap::new());
         for event in events {
             match event {
                 Event::Begin { task, at, job } => {
                     open.insert(task, self.calls.len());
                     self.calls.push(Call::new(process, task, at, job));
                 }
-                Event::Attempt { task, attempt } => self.calls[open[&task]].attempts.push(attempt),
+                Event::Resumed { task, at, reason } => {
+                    let attempt = Attempt { start: at, end: at, reason, saw: Saw::default() };
+                    unfinished.insert(open[&task], attempt);
+                }
+                Event::Attempt { task, attempt } => {
+                    unfinished.remove(&open[&task]);
+                    self.calls[open[&task]].attempts.push(attempt);
+                }
                 Event::End { task, at, ending } => self.calls[open[&task]].end(at, ending),
                 Event::Resolved { doubt, at, committed } => {
                     self.resolutions.entry(doubt).or_default().push((at, committed));
@@ -120,6 +127,7 @@ impl Record {
                 }
             }
         }
+        unfinished.into_iter().for_each(|(call, attempt)| self.calls[call].attempts.push(attempt));
     }
 
     pub fn committed(&self) -> impl Iterator<Item = &Call> {

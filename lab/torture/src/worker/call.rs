@@ -46,9 +46,12 @@ impl Client {
         stop: impl Future<Output = ()>,
     ) -> (Ending, Saw) {
         self.journal.write(&Event::Begin { task, at: now(), job: job.clone() });
-        let (last, goal) = (&RefCell::default(), &Cell::new(None));
+        let (last, goal) = (&RefCell::<Saw>::default(), &Cell::new(None));
         let body = async |tx: &Tx| {
             let (start, reason, saw) = (now(), tx.reason(), RefCell::default());
+            if last.borrow().parked {
+                self.journal.write(&Event::Resumed { task, at: start, reason });
+            }
             let recorder = AttemptRecorder { client: self, task, start, reason, saw, last };
             Body { client: self, task, saw: &recorder.saw, goal }.run(tx, job).await
         };

@@ -1,6 +1,7 @@
 //! Tests that each check of wakeups and progress rejects a record that violates it.
 
 use super::*;
+use crate::journal::Event;
 
 pub fn timed(record: &Record) -> (Vec<Promise>, usize) {
     let (health, mut starved) = (Health::of(record).unwrap(), 0);
@@ -33,6 +34,26 @@ fn a_wakeup_has_one_second() {
     let put = ok(90..100, Job::Put { container: 4, items: vec![1] }, wrote(&[]));
     let never_woken = ok(1..1_500, take, Saw { parked: true, ..Saw::default() });
     assert_eq!(timed(&record([put, never_woken])), (vec![P4], 0));
+}
+
+#[test]
+fn a_woken_body_that_is_killed_halfway_is_timed_as_a_wakeup_and_then_as_a_call() {
+    let judged = |woken: Option<u64>, killed| {
+        let Call { job, start: at, mut attempts, .. } = waiter(0, 0);
+        let (task, reason) = (0, Reason::Woken);
+        let parks =
+            [Event::Begin { task, at, job }, Event::Attempt { task, attempt: attempts.remove(0) }];
+        let resumed = woken.map(|ms| Event::Resumed { task, at: ms * MILLISECOND, reason });
+        let mut record = record([raise()]);
+        record.add(2, parks.into_iter().chain(resumed).collect());
+        let span = killed * MILLISECOND..u64::MAX;
+        record.troubles = Some(vec![Trouble { scope: Scope::Process(2), span }]);
+        timed(&record).0
+    };
+    assert_eq!(judged(Some(1_100), 3_100), []);
+    assert_eq!(judged(Some(1_101), 3_100), [P4]);
+    assert_eq!(judged(Some(1_100), 3_101), [P6]);
+    assert_eq!(judged(None, 1_101), [P4]);
 }
 
 #[test]
