@@ -225,6 +225,7 @@ cost the time was not traced.
 - [On slow machines, a large entry deposed every leader that sent it](bug-large-entry-deposes-every-leader.md).
 - [A slow large entry went on deposing leaders while quick ones of its size got through](bug-slow-entry-among-quick-ones.md).
 - [The simulator took the replay of a large log for a spin](bug-replay-taken-for-a-spin.md).
+- [The simulator took a body's reading of its own write for a torn read](bug-own-write-taken-for-a-read.md).
 - [The least delta took the highest count below zero](bug-least-delta.md).
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.

@@ -259,6 +259,60 @@ fn a_torn_read_is_noticed_in_an_attempt_that_came_to_nothing() {
     });
 }
 
+/// A deposed leader shows the body a state from before a variable was created.
+#[test]
+fn a_body_may_read_its_own_write_to_a_later_variable_but_nothing_else_of_it() {
+    let own = [read(X, ""), write(THING, "b"), read(THING, "b")];
+    for flaw in [
+        vec![read(X, ""), read(THING, "a")],
+        vec![read(X, ""), write(THING, "b"), read(THING, "a")],
+        vec![read(X, ""), Op::Branch, write(THING, "b"), Op::Undo, read(THING, "a")],
+        vec![read(X, ""), Op::Branch, write(THING, "b"), Op::Undo, read(THING, "")],
+    ] {
+        tells_apart(Promise::Consistent, |story, flawed| {
+            let created = Act::Create(Thing::Value(b"a"[..].into()));
+            story.commit(0, 5, &[write(X, "a"), Op::On(THING, created)]);
+            story.call(0, if flawed { &flaw } else { &own }, End::Abandoned);
+        });
+    }
+}
+
+/// Another's blind write, unlike the body's own, shows the body that the variable exists.
+#[test]
+fn a_speculative_or_dropped_write_to_a_later_variable_is_a_torn_read() {
+    for is_speculative in [true, false] {
+        tells_apart(Promise::Consistent, |story, flawed| {
+            let created = Act::Create(Thing::Value(b"a"[..].into()));
+            story.commit(0, 5, &[write(X, "a"), Op::On(THING, created)]);
+            let other = story.commit(2, 6, &[write(THING, "s")]);
+            (other.shown, other.verdicts[0].1) = (Some(Timestamp(6)), None);
+            story.0.calls[1].end = Some((Time(3000), End::Abandoned));
+            let other = TxId::new(Timestamp(6), SessionId(0), []);
+            let first = read(X, if flawed { "" } else { "a" });
+            let saw = [first, Op::Branch, write(THING, "b"), Op::Undo, read(THING, "s")];
+            let attempt = &mut story.call(4, &saw, End::Abandoned).attempts[0];
+            if is_speculative {
+                attempt.speculative_values = vec![other];
+            } else {
+                story.0.applied.insert(NodeId(1), vec![other]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_dropped_commit_must_follow_from_the_state_even_where_the_body_reads_its_own_write() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        let dropped = story.commit(0, 4, &[read(Y, ""), write(X, "d")]);
+        (dropped.shown, dropped.verdicts[0].1) = (Some(Timestamp(4)), None);
+        story.0.applied.insert(NodeId(1), story.0.commits.keys().copied().collect());
+        story.0.calls[0].end = Some((Time(1000), End::Abandoned));
+        story.commit(0, 5, &[write(Y, "c"), write(Z, "c")]);
+        let z = read(Z, if flawed { "c" } else { "" });
+        story.call(0, &[read(X, "d"), z, write(Y, "b"), read(Y, "b")], End::Abandoned);
+    });
+}
+
 #[test]
 fn a_dropped_commit_may_be_seen_but_only_whole() {
     tells_apart(Promise::Consistent, |story, flawed| {

@@ -21,8 +21,8 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let saw_one_state = |ops: &[Op]| {
             serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
         };
-        if !saw_one_state(&attempt.ops)
-            && !saw_one_state(&after_speculative_values(history, attempt))
+        let ops = without_reads_of_own_writes(&attempt.ops);
+        if !saw_one_state(&ops) && !saw_one_state(&after_speculative_values(history, attempt, ops))
         {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
@@ -31,9 +31,32 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
+/// Leaves out the reads that gave a body what it had written itself. Neither the write nor such a read
+/// asks a host, so they do not even show that the variable exists in the state that the body sees.
+fn without_reads_of_own_writes(ops: &[Op]) -> Vec<Op> {
+    let (mut written, mut branches) = (Vec::new(), Vec::new());
+    let mut kept = Vec::new();
+    for op in ops {
+        match op {
+            Op::On(key, Act::Write(value)) => written.push((key, value)),
+            Op::On(key, Act::Read(seen))
+                if written.iter().rfind(|it| it.0 == key).is_some_and(|it| it.1 == seen) =>
+            {
+                continue;
+            }
+            Op::On(..) => {}
+            Op::Branch => branches.push(written.len()),
+            Op::Keep => drop(branches.pop()),
+            Op::Undo => written.truncate(branches.pop().expect("only a branch that began can end")),
+        }
+        kept.push(op.clone());
+    }
+    kept
+}
+
 /// The operations of the commits behind an attempt's speculative values, recursively, followed by
-/// the attempt's own.
-fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
+/// the attempt's `own`.
+fn after_speculative_values(history: &History, attempt: &Attempt, own: Vec<Op>) -> Vec<Op> {
     let (mut writers, mut next) = (BTreeSet::new(), attempt.speculative_values.clone());
     while let Some(id) = next.pop() {
         let commit = &history.commits[&id];
@@ -41,15 +64,18 @@ fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
             next.extend(&history.attempt(commit.attempt).speculative_values);
         }
     }
-    let attempts = writers.into_iter().map(|(_, id)| history.attempt(id)).chain([attempt]);
-    attempts.flat_map(|attempt| attempt.ops.clone()).collect()
+    let attempts = writers.into_iter().map(|(_, id)| history.attempt(id));
+    attempts.flat_map(|attempt| attempt.ops.clone()).chain(own).collect()
 }
 
 fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &[Op]) -> bool {
-    let read = model::keys(ops, Act::observes);
+    // A dropped commit is also checked at the keys where the body read only its own writes.
+    let observed = model::keys(ops, Act::observes);
+    let read = model::keys(&[ops, &history.attempt(id).ops].concat(), Act::observes);
     let explains = |keys: &[Key], timestamp: Timestamp, dropped: &[&[Op]]| {
         keys.iter().all(|&key| {
-            let mut all = dropped.iter().copied().chain([model::as_seen(key, ops)]);
+            let seen = observed.binary_search(&key).is_ok().then(|| model::as_seen(key, ops));
+            let mut all = dropped.iter().copied().chain(seen);
             all.try_fold(serial.at(key, timestamp).into_owned(), |thing, ops| thing.after(key, ops))
                 .is_some()
         })
