@@ -185,6 +185,35 @@ fn new_watches_hear_of_decisions() {
     }
 }
 
+/// A call reads a change whose decision waits behind a large entry, and parks. The news of that change does
+/// not wake it, and does not hide the next one.
+#[test]
+fn a_late_watcher_that_has_read_the_change_sleeps_until_the_next() {
+    tell_at(50, |world| {
+        let flag = A.var.at(100);
+        world.hold(|it| {
+            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        world.complete(1, [Set(flag), Set(B)])?;
+        let large = world.call(0, largest(A, 0));
+        world.run_for(ms(20));
+        world.release();
+        world.run_for(ms(20));
+        let parked = world.call(2, [AwaitChange(flag)]);
+        world.run_for(ms(200));
+        assert!(the_call(world, large).end.is_none());
+        assert!(world.node(NodeId(1)).unwrap().status().copies.iter().any(|it| {
+            it.host == flag.host() && it.leader.as_ref().is_some_and(|leader| leader.watches == 1)
+        }));
+        world.run_for(ms(4000));
+        assert_eq!(the_call(world, parked).attempts.len(), 1);
+        world.complete(1, [Set(flag)])?;
+        world.run_for(ms(1000));
+        assert_done(world, parked);
+        Ok(())
+    });
+}
+
 /// A small commit's decision reaches a host just before a large commit, while the log's next entry is
 /// still open.
 #[test]
