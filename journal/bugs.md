@@ -197,6 +197,7 @@ cost the time was not traced.
 - [Requests piled up between a node's turns](bug-requests-pile-up-between-turns.md).
 - [A woken crowd on one counter stalled its leader](bug-crowd-on-one-counter.md).
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
+- [Nodes that kept restarting held up the starts and moves of others](bug-restarts-held-up-other-nodes.md). Starts are fixed, and moves are not. **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
 - [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md).
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**

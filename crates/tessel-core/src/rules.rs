@@ -198,6 +198,8 @@ rules! {
     NewcomersAreBriefed,
     /// Questions and answers also carry the runs of nodes that have no replica of the host.
     RunsOutliveReplicas,
+    /// A question or an answer waits for the disk to have its own runs, and not those heard of since.
+    LaterRunsAreNotAwaited,
 
     // Moving replicas.
 

@@ -4,9 +4,10 @@ use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Serial, Verdict, order};
-use tessel_sim::{Comeback, Fault, Order, Packet, World, catching, ms};
+use tessel_sim::{Comeback, Fault, Hardware, Order, Packet, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
+use tessel_wire::status::Role;
 use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -585,4 +586,43 @@ fn a_move_ends_whoever_restarts_during_the_briefing() {
             }
         }
     }
+}
+
+/// Twelve nodes with slow disks. For the next ten seconds, one of the nodes 7 to 10 restarts every 10 ms.
+/// None of those shares a host with node 4.
+fn beside_crash_loops() -> World {
+    let hardware = Hardware { flush: ms(100), ..Hardware::plain(12, 1) };
+    let mut world = World::ready_on(hardware, 1).unwrap();
+    for (nth, node) in (0..1000).zip((7..=10).map(NodeId).cycle()) {
+        world.inflict_after(ms(10 * nth), Fault::Kill(node));
+        world.inflict_after(ms(10 * nth + 1), Fault::Restart(node, Comeback::Intact));
+    }
+    world.run_for(ms(1000));
+    world
+}
+
+#[test]
+fn a_node_starts_while_others_restart_faster_than_runs_are_saved() {
+    let has_started = || {
+        let world = &mut beside_crash_loops();
+        restart(world, FOUR, Comeback::Intact);
+        world.run_for(ms(3000));
+        let copies = world.node(FOUR).unwrap().status().copies;
+        copies.iter().all(|it| matches!(it.replica.role, Role::Follower | Role::Leader))
+    };
+    assert!(has_started());
+    assert!(!Rule::LaterRunsAreNotAwaited.broken_in(has_started));
+}
+
+/// Each later run that the leader hears of begins the briefing again.
+#[test]
+#[should_panic(expected = "a move waited for nodes that have no part in it")]
+fn known_issue_a_move_ends_while_other_nodes_keep_restarting() {
+    let world = &mut beside_crash_loops();
+    world.inflict(Fault::Order(drain(FOUR)));
+    world.run_for(ms(8000));
+    assert_eq!(world.map().wanted(MOVING), [TWO, THREE, ONE]);
+    let has_moved = !world.map().hosts[&MOVING].contains(&FOUR);
+    world.run_until("the moves to end", |world| world.map().moves.is_empty()).unwrap();
+    assert!(has_moved, "a move waited for nodes that have no part in it");
 }

@@ -13,7 +13,7 @@
 //!    between replicas comes up without an answer, and the later run's question takes the earlier
 //!    run's link down. So to each peer, the earlier run has crashed.
 //! 2. A question or an answer waits until its runs are on this node's disk. So a peer that restarts
-//!    still refuses the earlier run.
+//!    still refuses the earlier run. It waits for no later runs, since there may always be another.
 //! 3. An answer carries the runs of all the host's replicas, and a replica that is still asking
 //!    throws away any answer that turns out to be from an earlier run. So a peer that has lost its
 //!    disk learns of the fence before it takes part.
@@ -79,9 +79,13 @@ pub struct Fence {
     /// When each known run first spoke to this one. A run that is known only from the disk, or from
     /// another node, is missing.
     met_at: BTreeMap<NodeId, Time>,
-    is_saving: bool,
+    /// The runs that are on their way to the disk.
+    saving: Option<Runs>,
     /// The last question, and the last answer, that wait for the disk from each peer for each host.
     held: BTreeMap<(NodeId, HostId, bool), Message>,
+    /// The same for those with later runs than are being saved. If they displaced the others, a peer that
+    /// repeated itself might never be heard.
+    held_for_next_save: BTreeMap<(NodeId, HostId, bool), Message>,
     /// Whether some peer has shown that it knows of this run.
     is_acknowledged: bool,
     has_taken_part: bool,
@@ -99,8 +103,9 @@ impl Fence {
             saved,
             began,
             met_at: BTreeMap::new(),
-            is_saving: false,
+            saving: None,
             held: BTreeMap::new(),
+            held_for_next_save: BTreeMap::new(),
             is_acknowledged: false,
             has_taken_part: false,
             is_superseded: false,
@@ -129,9 +134,13 @@ impl Fence {
         runs.get(&from) < self.known.get(&from) && Rule::EarlierRunsAreIgnored.kept()
     }
 
-    fn has_saved(&self, runs: &Runs) -> bool {
-        runs.keys().all(|node| self.saved.get(node) == self.known.get(node))
-            || !Rule::RunsAreSavedFirst.kept()
+    /// Whether `file` has each of these `runs` or a later one, and the current run of the node `me` if
+    /// they name it.
+    fn covers(&self, file: &Runs, runs: &Runs, me: NodeId) -> bool {
+        runs.iter().all(|(node, run)| match *node != me && Rule::LaterRunsAreNotAwaited.kept() {
+            true => file.get(node) >= Some(run),
+            false => file.get(node) == self.known.get(node),
+        })
     }
 }
 
@@ -216,20 +225,26 @@ impl Node {
         self.learn_runs(from, runs, None, now);
         if self.fence.is_from_earlier_run(from, runs) {
             self.compare_runs(from, now);
-        } else if self.fence.has_saved(runs) {
+        } else if self.fence.covers(&self.fence.saved, runs, self.id)
+            || !Rule::RunsAreSavedFirst.kept()
+        {
             self.handle_replica(from, host, message, now);
         } else {
-            let is_question = matches!(message, Message::Ask { .. });
-            self.fence.held.insert((from, host, is_question), message);
-            if !std::mem::replace(&mut self.fence.is_saving, true) {
-                self.outbox.save_runs(self.fence.known.clone());
+            let fence = &mut self.fence;
+            if fence.saving.is_none() {
+                fence.saving = Some(fence.known.clone());
+                self.outbox.save_runs(fence.known.clone());
             }
+            let is_covered = fence.saving.iter().any(|it| fence.covers(it, runs, self.id));
+            let held = if is_covered { &mut fence.held } else { &mut fence.held_for_next_save };
+            held.insert((from, host, matches!(message, Message::Ask { .. })), message);
         }
     }
 
     pub(super) fn handle_runs_saved(&mut self, saved: Runs, now: Time) {
-        (self.fence.saved, self.fence.is_saving) = (saved, false);
-        for ((from, host, _), message) in std::mem::take(&mut self.fence.held) {
+        (self.fence.saved, self.fence.saving) = (saved, None);
+        let held = [&mut self.fence.held, &mut self.fence.held_for_next_save].map(std::mem::take);
+        for ((from, host, _), message) in held.into_iter().flatten() {
             if !self.map().has_dismissed(from) {
                 self.screen(from, host, message, now);
             }
