@@ -346,6 +346,25 @@ async def crowd(world):
         await asyncio.to_thread(stopping.wait, 5)
 
 
+def start_other_cluster():
+    """Starts a cluster of one, which prints its address and lasts as long as this worker.
+
+    It is a process of its own because, with TLS, a worker's certificate cannot open a node.
+    """
+    program = (
+        "import sys, tessel; t = tessel.open(sys.argv[1], listen='127.0.0.1:0');"
+        "print(t.address, flush=True); sys.stdin.read()"
+    )
+    identity = {"TESSEL_TLS": str(folder / "certs" / "node")} if "TESSEL_TLS" in os.environ else {}
+    return subprocess.Popen(
+        [sys.executable, "-c", program, folder / "scratch" / f"other{number}"],
+        env=os.environ | identity,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+
+
 def run_programs(name, other_cluster):
     """Runs one of the programs of `handles.py` again and again. Its children share its output."""
     while not stopping.is_set():
@@ -413,8 +432,10 @@ def main():
     elif role == "crowd":
         jobs = [(lambda: asyncio.run(crowd(world)),)]
     elif role == "handles":
-        other = tessel.open(folder / "scratch" / f"other{number}", listen="127.0.0.1:0")
-        jobs = [(run_programs, name, other.address) for name in handles.PROGRAMS]
+        other = start_other_cluster()
+        address = other.stdout.readline().strip()
+        assert address, "the other cluster did not start"
+        jobs = [(run_programs, name, address) for name in handles.PROGRAMS]
     elif role == "pager":
         jobs = [(go_through_pages, t, world)]
     elif role in languages.LANGUAGES:
