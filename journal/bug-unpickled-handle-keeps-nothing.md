@@ -38,6 +38,9 @@ A pool whose result was waiting for a host could not be terminated, so its progr
 connection to a cluster that had gone never finished loading. A frame that was kept, as by a profiler, put off the shared wait.
 Rust asked only through its oldest connection, even if that was cut off, or was inherited from a parent that had forked.
 
+To tell whether a pool is calling, Python looks at the caller's `__name__`, and took that for text. So unpickling raised
+`AttributeError` in code whose globals had `None` there, as those given to `exec` may. Any name will now do.
+
 Go, Java and TypeScript get a handle from outside only by `import`, which waits for the host. So must any other client
 of the ABI, whose `hold` is for a handle in a reply.
 

@@ -98,9 +98,8 @@ def routes_for(reference: Reference, caller: FrameType | None) -> list[str]:
 
 def _is_pool(caller: FrameType | None) -> bool:
     """Whether a `multiprocessing` pool is calling. A pickle that fails to load hangs it."""
-    while caller and (module := caller.f_globals.get("__name__", "")).startswith(
-        "multiprocessing."
-    ):
+    # Code that `exec` runs can have anything for a `__name__`, or none.
+    while caller and str(module := caller.f_globals.get("__name__")).startswith("multiprocessing."):
         if module == "multiprocessing.pool":
             return True
         caller = caller.f_back

@@ -326,3 +326,9 @@ def test_a_signal_during_the_shared_wait_is_not_lost(t, monkeypatch, stop):
     finally:
         signal.signal(signal.SIGUSR1, before)
     assert raised.value is stop
+
+
+@pytest.mark.parametrize("names", [{}, {"__name__": None}], ids=["missing", "None"])
+def test_code_with_no_module_name_can_unpickle_a_handle(t, names):
+    var = t.var(0)
+    assert eval("pickle.loads(pickle.dumps(var))", {"pickle": pickle, "var": var, **names}) == var
