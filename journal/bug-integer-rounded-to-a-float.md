@@ -12,8 +12,16 @@ integer as it is.
 its deserializer to check that (`exact.rs`). Python compares what a class has made with what was stored.
 
 **Cost.** A program that relied on the rounding must read an integer. Python walks each pydantic model
-that it has read. The time was not measured. Pydantic does not validate a default, so a model with
-`limit: float = sys.maxsize` stores an integer, which it then cannot read. Its default must be a float.
+that it has read. The time was not measured.
+
+**What the fix first missed.** Python did not look at a model's `complex` fields, its typed extra
+fields, or a dataclass that pydantic had made inside it. It now compares those too.
+
+**What the fix first broke.** Pydantic does not validate a default, so a model or pydantic dataclass with
+`limit: float = sys.maxsize` stores an integer, which it then refused to read. Now such a record is made
+a second time without the fields that were rounded, and is accepted if their defaults are just what was
+stored. Any other such integer is still refused when it is read, even if the program assigned it to the
+field itself. The error says to use `int` or `int | float`.
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was
@@ -21,4 +29,5 @@ wanted. To refuse every large integer there would refuse correct `u64` fields.
 
 **Tests.** "An integer is read as a float only if that is exact", under that name in each of the four
 languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is
-expected to fail.
+expected to fail. In `python/tests/test_codecs.py`, `test_nor_is_one_rounded_in_a_rarer_place` shows what
+was missed, and `test_a_default_that_no_float_can_hold_is_read_as_it_was_written` what was broken.

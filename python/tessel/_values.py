@@ -356,18 +356,33 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     stored = _as_dict(value) or _expect({} if value == () else value, dict)
     hints, fields = _hints(kind, parts), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
-    try:
-        made = kind(**{name: it for name, it in found.items() if fields[name].init})
-    except TypeError as error:
-        raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
-    for name in found:
-        if not fields[name].init:
-            object.__setattr__(made, name, found[name])
-    if hasattr(kind, "__pydantic_validator__"):
-        _unrounded(found, {name: getattr(made, name, None) for name in found})
+
+    def make(given: dict[str, Any]) -> Any:
+        try:
+            made = _construct(kind, {name: it for name, it in given.items() if fields[name].init})
+        except TypeError as error:
+            raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
+        for name in given:
+            if not fields[name].init:
+                object.__setattr__(made, name, given[name])
+        return made
+
+    made = _unrounded(found, make) if hasattr(kind, "__pydantic_validator__") else make(found)
     if len(found) == len(stored):
         return made
     return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
+
+
+def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
+    """Makes a dataclass. Pydantic's `__init__` would ignore the name of a field with an alias."""
+    if hasattr(kind, "__pydantic_validator__"):
+        owner = next(it for it in kind.__mro__ if "__init__" in vars(it))
+        if "__pydantic_validator__" in vars(owner):
+            made, given = kind.__new__(kind), _loaded("pydantic_core", "ArgsKwargs")((), arguments)
+            validate = kind.__pydantic_validator__.validate_python
+            validate(given, self_instance=made, by_alias=False, by_name=True)
+            return made
+    return kind(**arguments)
 
 
 def _revive_model(value: Any, kind: Any) -> Any:
@@ -381,32 +396,55 @@ def _revive_model(value: Any, kind: Any) -> Any:
                 raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
+    def make(given: Any) -> Any:
+        try:
+            return kind.model_validate(given, by_alias=False, by_name=True)
+        except ValueError as error:
+            trial.discard()
+            raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+
     trial, stored = Trial(), None
     if kind.__pydantic_root_model__:
         value = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
         value = {name: prepared(it, name) for name, it in stored.items()}
-    try:
-        model = kind.model_validate(value, by_alias=False, by_name=True)
-    except ValueError as error:
-        trial.discard()
-        raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+    model = _unrounded(value, make)
     if stored and isinstance(model, kind):
         note_model(model, stored)
-    return _unrounded(value, model)
+    return model
 
 
-def _unrounded(stored: Any, made: Any) -> Any:
-    """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
+def _unrounded(stored: Any, make: abc.Callable[[Any], Any]) -> Any:
+    """Returns `make(stored)`, unless that rounds an integer in `stored` to a float."""
+    made = make(stored)
+    if (number := _rounded(stored, made)) is None:
+        return made
+    # Pydantic does not validate a default, so a float field may have been written with one such as
+    # `sys.maxsize`. If the rounded fields are left out, they get their defaults in the same way.
+    if isinstance(stored, dict) and _is_record(type(made)):
+        fields = _attributes(made)
+        left_out = {name for name, it in stored.items() if _rounded(it, fields.get(name))}
+        with contextlib.suppress(Exception):  # A field or a validator may need what is left out.
+            made = make({name: it for name, it in stored.items() if name not in left_out})
+            is_same = all(getattr(made, name) == stored[name] for name in left_out)
+            if is_same and _rounded(stored, made) is None:
+                return made
+    raise WrongType(
+        f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
+    )
+
+
+def _rounded(stored: Any, made: Any) -> int | None:
+    """An integer in `stored` that was rounded to a float in `made`, if there is one."""
     parts: list[tuple[Any, Any]] = []
-    if isinstance(made, float):
+    if isinstance(made, (float, complex)):
         # A subclass, such as NumPy's, may round an integer to compare with it.
-        if type(stored) is int and stored != float(made) == float(stored):
-            raise WrongType(f"{stored} would be rounded if it were read as a float")
+        if type(stored) is int and stored != complex(made) == float(stored):
+            return stored
     elif made is stored:
         pass
-    elif _is_model(type(made)):
-        _unrounded(stored, made.root if made.__pydantic_root_model__ else vars(made))
+    elif _is_model(type(made)) or _is_dataclass(type(made)):
+        parts = [(_attributes(stored), _attributes(made))]
     elif isinstance(stored, dict) and isinstance(made, dict):
         parts = [(it, made.get(key)) for key, it in stored.items()]
         parts.append((set(stored), set(made)))
@@ -417,8 +455,19 @@ def _unrounded(stored: Any, made: Any) -> Any:
     elif isinstance(stored, (list, tuple, deque)) and isinstance(made, (list, tuple, deque)):
         parts = list(zip(stored, made, strict=False))
     for part in parts:
-        _unrounded(*part)
-    return made
+        if (number := _rounded(*part)) is not None:
+            return number
+    return None
+
+
+def _attributes(value: Any) -> Any:
+    """What a pydantic model or a dataclass holds. Any other value is returned as it is."""
+    kind = type(value)
+    if _is_model(kind):
+        return vars(value) | (value.model_extra or {}) if _is_record(kind) else value.root
+    if _is_dataclass(kind):
+        return {name: getattr(value, name, None) for name in _fields(class_of(value))}
+    return value
 
 
 def _as_floats(key: Any) -> Any:
@@ -449,7 +498,7 @@ def _revive_dict(stored: dict[Any, Any], kind: Any, parts: tuple[Any, ...]) -> A
 def _revive_other(value: Any, kind: Any) -> Any:
     """Reads a class that has no stored form of its own, such as a subclass of `str`."""
     if _is_made_from(kind, value):
-        return _unrounded(value, _make(kind, value))
+        return _unrounded(value, functools.partial(_make, kind))
     # Pydantic makes its own types, such as `EmailStr`, from whatever is stored.
     if kind in type(value).__mro__ or hasattr(kind, "__get_pydantic_core_schema__"):
         return value

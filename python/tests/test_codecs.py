@@ -1,6 +1,7 @@
 """Dates, decimals, UUIDs, pydantic models and a program's own codecs."""
 
 import enum
+import sys
 from collections import deque
 from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta, timezone
@@ -283,6 +284,20 @@ def test_an_integer_is_read_as_a_float_only_if_that_is_exact(t):
             read_as(t, value, kind)
 
 
+@pydantic.dataclasses.dataclass
+class Checked:
+    size: float
+
+
+@dataclass
+class Plain:
+    size: float
+
+
+class Open(pydantic.BaseModel, extra="allow"):
+    __pydantic_extra__: dict[str, float]
+
+
 class Lenient(float):
     """Like NumPy's floats, it rounds an integer to compare with it."""
 
@@ -294,14 +309,71 @@ class Lenient(float):
     ("hint", "holding"),
     [
         (Lenient, lambda it: it),
+        (complex, lambda it: it),
+        (Checked, lambda it: {"size": it}),
+        (Plain, lambda it: {"size": it}),
+        (Open, lambda it: {"size": it}),
         (deque[float], lambda it: [it]),
         (set[tuple[float, int]], lambda it: [[it, 2**53 + 1]]),
         (dict[tuple[float, int], int], lambda it: {(it, 2**53 + 1): 0}),
     ],
 )
 def test_nor_is_one_rounded_in_a_rarer_place(t, hint, holding):
-    config = pydantic.ConfigDict(arbitrary_types_allowed=True)
+    config = pydantic.ConfigDict(arbitrary_types_allowed=True, revalidate_instances="always")
     kind = pydantic.create_model("Holder", __config__=config, held=(hint, ...))
     read_as(t, {"held": holding(2**53 + 2)}, kind)
     with pytest.raises(tessel.WrongType):
         read_as(t, {"held": holding(2**53 + 1)}, kind)
+
+
+class Quota(pydantic.BaseModel):
+    used: float
+    limit: float = sys.maxsize
+    steps: list[float] = pydantic.Field(default_factory=lambda: [1, sys.maxsize])
+
+
+@pydantic.dataclasses.dataclass
+class CheckedQuota:
+    used: float
+    limit: float = sys.maxsize
+
+
+@dataclass
+class PlainQuota:
+    used: float
+    limit: float = sys.maxsize
+
+
+@pytest.mark.parametrize("kind", [Quota, CheckedQuota, PlainQuota])
+def test_a_default_that_no_float_can_hold_is_read_as_it_was_written(t, kind):
+    holder = pydantic.create_model("Holder", held=(list[kind], ...))
+    for value in (kind(used=2), holder(held=[kind(used=2)])):
+        assert t.atomically(t.var(value).read) == value
+    assert read_as(t, kind(used=2), kind).limit == sys.maxsize
+
+
+@pytest.mark.parametrize("kind", [Quota, CheckedQuota])
+@pytest.mark.parametrize("field", ["used", "limit"])
+def test_a_default_does_not_stand_in_for_another_integer(t, kind, field):
+    with pytest.raises(tessel.WrongType, match=f"{sys.maxsize - 1} would be rounded.*`int`"):
+        read_as(t, {"used": 2, field: sys.maxsize - 1}, kind)
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases(t, strict):
+    @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(strict=strict), frozen=True)
+    class Account:
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+    class Inheriting(Account):
+        pass
+
+    @dataclass(frozen=True)
+    class Extended(Account):
+        balance: int = 0
+        owner: str = ""
+
+    for value in (Account(Balance=5), Inheriting(Balance=5), Extended(5, "Ada")):
+        var = t.var(value)
+        assert stored(t, var)["balance"] == 5
+        assert t.atomically(var.read) == value
