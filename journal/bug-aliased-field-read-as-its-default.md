@@ -8,7 +8,15 @@ read at all.
 Pydantic's `__init__` takes a field by its alias, and ignores an argument that it does not know.
 
 **Fix.** Python calls the class's validator as that `__init__` does, but tells it to go by names, as it
-already did for a model. A subclass with an `__init__` of its own is still made by that.
+already did for a model. A class with an `__init__`, a `__new__` or a metaclass's `__call__` of its own is
+still called, and so is any under a pydantic older than 2.11. If that leaves a field with an alias at its
+default, reading fails, and the error says to use `populate_by_name`.
 
-**Test.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, in
-`python/tests/test_codecs.py`.
+**What the fix first broke.** It skipped such a class's own code, and failed for every pydantic dataclass
+before 2.11. It also ignored the aliases that a validator or a validated default used. Now aliases are
+ignored only if one of them might find a stored field.
+
+Under pydantic 2.11, a field with `Field(init=False)` was read as its default too. It is now set afterwards.
+
+**Tests.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, and the six tests that
+follow it in `python/tests/test_codecs.py`.

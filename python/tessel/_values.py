@@ -363,7 +363,9 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
         except TypeError as error:
             raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
         for name in given:
-            if not fields[name].init:
+            # Pydantic 2.11 does not tell the dataclass of its own `Field(init=False)`.
+            checked = getattr(kind, "__pydantic_fields__", {}).get(name)
+            if not fields[name].init or (checked and checked.init is False):
                 object.__setattr__(made, name, given[name])
         return made
 
@@ -375,14 +377,42 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
 
 def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
     """Makes a dataclass. Pydantic's `__init__` would ignore the name of a field with an alias."""
-    if hasattr(kind, "__pydantic_validator__"):
-        owner = next(it for it in kind.__mro__ if "__init__" in vars(it))
-        if "__pydantic_validator__" in vars(owner):
-            made, given = kind.__new__(kind), _loaded("pydantic_core", "ArgsKwargs")((), arguments)
-            validate = kind.__pydantic_validator__.validate_python
-            validate(given, self_instance=made, by_alias=False, by_name=True)
-            return made
-    return kind(**arguments)
+    if not hasattr(kind, "__pydantic_validator__"):
+        return kind(**arguments)
+    aliased = {
+        name: field
+        for name, field in getattr(kind, "__pydantic_fields__", {}).items()
+        if field.validation_alias not in (None, name)
+    }
+    if _is_made_by_validator(kind):
+        # Its own validators and defaults may use aliases, so those are ignored only if one of them
+        # might find a stored field.
+        aliases = (it.validation_alias for it in aliased.values())
+        by_alias = None if all(type(it) is str and it not in arguments for it in aliases) else False
+        made, given = object.__new__(kind), _loaded("pydantic_core", "ArgsKwargs")((), arguments)
+        validate = kind.__pydantic_validator__.validate_python
+        validate(given, self_instance=made, by_alias=by_alias, by_name=True)
+        return made
+    made = kind(**arguments)
+    for name in aliased.keys() & arguments.keys():
+        field, held = aliased[name], getattr(made, name, None)
+        if [held] != [arguments[name]] and (field.default_factory or held == field.default):
+            raise WrongType(
+                f"{kind.__qualname__} ignores `{name}`, which has an alias; configure it with "
+                "`populate_by_name=True`"
+            )
+    return made
+
+
+def _is_made_by_validator(kind: Any) -> bool:
+    """Whether calling the class does no more than run a validator that can go by names."""
+    module = getattr(kind.__init__, "__globals__", {}).get("__name__")
+    return (
+        module == "pydantic._internal._dataclasses"
+        and kind.__new__ is object.__new__
+        and type(kind).__call__ is type.__call__
+        and "validate_by_name" in _loaded("pydantic.config", "ConfigDict").__optional_keys__  # 2.11
+    )
 
 
 def _revive_model(value: Any, kind: Any) -> Any:
@@ -426,7 +456,9 @@ def _unrounded(stored: Any, make: abc.Callable[[Any], Any]) -> Any:
         left_out = {name for name, it in stored.items() if _rounded(it, fields.get(name))}
         with contextlib.suppress(Exception):  # A field or a validator may need what is left out.
             made = make({name: it for name, it in stored.items() if name not in left_out})
-            is_same = all(getattr(made, name) == stored[name] for name in left_out)
+            # The other fields must not change, as they would if a validator edited `stored` again.
+            wanted = {name: (stored if name in left_out else fields).get(name) for name in stored}
+            is_same = wanted == {name: _attributes(made).get(name) for name in stored}
             if is_same and _rounded(stored, made) is None:
                 return made
     raise WrongType(

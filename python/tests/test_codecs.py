@@ -359,6 +359,21 @@ def test_a_default_does_not_stand_in_for_another_integer(t, kind, field):
         read_as(t, {"used": 2, field: sys.maxsize - 1}, kind)
 
 
+def test_a_validator_is_not_applied_twice_for_the_sake_of_a_default(t):
+    class Priced(pydantic.BaseModel):
+        price: float
+        limit: float = sys.maxsize
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def from_cents(cls, fields):
+            fields["price"] /= 100
+            return fields
+
+    with pytest.raises(tessel.WrongType, match="would be rounded"):
+        read_as(t, {"price": 500, "limit": sys.maxsize}, Priced)
+
+
 @pytest.mark.parametrize("strict", [False, True])
 def test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases(t, strict):
     @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(strict=strict), frozen=True)
@@ -377,3 +392,87 @@ def test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases(t, strict
         var = t.var(value)
         assert stored(t, var)["balance"] == 5
         assert t.atomically(var.read) == value
+
+
+def test_an_alias_does_not_find_another_field(t):
+    @pydantic.dataclasses.dataclass
+    class Swapped:
+        left: int = pydantic.Field(alias="right")
+        right: int = pydantic.Field(alias="left")
+
+    assert vars(read_as(t, {"left": 1, "right": 2}, Swapped)) == {"left": 1, "right": 2}
+
+
+def test_a_pydantic_dataclass_may_use_aliases_itself(t):
+    class Limit(pydantic.BaseModel):
+        most: int = pydantic.Field(default=0, alias="Most")
+
+    @pydantic.dataclasses.dataclass
+    class Account:
+        limit: Limit = pydantic.Field(default_factory=lambda: {"Most": 5}, validate_default=True)
+
+    assert read_as(t, {}, Account).limit.most == 5
+
+
+@pytest.mark.parametrize("hook", ["__call__", "__new__", "__init__"])
+def test_a_pydantic_dataclass_is_made_by_its_own_code(t, hook):
+    class Meta(type):
+        pass
+
+    @pydantic.dataclasses.dataclass
+    class Account(metaclass=Meta):
+        balance: int
+
+    calls, owner = [], Meta if hook == "__call__" else Account
+    original = getattr(owner, hook)
+
+    def noting(first, **fields):
+        calls.append(fields)
+        return original(first, **({} if hook == "__new__" else fields))
+
+    setattr(owner, hook, noting)
+    assert read_as(t, {"balance": 5}, Account).balance == 5
+    assert calls[-1:] == [{"balance": 5}]
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+def test_a_field_that_its_own_code_ignores_is_not_read_as_the_default(t, by_name):
+    @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(populate_by_name=by_name))
+    class Account:
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+    class Logged(Account):
+        def __init__(self, **fields):
+            super().__init__(**fields)
+
+    var = t.var(Logged(Balance=5))
+    if by_name:
+        assert t.atomically(var.read).balance == 5
+    else:
+        with pytest.raises(tessel.WrongType, match="populate_by_name"):
+            t.atomically(var.read)
+
+
+def test_a_dataclass_of_an_older_pydantic_is_read(t, monkeypatch):
+    @pydantic.dataclasses.dataclass
+    class Account:
+        balance: int
+
+    class Older:
+        """Before 2.11, a validator could not be told to go by names."""
+
+        def validate_python(self, given, self_instance):
+            return validator.validate_python(given, self_instance=self_instance)
+
+    validator, Account.__pydantic_validator__ = Account.__pydantic_validator__, Older()
+    monkeypatch.setattr(pydantic.ConfigDict, "__optional_keys__", frozenset())
+    assert read_as(t, {"balance": 5}, Account) == Account(5)
+
+
+def test_a_field_that_pydantic_does_not_initialize_is_read(t):
+    @pydantic.dataclasses.dataclass
+    class Account:
+        balance: int = pydantic.Field(default=0, init=False)
+
+    Account.__dataclass_fields__["balance"].init = True  # Pydantic 2.11 leaves it so.
+    assert read_as(t, {"balance": 5}, Account).balance == 5
