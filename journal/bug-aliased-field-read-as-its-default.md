@@ -18,5 +18,7 @@ ignored only if one of them might find a stored field.
 
 Under pydantic 2.11, a field with `Field(init=False)` was read as its default too. It is now set afterwards.
 
-**Tests.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, and the six tests that
+A model read such a field as its default if a validator of its own renamed the field to its alias. That is now refused.
+
+**Tests.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, and the seven tests that
 follow it in `python/tests/test_codecs.py`.

@@ -18,12 +18,11 @@ that it has read. The time was not measured.
 fields, or a dataclass that pydantic had made inside it. It now compares those too.
 
 **What the fix first broke.** Pydantic does not validate a default, so a model or pydantic dataclass with
-`limit: float = sys.maxsize` stores an integer, which it then refused to read. Now such a record is made
-a second time without the fields that were rounded, and is accepted if their defaults are just what was
-stored. Its other fields must come out the same both times, since a validator that edits its input would
-otherwise be applied twice (`test_a_validator_is_not_applied_twice_for_the_sake_of_a_default`).
+`limit: float = sys.maxsize` stores an integer, which it then refused to read. Now such a field gets the
+integer back, if that is just its `default`. A first repair made the record a second time without the field, which
+applied its validators twice (`test_a_validator_is_not_applied_twice_for_the_sake_of_a_default`).
 Any other such integer is still refused when it is read, even if the program assigned it to the
-field itself. The error says to use `int` or `int | float`.
+field itself, or a `default_factory` made it. The error says to use `int` or `int | float`.
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was

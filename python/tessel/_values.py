@@ -356,20 +356,17 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     stored = _as_dict(value) or _expect({} if value == () else value, dict)
     hints, fields = _hints(kind, parts), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
-
-    def make(given: dict[str, Any]) -> Any:
-        try:
-            made = _construct(kind, {name: it for name, it in given.items() if fields[name].init})
-        except TypeError as error:
-            raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
-        for name in given:
-            # Pydantic 2.11 does not tell the dataclass of its own `Field(init=False)`.
-            checked = getattr(kind, "__pydantic_fields__", {}).get(name)
-            if not fields[name].init or (checked and checked.init is False):
-                object.__setattr__(made, name, given[name])
-        return made
-
-    made = _unrounded(found, make) if hasattr(kind, "__pydantic_validator__") else make(found)
+    try:
+        made = _construct(kind, {name: it for name, it in found.items() if fields[name].init})
+    except TypeError as error:
+        raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
+    for name in found:
+        # Pydantic 2.11 does not tell the dataclass of its own `Field(init=False)`.
+        checked = _pydantic_fields(kind).get(name)
+        if not fields[name].init or (checked and checked.init is False):
+            object.__setattr__(made, name, found[name])
+    if hasattr(kind, "__pydantic_validator__"):
+        _unrounded(found, made)
     if len(found) == len(stored):
         return made
     return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
@@ -381,7 +378,7 @@ def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
         return kind(**arguments)
     aliased = {
         name: field
-        for name, field in getattr(kind, "__pydantic_fields__", {}).items()
+        for name, field in _pydantic_fields(kind).items()
         if field.validation_alias not in (None, name)
     }
     if _is_made_by_validator(kind):
@@ -402,6 +399,10 @@ def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
                 "`populate_by_name=True`"
             )
     return made
+
+
+def _pydantic_fields(kind: Any) -> dict[str, Any]:
+    return getattr(kind, "__pydantic_fields__", {})
 
 
 def _is_made_by_validator(kind: Any) -> bool:
@@ -426,44 +427,46 @@ def _revive_model(value: Any, kind: Any) -> Any:
                 raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
-    def make(given: Any) -> Any:
-        try:
-            return kind.model_validate(given, by_alias=False, by_name=True)
-        except ValueError as error:
-            trial.discard()
-            raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
-
     trial, stored = Trial(), None
     if kind.__pydantic_root_model__:
         value = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
         value = {name: prepared(it, name) for name, it in stored.items()}
-    model = _unrounded(value, make)
+    given = dict(value) if stored else value  # A validator may edit its input.
+    try:
+        model = kind.model_validate(given, by_alias=False, by_name=True)
+    except ValueError as error:
+        trial.discard()
+        raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
     if stored and isinstance(model, kind):
+        for name in stored.keys() - model.model_fields_set:
+            field = _pydantic_fields(kind).get(name)
+            is_aliased = field and field.validation_alias not in (None, name)
+            if is_aliased and [value[name]] not in ([None], [getattr(model, name, None)]):
+                raise WrongType(
+                    f"{kind.__qualname__} ignores `{name}`, which has an alias; have its "
+                    "validators pass a field on under the name that it came with"
+                )
         note_model(model, stored)
-    return model
+    return _unrounded(value, model)
 
 
-def _unrounded(stored: Any, make: abc.Callable[[Any], Any]) -> Any:
-    """Returns `make(stored)`, unless that rounds an integer in `stored` to a float."""
-    made = make(stored)
-    if (number := _rounded(stored, made)) is None:
+def _unrounded(stored: Any, made: Any) -> Any:
+    """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
+    if _rounded(stored, made) is None:
         return made
     # Pydantic does not validate a default, so a float field may have been written with one such as
-    # `sys.maxsize`. If the rounded fields are left out, they get their defaults in the same way.
+    # `sys.maxsize`. It gets that back.
     if isinstance(stored, dict) and _is_record(type(made)):
-        fields = _attributes(made)
-        left_out = {name for name, it in stored.items() if _rounded(it, fields.get(name))}
-        with contextlib.suppress(Exception):  # A field or a validator may need what is left out.
-            made = make({name: it for name, it in stored.items() if name not in left_out})
-            # The other fields must not change, as they would if a validator edited `stored` again.
-            wanted = {name: (stored if name in left_out else fields).get(name) for name in stored}
-            is_same = wanted == {name: _attributes(made).get(name) for name in stored}
-            if is_same and _rounded(stored, made) is None:
-                return made
-    raise WrongType(
-        f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
-    )
+        for name, field in _pydantic_fields(type(made)).items():
+            it = stored.get(name)
+            if type(it) is int and _rounded(it, getattr(made, name, None)) and it == field.default:
+                object.__setattr__(made, name, it)
+    if (number := _rounded(stored, made)) is not None:
+        raise WrongType(
+            f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
+        )
+    return made
 
 
 def _rounded(stored: Any, made: Any) -> int | None:
@@ -530,7 +533,7 @@ def _revive_dict(stored: dict[Any, Any], kind: Any, parts: tuple[Any, ...]) -> A
 def _revive_other(value: Any, kind: Any) -> Any:
     """Reads a class that has no stored form of its own, such as a subclass of `str`."""
     if _is_made_from(kind, value):
-        return _unrounded(value, functools.partial(_make, kind))
+        return _unrounded(value, _make(kind, value))
     # Pydantic makes its own types, such as `EmailStr`, from whatever is stored.
     if kind in type(value).__mro__ or hasattr(kind, "__get_pydantic_core_schema__"):
         return value

@@ -329,7 +329,6 @@ def test_nor_is_one_rounded_in_a_rarer_place(t, hint, holding):
 class Quota(pydantic.BaseModel):
     used: float
     limit: float = sys.maxsize
-    steps: list[float] = pydantic.Field(default_factory=lambda: [1, sys.maxsize])
 
 
 @pydantic.dataclasses.dataclass
@@ -370,8 +369,8 @@ def test_a_validator_is_not_applied_twice_for_the_sake_of_a_default(t):
             fields["price"] /= 100
             return fields
 
-    with pytest.raises(tessel.WrongType, match="would be rounded"):
-        read_as(t, {"price": 500, "limit": sys.maxsize}, Priced)
+    found = read_as(t, {"price": 500, "limit": sys.maxsize}, Priced)
+    assert (found.price, found.limit) == (5, sys.maxsize)
 
 
 @pytest.mark.parametrize("strict", [False, True])
@@ -476,3 +475,18 @@ def test_a_field_that_pydantic_does_not_initialize_is_read(t):
 
     Account.__dataclass_fields__["balance"].init = True  # Pydantic 2.11 leaves it so.
     assert read_as(t, {"balance": 5}, Account).balance == 5
+
+
+def test_a_field_that_a_validator_renames_is_not_read_as_the_default(t):
+    class Account(pydantic.BaseModel):
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def capitalized(cls, fields):
+            return {name.capitalize(): it for name, it in fields.items() if it is not None}
+
+    for value in (Account(), {"balance": None}):
+        assert read_as(t, value, Account).balance == 0
+    with pytest.raises(tessel.WrongType, match="ignores `balance`"):
+        read_as(t, Account(balance=5), Account)
