@@ -19,7 +19,8 @@ fields, or a dataclass that pydantic had made inside it. It now compares those t
 
 **What the fix first broke.** Pydantic does not validate a default, so a model or pydantic dataclass with
 `limit: float = sys.maxsize` stores an integer, which it then refused to read. Now such a field gets the
-integer back, if that is just its `default`. A first repair made the record a second time without the field, which
+integer back, if that is just its `default` and the other numbers and strings are as they were stored.
+A first repair made the record a second time without the field, which
 applied its validators twice (`test_a_validator_is_not_applied_twice_for_the_sake_of_a_default`).
 Any other such integer is still refused when it is read, even if the program assigned it to the
 field itself, or a `default_factory` made it. The error says to use `int` or `int | float`.

@@ -453,20 +453,23 @@ def _revive_model(value: Any, kind: Any) -> Any:
 
 def _unrounded(stored: Any, made: Any) -> Any:
     """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
-    if _rounded(stored, made) is None:
+    if (number := _rounded(stored, made)) is None:
         return made
     # Pydantic does not validate a default, so a float field may have been written with one such as
-    # `sys.maxsize`. It gets that back.
+    # `sys.maxsize`. It gets that back, unless another field may have been derived from the float.
     if isinstance(stored, dict) and _is_record(type(made)):
         for name, field in _pydantic_fields(type(made)).items():
             it = stored.get(name)
             if type(it) is int and _rounded(it, getattr(made, name, None)) and it == field.default:
                 object.__setattr__(made, name, it)
-    if (number := _rounded(stored, made)) is not None:
-        raise WrongType(
-            f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
-        )
-    return made
+        fields = _attributes(made)
+        plain = (name for name, it in stored.items() if type(it) in (bool, int, float, str))
+        is_same = all(fields.get(name, stored[name]) == stored[name] for name in plain)
+        if is_same and _rounded(stored, made) is None:
+            return made
+    raise WrongType(
+        f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
+    )
 
 
 def _rounded(stored: Any, made: Any) -> int | None:

@@ -369,8 +369,21 @@ def test_a_validator_is_not_applied_twice_for_the_sake_of_a_default(t):
             fields["price"] /= 100
             return fields
 
-    found = read_as(t, {"price": 500, "limit": sys.maxsize}, Priced)
-    assert (found.price, found.limit) == (5, sys.maxsize)
+    with pytest.raises(tessel.WrongType, match="would be rounded"):
+        read_as(t, {"price": 500, "limit": sys.maxsize}, Priced)
+
+
+def test_nor_is_a_field_derived_from_a_rounded_default(t):
+    @pydantic.dataclasses.dataclass
+    class Halved:
+        limit: float = sys.maxsize
+        half: int = 0
+
+        def __post_init__(self):
+            self.half = int(self.limit) // 2
+
+    with pytest.raises(tessel.WrongType, match="would be rounded"):
+        read_as(t, Halved(), Halved)
 
 
 @pytest.mark.parametrize("strict", [False, True])
