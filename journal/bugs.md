@@ -115,6 +115,7 @@ cost the time was not traced.
 - [Go read another type as zeros](bug-go-reads-zeros.md): it also dropped some embedded fields.
 - [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
 - [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
+- [The README's first command failed in a new clone](bug-readme-demo-did-not-start.md): it built only one of two programs.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`Some(None)` was read back as `None`](bug-some-none-read-as-none.md): both are stored as nil.

@@ -9,7 +9,7 @@ The server held the benchmarks, a library that it could preload to inject faults
 whether it was in a benchmark's worker. These are now in `tessel-lab`, and `tessel` replaces itself with that program.
 
 A package of its own would let the compiler enforce the split. But Cargo builds a package's programs only for that package's tests, and
-`cargo run -- demo` would have built a `tessel` with nothing to hand over to. So both are in `tessel-cli`, and a test searches the server for
+`cargo test` could have built a `tessel` with nothing to hand over to. So both are in `tessel-cli`, and a test searches the server for
 the lab's strings. The lab's name is the server's with `-lab` added, so two builds can share a folder.
 
 The wheel has both programs as plain files in `bin`. A Python entry point would have put an interpreter's start before every command.
