@@ -463,8 +463,8 @@ def _unrounded(stored: Any, made: Any) -> Any:
             if type(it) is int and _rounded(it, getattr(made, name, None)) and it == field.default:
                 object.__setattr__(made, name, it)
         fields = _attributes(made)
-        plain = (name for name, it in stored.items() if type(it) in (bool, int, float, str))
-        is_same = all(fields.get(name, stored[name]) == stored[name] for name in plain)
+        plain = {name: it for name, it in stored.items() if type(it) in (bool, int, float, str)}
+        is_same = all(fields.get(name, it) == it or it != it for name, it in plain.items())  # NaN.
         if is_same and _rounded(stored, made) is None:
             return made
     raise WrongType(

@@ -349,6 +349,7 @@ def test_a_default_that_no_float_can_hold_is_read_as_it_was_written(t, kind):
     for value in (kind(used=2), holder(held=[kind(used=2)])):
         assert t.atomically(t.var(value).read) == value
     assert read_as(t, kind(used=2), kind).limit == sys.maxsize
+    assert read_as(t, kind(used=float("nan")), kind).limit == sys.maxsize
 
 
 @pytest.mark.parametrize("kind", [Quota, CheckedQuota])
