@@ -116,6 +116,7 @@ cost the time was not traced.
 - [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
+- [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.
 - [`Some(None)` was read back as `None`](bug-some-none-read-as-none.md): both are stored as nil.
 - [An older program dropped a record's newer fields](bug-unknown-fields-dropped.md). Fixed within a transaction, and in Python. **Open.**
 - [TypeScript rewrote 2.0 as 2](bug-whole-float-rewritten.md). Fixed except in a copy that goes elsewhere. **Open.**
@@ -145,6 +146,7 @@ cost the time was not traced.
 - [`tessel remove` succeeded without removing its node](bug-remove-succeeds-without-removing.md).
 - [`tessel remove` waited for ever for a move to a lost node](bug-move-to-a-lost-node.md).
 - [Commands waited for ever for a move that could not end](bug-commands-wait-for-a-stuck-move.md).
+- [`tessel undrain` left the directory moving](bug-undrain-leaves-the-directory-moving.md).
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

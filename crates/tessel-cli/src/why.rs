@@ -61,6 +61,13 @@ impl Why {
         let state = match found.state {
             Some(Residence::Live) => "live",
             Some(Residence::Dormant) => "dormant",
+            None if survey.leader(var.host).is_some_and(|it| !found.unanswered.contains(&it)) => {
+                bail!(
+                    "host {} cannot say yet, since the commit that creates the variable is undecided \
+                     there, or its leader has just changed; ask again",
+                    var.host
+                )
+            }
             None if survey.map.hosts.contains_key(&var.host) => {
                 bail!("host {} is not served, so it cannot say; see `tessel status`", var.host)
             }

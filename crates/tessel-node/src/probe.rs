@@ -69,7 +69,8 @@ impl Probe<'_> {
         }
     }
 
-    /// Whether each variable is live, dormant or gone, if this node leads its host.
+    /// Whether each variable is live, dormant or gone, if this node leads its host and no
+    /// undecided commit creates it.
     pub fn residences(self, vars: &[VarId]) -> Result<Vec<Option<Residence>>, String> {
         let (mut line, mut all) = (self.open().map_err(in_plain_words)?, Vec::new());
         for few in vars.chunks(RESIDENCES) {

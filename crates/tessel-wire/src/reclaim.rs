@@ -321,7 +321,7 @@ pub enum Presence {
 /// What one node knows of why a variable is kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Why {
-    /// Only from the leader of its host.
+    /// Only from the leader of its host, and not while the commit that creates it is undecided there.
     pub state: Option<Residence>,
     pub holders: Vec<(Holder, Presence)>,
     /// The workers that are parked on it, where they have said who they are.

@@ -56,6 +56,28 @@ fn a_lost_machine_is_done_without_within_a_minute() {
     .unwrap();
 }
 
+/// Node 2 is half of the cluster, so it is never marked absent, and no move to it can end.
+#[test]
+fn undraining_calls_off_the_move_of_the_directory() {
+    tell(2, |world| {
+        // A host's only replica moves only if its node was started with `--peers`.
+        world.restart_with_seeds(ONE);
+        world.run_for(ms(5000));
+        world.complete(0, [Append(A)])?;
+        world.inflict(Fault::Kill(NodeId(2)));
+        order(world, Order::Stand(ONE, Standing::Drained))?;
+        world.run_for(MINUTE);
+        assert_eq!(Vec::from_iter(world.map().moves.keys()), [&HostId::DIRECTORY, &A.host()]);
+        order(world, Order::Undrain(ONE))?;
+        world.run_for(MINUTE);
+        assert!(world.map().moves.is_empty(), "{:?}", world.map().moves);
+        world.settle()?;
+        assert_eq!(world.map().hosts[&HostId::DIRECTORY], [ONE]);
+        world.complete(0, [Append(A), Append(B)]).map(drop)
+    })
+    .unwrap();
+}
+
 #[test]
 fn a_gateway_that_slept_finds_a_host_whose_replicas_all_moved() {
     tell(7, |world| {

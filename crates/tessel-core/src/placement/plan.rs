@@ -86,7 +86,10 @@ impl<'a> Planner<'a> {
     /// Better nodes for the replicas of `host`, if there are any.
     fn mend(&mut self, host: HostId) -> Option<(HostId, Vec<NodeId>)> {
         let (map, before) = (self.map, self.map.wanted(host));
-        let mut replicas = Vec::from_iter(map.home(host).filter(|&home| map.is_active(home)));
+        // A host with no active home, such as the directory, belongs where it last settled. So a
+        // move away from that node is called off if the node is back in service before it ends.
+        let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
+        let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
         others.sort_by_key(|it| {
             (!map.is_active(**it), map.absent.contains(it), map.standings.get(it))

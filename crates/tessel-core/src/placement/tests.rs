@@ -141,6 +141,32 @@ fn a_leaver_keeps_its_replicas_if_the_node_that_was_to_take_them_is_lost() {
     }
 }
 
+/// Node 1 leads the directory, its own host, and the host of a node that was removed.
+#[test]
+fn a_node_that_is_undrained_keeps_every_host_that_has_not_left_it_yet() {
+    for words in ["a b c", "a b c d", "a b c d e f"] {
+        let mut map = cluster(words);
+        let last = *map.members.keys().last().unwrap();
+        if map.members.len() == 3 {
+            map.hosts.values_mut().for_each(|replicas| replicas.truncate(1));
+        }
+        map.standings.insert(last, Standing::Leaving);
+        settle(&mut map);
+        assert!(map.has_dismissed(last));
+        map.hosts.insert(home_host(last), map.hosts[&HostId(1)].clone());
+        let leads = |map: &ClusterMap| {
+            [HostId::DIRECTORY, HostId(1), home_host(last)].map(|it| map.wanted(it)[0] == NodeId(1))
+        };
+        map.standings.insert(NodeId(1), Standing::Drained);
+        map.epoch += 1;
+        plan(&mut map);
+        assert_eq!(leads(&map), [false; 3], "{words}");
+        map.standings.clear();
+        settle(&mut map);
+        assert_eq!(leads(&map), [true; 3], "{words}");
+    }
+}
+
 /// Node 4 is taking over from node 2, on the same machine, when node 3 is lost.
 #[test]
 fn a_replica_that_is_moving_does_not_stay_on_the_machine_that_it_moves_to() {

@@ -12,9 +12,13 @@ const SEARCH: usize = 50_000;
 const SHOWN: usize = 20;
 
 impl Site<'_> {
-    /// Where a variable is, if its host is led here.
+    /// Where a variable is, if its host is led here and can tell. The host cannot tell while the
+    /// commit that creates the variable is undecided, since that may have committed already.
     pub fn residence(&mut self, var: VarId) -> Option<Residence> {
-        Some(self.leader(var.host)?.1.speculative.state().heap().residence(var))
+        let (leader, step) = self.leader(var.host)?;
+        let residence = step.speculative.state().heap().residence(var);
+        let writer = leader.participant().view(&step).intents.oldest_writer(var.head());
+        (residence != Residence::Gone || writer.is_none()).then_some(residence)
     }
 
     pub fn why(&mut self, var: VarId) -> Why {

@@ -1,7 +1,9 @@
 //! The machine's side of reclaiming (dormant variables on disk), and what the checker records of
 //! it.
 
+use std::cell::OnceCell;
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -9,10 +11,11 @@ use tessel_core::node::Input;
 use tessel_core::state::{Bundle, Spilled};
 use tessel_wire::log::{Mutation, Record};
 use tessel_wire::reclaim::{Holder, Residence};
-use tessel_wire::worker::Request;
+use tessel_wire::worker::{Request, Response};
 use tessel_wire::{NodeId, VarId, frame};
 
 use super::World;
+use crate::check::Verdict;
 
 /// How often a dormant variable has been read from a disk.
 #[derive(Default)]
@@ -42,6 +45,17 @@ impl World {
     pub fn residence(&self, var: VarId) -> Residence {
         let leader = self.leader(var.host).and_then(|id| self.node(id)?.state(var.host));
         leader.expect("its host is led").state().heap().residence(var)
+    }
+
+    /// What the node of `worker` answers when that worker sends it `request`.
+    pub fn ask(&mut self, worker: usize, request: Request) -> Verdict<Response> {
+        let answer = Rc::new(OnceCell::new());
+        let slot = answer.clone();
+        self.spawn(worker, async move |context| {
+            drop(slot.set(context.worker.request(request).await.expect("the node answers")));
+        });
+        self.run_until("an answer", |_| answer.get().is_some())?;
+        Ok(answer.get().expect("it has come").clone())
     }
 
     /// How often a node has blocked to read a dormant variable from its disk.

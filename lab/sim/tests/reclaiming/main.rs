@@ -16,6 +16,7 @@ mod silent_workers;
 mod sponsors;
 mod timer_targets;
 mod turns;
+mod why;
 
 use std::cell::Cell;
 use std::rc::Rc;
