@@ -15,4 +15,5 @@ A variable whose commit has not reached its host is still called gone. That comm
 message names both.
 
 **The tests.** `a_variable_is_not_called_gone_while_its_creation_is_undecided` and `a_new_leader_does_not_call_an_undecided_creation_gone` in
-`lab/sim/tests/reclaiming/why.rs`.
+`lab/sim/tests/reclaiming/why.rs`, and `why_says_to_ask_again_while_a_creation_is_undecided` in
+`crates/tessel-cli/tests/processes/outcomes.rs`.

@@ -6,7 +6,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use tessel::{Attempt, DoubtId, Error, Failure, HostId, NodeId, Outcome, TVar, Tessel, Tx};
@@ -106,6 +106,27 @@ async fn a_worker_whose_node_dies_in_a_cross_host_commit_learns_the_outcome_else
     let (mut rig, worker, vars) = scene().await;
     lose_the_gateway_in_mid_commit(&mut rig, &worker, &vars).await;
     assert_eq!(values(&rig, &vars).await, [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn why_says_to_ask_again_while_a_creation_is_undecided() {
+    let (mut rig, worker, vars) = scene().await;
+    let (trap, made) = (Trap::new(&rig), OnceLock::new());
+    let mut call = pin!(worker.atomically(async |tx| {
+        let var = tx.on(HostId(1)).var(0)?;
+        made.get_or_init(|| var.id());
+        trap.increment(tx, &vars[1..]).await.map(|()| var)
+    }));
+    tokio::select! {
+        early = &mut call => panic!("a commit was answered without a majority: {early:?}"),
+        () = trap.until_stuck() => {}
+    }
+    rig.tessel(&["why", &made.get().unwrap().to_string()]).fails_with("ask again");
+    resume_followers(&mut rig);
+    let var = in_time(call).await.unwrap();
+    // A read waits until the host has heard the decision.
+    assert_eq!(read(&rig.worker(0).await, &var).await, 0);
+    assert_eq!(rig.tessel(&["why", "--json", &var.id().to_string()]).json()["state"], "live");
 }
 
 /// Makes more commits for a host without a majority than one connection has room for, and then one for

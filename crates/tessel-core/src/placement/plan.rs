@@ -91,10 +91,15 @@ impl<'a> Planner<'a> {
         let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
-        others.sort_by_key(|it| {
-            (!map.is_active(**it), map.absent.contains(it), map.standings.get(it))
-        });
-        let (sound, unwanted) = others.split_at(others.partition_point(|it| map.is_active(**it)));
+        // If a move is called off, a node that was to take over on the same machine is not needed.
+        let settled = &map.hosts[&host];
+        let is_called_off = replicas.iter().any(|it| settled.contains(it) && !before.contains(it));
+        let is_sound = |node: NodeId| {
+            let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < REPLICAS;
+            map.is_active(node) && (is_apart || settled.contains(&node) || !is_called_off)
+        };
+        others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
+        let (sound, unwanted) = others.split_at(others.partition_point(|it| is_sound(**it)));
         replicas.extend(sound.iter().copied());
         if replicas.len() > REPLICAS {
             let surplus = (1..replicas.len()).max_by_key(|&at| {

@@ -167,6 +167,23 @@ fn a_node_that_is_undrained_keeps_every_host_that_has_not_left_it_yet() {
     }
 }
 
+/// Node 4 is taking over from node 1, on the same machine, when node 3 is lost.
+#[test]
+fn a_move_that_is_called_off_leaves_no_second_replica_on_the_machine() {
+    for host in [HostId::DIRECTORY, HostId(1)] {
+        let mut map = cluster("a b c");
+        join(&mut map, members("a").remove(0));
+        map.standings.insert(NodeId(1), Standing::Drained);
+        map.epoch += 1;
+        plan(&mut map);
+        assert!(map.wanted(host).contains(&NodeId(4)));
+        map.absent.insert(NodeId(3));
+        map.standings.clear();
+        settle(&mut map);
+        assert_eq!(map.hosts[&host], [1, 2, 3].map(NodeId), "host {host}");
+    }
+}
+
 /// Node 4 is taking over from node 2, on the same machine, when node 3 is lost.
 #[test]
 fn a_replica_that_is_moving_does_not_stay_on_the_machine_that_it_moves_to() {
