@@ -7,7 +7,7 @@ read at all.
 **Cause.** A record is stored by its fields' names, and Python passed those to the class's `__init__`.
 Pydantic's `__init__` takes a field by its alias, and ignores an argument that it does not know.
 
-**Fix.** Python calls the class's validator as that `__init__` does, but tells it to go by names, as it
+**Fix.** Python calls the class's validator as that `__init__` does, but tells it to take names too, as it
 already did for a model. A class with an `__init__`, a `__new__` or a metaclass's `__call__` of its own is
 still called, and so is any under a pydantic older than 2.11. If that leaves a field with an alias at its
 default, reading fails, and the error says to use `populate_by_name`.
@@ -18,7 +18,8 @@ ignored only if one of them might find a stored field.
 
 Under pydantic 2.11, a field with `Field(init=False)` was read as its default too. It is now set afterwards.
 
-A model read such a field as its default if a validator of its own renamed the field to its alias. That is now refused.
+A model read such a field as its default if a validator of its own renamed the field to its alias. A first repair refused
+such a model, and with it some correct ones. Models now follow the same rule for aliases as dataclasses (`_by_alias`).
 
 **Tests.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, and the seven tests that
 follow it in `python/tests/test_codecs.py`.

@@ -15,7 +15,7 @@ its deserializer to check that (`exact.rs`). Python compares what a class has ma
 that it has read. The time was not measured.
 
 **What the fix first missed.** Python did not look at a model's `complex` fields, its typed extra
-fields, or a dataclass that pydantic had made inside it. It now compares those too.
+fields, or a dataclass that pydantic had made inside it. It now compares those too, and stops at a record that refers to itself.
 
 **What the fix first broke.** Pydantic does not validate a default, so a model or pydantic dataclass with
 `limit: float = sys.maxsize` stores an integer, which it then refused to read. Now such a field gets the

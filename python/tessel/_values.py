@@ -376,29 +376,41 @@ def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
     """Makes a dataclass. Pydantic's `__init__` would ignore the name of a field with an alias."""
     if not hasattr(kind, "__pydantic_validator__"):
         return kind(**arguments)
-    aliased = {
-        name: field
-        for name, field in _pydantic_fields(kind).items()
-        if field.validation_alias not in (None, name)
-    }
     if _is_made_by_validator(kind):
-        # Its own validators and defaults may use aliases, so those are ignored only if one of them
-        # might find a stored field.
-        aliases = (it.validation_alias for it in aliased.values())
-        by_alias = None if all(type(it) is str and it not in arguments for it in aliases) else False
         made, given = object.__new__(kind), _loaded("pydantic_core", "ArgsKwargs")((), arguments)
         validate = kind.__pydantic_validator__.validate_python
-        validate(given, self_instance=made, by_alias=by_alias, by_name=True)
+        validate(given, self_instance=made, by_alias=_by_alias(kind, arguments), by_name=True)
         return made
     made = kind(**arguments)
-    for name in aliased.keys() & arguments.keys():
-        field, held = aliased[name], getattr(made, name, None)
+    config = getattr(kind, "__pydantic_config__", {})
+    if config.get("populate_by_name") or config.get("validate_by_name"):
+        return made
+    for name, field in _pydantic_fields(kind).items():
+        if name not in arguments or field.validation_alias in (None, name):
+            continue
+        held = getattr(made, name, None)
         if [held] != [arguments[name]] and (field.default_factory or held == field.default):
             raise WrongType(
                 f"{kind.__qualname__} ignores `{name}`, which has an alias; configure it with "
                 "`populate_by_name=True`"
             )
     return made
+
+
+def _by_alias(kind: Any, stored: Any) -> bool | None:
+    """Pydantic's `by_alias`, for a record that is stored by its fields' names.
+
+    A class's own validators and defaults may use its aliases. So those are turned off only if one
+    of them might find a stored value that is not its field's.
+    """
+    if not isinstance(stored, dict) or not _is_record(kind):
+        return False
+    for name, field in _pydantic_fields(kind).items():
+        for alias in getattr(field.validation_alias, "choices", [field.validation_alias or name]):
+            path = getattr(alias, "path", [alias])
+            if path[0] in stored and path != [name]:
+                return False
+    return None
 
 
 def _pydantic_fields(kind: Any) -> dict[str, Any]:
@@ -434,19 +446,11 @@ def _revive_model(value: Any, kind: Any) -> Any:
         value = {name: prepared(it, name) for name, it in stored.items()}
     given = dict(value) if stored else value  # A validator may edit its input.
     try:
-        model = kind.model_validate(given, by_alias=False, by_name=True)
+        model = kind.model_validate(given, by_alias=_by_alias(kind, value), by_name=True)
     except ValueError as error:
         trial.discard()
         raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
     if stored and isinstance(model, kind):
-        for name in stored.keys() - model.model_fields_set:
-            field = _pydantic_fields(kind).get(name)
-            is_aliased = field and field.validation_alias not in (None, name)
-            if is_aliased and [value[name]] not in ([None], [getattr(model, name, None)]):
-                raise WrongType(
-                    f"{kind.__qualname__} ignores `{name}`, which has an alias; have its "
-                    "validators pass a field on under the name that it came with"
-                )
         note_model(model, stored)
     return _unrounded(value, model)
 
@@ -472,14 +476,14 @@ def _unrounded(stored: Any, made: Any) -> Any:
     )
 
 
-def _rounded(stored: Any, made: Any) -> int | None:
+def _rounded(stored: Any, made: Any, within: tuple[int, ...] = ()) -> int | None:
     """An integer in `stored` that was rounded to a float in `made`, if there is one."""
     parts: list[tuple[Any, Any]] = []
     if isinstance(made, (float, complex)):
         # A subclass, such as NumPy's, may round an integer to compare with it.
         if type(stored) is int and stored != complex(made) == float(stored):
             return stored
-    elif made is stored:
+    elif made is stored or id(made) in within:
         pass
     elif _is_model(type(made)) or _is_dataclass(type(made)):
         parts = [(_attributes(stored), _attributes(made))]
@@ -493,7 +497,7 @@ def _rounded(stored: Any, made: Any) -> int | None:
     elif isinstance(stored, (list, tuple, deque)) and isinstance(made, (list, tuple, deque)):
         parts = list(zip(stored, made, strict=False))
     for part in parts:
-        if (number := _rounded(*part)) is not None:
+        if (number := _rounded(*part, (*within, id(made)))) is not None:
             return number
     return None
 

@@ -1,12 +1,13 @@
 """Dates, decimals, UUIDs, pydantic models and a program's own codecs."""
 
+import copy
 import enum
 import sys
 from collections import deque
 from dataclasses import dataclass
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
-from typing import Generic, Literal, TypeVar
+from typing import Annotated, Generic, Literal, TypeVar
 from uuid import UUID
 
 import pydantic
@@ -491,16 +492,31 @@ def test_a_field_that_pydantic_does_not_initialize_is_read(t):
     assert read_as(t, {"balance": 5}, Account).balance == 5
 
 
-def test_a_field_that_a_validator_renames_is_not_read_as_the_default(t):
-    class Account(pydantic.BaseModel):
-        balance: int = pydantic.Field(default=0, alias="Balance")
+@pytest.mark.parametrize("is_model", [False, True])
+@pytest.mark.parametrize("alias", ["BALANCE", pydantic.AliasChoices("BAL", "BALANCE")])
+def test_a_field_that_a_validator_renames_is_not_read_as_the_default(t, is_model, alias):
+    class Account(pydantic.BaseModel if is_model else object):
+        balance: int = pydantic.Field(default=0, validation_alias=alias)
 
         @pydantic.model_validator(mode="before")
         @classmethod
-        def capitalized(cls, fields):
-            return {name.capitalize(): it for name, it in fields.items() if it is not None}
+        def in_capitals(cls, given):
+            return {name.upper(): it for name, it in getattr(given, "kwargs", given).items()}
 
-    for value in (Account(), {"balance": None}):
-        assert read_as(t, value, Account).balance == 0
-    with pytest.raises(tessel.WrongType, match="ignores `balance`"):
-        read_as(t, Account(balance=5), Account)
+    kind = Account if is_model else pydantic.dataclasses.dataclass(Account)
+    assert read_as(t, kind(balance=5), kind).balance == 5
+
+
+def test_a_record_that_refers_to_itself_is_read(t):
+    @dataclass(eq=False)
+    class Ring:
+        size: int
+        following: object = None
+
+        def __post_init__(self):
+            self.following = self
+
+    class Holder(pydantic.BaseModel):
+        ring: Annotated[Ring, pydantic.AfterValidator(copy.deepcopy)]
+
+    assert read_as(t, {"ring": {"size": 1}}, Holder).ring.size == 1
