@@ -23,7 +23,7 @@ integer back, if that is just its `default` and the other numbers and strings ar
 A first repair made the record a second time without the field, which
 applied its validators twice (`test_a_validator_is_not_applied_twice_for_the_sake_of_a_default`).
 Any other such integer is still refused when it is read, even if the program assigned it to the
-field itself, or a `default_factory` made it. The error says to use `int` or `int | float`.
+field itself, or a `default_factory` made it (`test_known_issue_a_large_default_from_a_factory_is_read`). The error says to use `int` or `int | float`.
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was

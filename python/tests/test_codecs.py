@@ -520,3 +520,37 @@ def test_a_record_that_refers_to_itself_is_read(t):
         ring: Annotated[Ring, pydantic.AfterValidator(copy.deepcopy)]
 
     assert read_as(t, {"ring": {"size": 1}}, Holder).ring.size == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("is_model", [False, True])
+def test_known_issue_an_alias_does_not_find_another_field_of_a_part(t, is_model):
+    @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(revalidate_instances="always"))
+    class Swapped:
+        left: int = pydantic.Field(alias="right")
+        right: int = pydantic.Field(alias="left")
+
+    class Holder(pydantic.BaseModel if is_model else object):
+        held: Swapped
+
+    kind = Holder if is_model else pydantic.dataclasses.dataclass(Holder)
+    found = read_as(t, {"held": {"left": 1, "right": 2}}, kind)
+    assert vars(found.held) == {"left": 1, "right": 2}
+
+
+@pytest.mark.xfail(strict=True, raises=tessel.WrongType)
+def test_known_issue_a_large_default_from_a_factory_is_read(t):
+    class Limited(pydantic.BaseModel):
+        limit: float = pydantic.Field(default_factory=lambda: sys.maxsize)
+
+    assert read_as(t, Limited(), Limited) == Limited()
+
+
+@pytest.mark.xfail(strict=True, raises=pydantic.ValidationError)
+def test_known_issue_an_invalid_pydantic_dataclass_is_a_wrong_type(t):
+    @pydantic.dataclasses.dataclass
+    class Account:
+        balance: int = pydantic.Field(ge=0)
+
+    with pytest.raises(tessel.WrongType):
+        read_as(t, {"balance": -1}, Account)
