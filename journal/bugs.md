@@ -243,6 +243,7 @@ cost the time was not traced.
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
+- [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 

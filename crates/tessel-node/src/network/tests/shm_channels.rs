@@ -61,14 +61,14 @@ fn two_workers() -> (Rig, Local, Local) {
 #[test]
 fn one_that_floods_keeps_no_other_waiting() {
     let (mut rig, mut rogue, mut bystander) = two_workers();
-    let flood = framed(&ping(0)).repeat(1 << 16);
+    let flood = framed(&ping(2)).repeat(1 << 16);
     let mut rest = &flood[..];
     // A full ring takes the node several turns to read.
     while !rest.is_empty() || rig.network.workers.readers() > 0 {
         rest = &rest[rogue.send(rest)..];
         bystander.expect_service(&mut rig);
     }
-    assert_eq!(rig.requests().into_iter().filter(|&it| *it == ping(0)).count(), 1 << 16);
+    assert_eq!(rig.requests().into_iter().filter(|&it| *it == ping(2)).count(), 1 << 16);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use socket2::SockAddr;
 use tessel_core::node::ConnId;
+use tessel_core::timing::PING_TICK;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};
 use tessel_wire::{HostId, RequestId, SessionId, TxId};
@@ -100,19 +101,28 @@ fn requests_arrive_whole_however_they_are_cut() {
     handshake::put(&Hello::Worker, &mut bytes);
     requests.iter().for_each(|request| frame::put(request, &mut bytes));
 
-    let mut rig = Rig::first(&[]);
-    let mut remote = rig.connect();
-    remote.socket.set_tcp_nodelay(true).unwrap();
-    let (start, rest) = bytes.split_at(40);
-    for mut piece in start.chunks(1).chain(rest.chunks(40_000)) {
-        until(|| {
-            piece = &piece[remote.socket.write(piece).unwrap_or(0)..];
-            rig.turn();
-            piece.is_empty()
-        });
+    for pause in [Duration::ZERO, PING_TICK] {
+        let began = Instant::now();
+        let mut rig = Rig::first(&[]);
+        let mut remote = rig.connect();
+        remote.socket.set_tcp_nodelay(true).unwrap();
+        let (start, rest) = bytes.split_at(40);
+        for mut piece in start.chunks(1).chain(rest.chunks(40_000)) {
+            if piece.len() > 1 {
+                std::thread::sleep(pause);
+            }
+            until(|| {
+                piece = &piece[remote.socket.write(piece).unwrap_or(0)..];
+                rig.turn();
+                piece.is_empty()
+            });
+        }
+        until(|| rig.turn().requests().contains(&&ping(3)));
+        // The node adds a ping of its own for each tick that a request spends arriving.
+        let (added, sent): (Vec<_>, _) = rig.requests().into_iter().partition(|it| **it == ping(0));
+        assert!(sent.into_iter().eq(&requests));
+        assert!(PING_TICK * added.len() as u32 <= began.elapsed());
     }
-    until(|| rig.turn().requests().len() == 3);
-    assert!(rig.requests().into_iter().eq(&requests));
 }
 
 #[test]
