@@ -116,6 +116,7 @@ cost the time was not traced.
 - [Equal keys missed each other](bug-equal-keys-miss.md): each language had its own order for a set, and its own text for an instant.
 - [A restore lost keys that were sets of handles](bug-restore-loses-set-keys.md): their order depended on the handles' hosts.
 - [The README's first command failed in a new clone](bug-readme-demo-did-not-start.md): it built only one of two programs.
+- [A command could take a notice for its answer](bug-command-takes-a-notice-for-its-answer.md): only the library skipped those.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.

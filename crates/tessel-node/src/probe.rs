@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
@@ -91,7 +91,8 @@ impl Probe<'_> {
     /// Connects, for more than one question.
     pub fn open(self) -> io::Result<Line> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
-        let mut line = Line { stream: Stream::new(self.connect()?, identity), input: Vec::new() };
+        let stream = Stream::new(self.connect()?, identity);
+        let mut line = Line { stream, input: Vec::new(), timeout: self.timeout };
         line.put(|out| handshake::put(&Hello::Worker, out))?;
         if let Greeting::Refused(why) = line.receive(|input| handshake::take(input, FRAME_BYTES))? {
             return Err(io::Error::other(why));
@@ -123,6 +124,7 @@ impl Probe<'_> {
 pub struct Line {
     stream: Stream,
     input: Vec<u8>,
+    timeout: Duration,
 }
 
 impl Line {
@@ -139,7 +141,21 @@ impl Line {
 
     /// Waits for the response. A response that rejects the request becomes an error.
     pub fn response(&mut self) -> io::Result<Response> {
-        match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
+        let mut since = Instant::now();
+        let response = loop {
+            let ToWorker { id, response, .. } =
+                self.receive(|input| frame::take(input, FRAME_BYTES))?;
+            // What has no id is a notice, which answers nothing.
+            match response {
+                Response::Welcome(_) | Response::Invalid(_) => break response,
+                _ if id != RequestId(0) => break response,
+                // The request is still arriving, so its time has not begun.
+                Response::Pong => since = Instant::now(),
+                _ if since.elapsed() >= self.timeout => return Err(ErrorKind::TimedOut.into()),
+                _ => {}
+            }
+        };
+        match response {
             Response::Invalid(why) if why == Rejection::NeedsRole(Role::Operator).to_string() => {
                 Err(io::Error::new(ErrorKind::PermissionDenied, why))
             }
@@ -180,5 +196,48 @@ pub fn in_plain_words(error: io::Error) -> String {
         ErrorKind::TimedOut | ErrorKind::WouldBlock => "it did not answer in time".to_owned(),
         ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => "it hung up".to_owned(),
         _ => error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tessel_wire::Timestamp;
+
+    use super::*;
+
+    /// A line that has received these responses, with these ids.
+    fn line_with(timeout: Duration, responses: Vec<(u64, Response)>) -> Line {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut input = Vec::new();
+        for (id, response) in responses {
+            let message = ToWorker { id: RequestId(id), credits: 0, clock: Timestamp(1), response };
+            frame::put(&message, &mut input);
+        }
+        Line { stream: Stream::new(stream, None), input, timeout }
+    }
+
+    #[test]
+    fn a_notice_is_not_taken_for_the_response() {
+        let responses = vec![
+            (0, Response::Pong),
+            (0, Response::Unreachable(HostId(1))),
+            (0, Response::Fallbacks(Default::default())),
+            (1, Response::Unreachable(HostId(2))),
+            (1, Response::Pong),
+            (0, Response::Invalid("a bad frame".into())),
+        ];
+        let mut line = line_with(Duration::MAX, responses);
+        assert_eq!(line.response().unwrap(), Response::Unreachable(HostId(2)));
+        assert_eq!(line.response().unwrap(), Response::Pong);
+        assert_eq!(line.response().unwrap_err().to_string(), "a bad frame");
+    }
+
+    #[test]
+    fn notices_do_not_put_off_the_time_limit() {
+        let mut line = line_with(Duration::ZERO, vec![(0, Response::Unreachable(HostId(1)))]);
+        assert_eq!(line.response().unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }
