@@ -36,9 +36,13 @@ impl Appender {
             tail.write(&unsealed, end - unsealed.len() as u64)?;
             tail.flush()?;
         }
-        tail.seal(next_batch)?;
-        // The seal has overwritten any torn batch's header, which must not come back.
-        tail.flush()?;
+        // A torn batch must not come back when a later write happens to complete it. So a seal
+        // overwrites its header, which is at the log's end or at the start of the next segment.
+        let empty = ledger.ready().map(|segment| Tail::open(dir, segment, FIRST_OFFSET));
+        for place in empty.collect::<Result<Vec<_>>>()?.iter().chain([&tail]) {
+            place.seal(next_batch)?;
+            place.flush()?;
+        }
         let ledger = SharedLedger::new(ledger);
         Ok(Self { dir: dir.clone(), ledger, tail, next_batch, buffer: Vec::new() })
     }

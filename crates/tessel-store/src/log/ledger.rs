@@ -76,7 +76,7 @@ impl Ledger {
     pub fn manifest(&self) -> Manifest {
         let used = self.used.iter().map(|used| used.segment);
         Manifest {
-            segments: used.chain(self.ready.iter().copied()).collect(),
+            segments: used.chain(self.ready()).collect(),
             first_batch: self.used[0].first_batch,
             next_batch: self.next_batch,
             ballots: self.hosts.iter().map(|(&host, it)| (host, it.ballot)).collect(),
@@ -92,6 +92,11 @@ impl Ledger {
     pub fn tail(&self) -> (Segment, u64) {
         let last = self.used.back().expect("a segment is in use");
         (last.segment, last.end)
+    }
+
+    /// The segments that are in the manifest and have no batch yet.
+    pub fn ready(&self) -> impl Iterator<Item = Segment> {
+        self.ready.iter().copied()
     }
 
     /// Moves on to the next segment, if one is ready.

@@ -10,9 +10,10 @@ use tessel_core::disk::{Snapshot, StoredReplica};
 use tessel_wire::log::{Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term, frame};
 
-use super::batch::{self, Header};
+use super::batch::{self, HEADER_BYTES, Header};
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use super::{Appender, Limit, Maintainer};
 use crate::file::{self, OwnedDir, Owner};
 use crate::snapshot::{self, Saved};
 
@@ -84,6 +85,33 @@ fn a_header_from_an_earlier_life_of_a_segment_means_nothing() {
     assert!(super::read(&dir).is_err());
     super::create(&dir).unwrap();
     assert!(super::read(&dir).is_ok());
+}
+
+/// A leader sends the lost entries again, so the next write may well hold the very sectors that the
+/// torn batch lacked. The power fails again before that write's header lands.
+#[test]
+fn a_torn_batch_at_the_start_of_a_segment_never_comes_back() {
+    const SECTOR: usize = 512;
+    let (_root, dir) = new_log();
+    let restart = || Appender::resume(&dir, super::read(&dir).unwrap()).unwrap();
+    let large = |index| {
+        let entry = Entry { point: point(1, index), data: vec![1; 20_000].into() };
+        vec![(HOST, vec![Record::Entries(vec![entry])])]
+    };
+    let mut log = restart();
+    log.append(&large(2)).unwrap();
+    Maintainer::new(dir.clone(), log.ledger().clone(), Limit::default()).tidy().unwrap();
+    log.append(&large(3)).unwrap();
+    let (segment, end) = log.ledger().lock().tail();
+    assert_eq!(segment.slot, 1);
+
+    let file = file::private().open(dir.path.join(segment.name())).unwrap();
+    file.write_all_at(&[0; HEADER_BYTES], end).unwrap();
+    file.write_all_at(&[0; SECTOR], 2 * FIRST_OFFSET).unwrap();
+    assert_eq!(restart().ledger().lock().next_batch(), 1);
+
+    file.write_all_at(&[1; SECTOR], 2 * FIRST_OFFSET).unwrap();
+    assert_eq!(restart().ledger().lock().next_batch(), 1);
 }
 
 /// Noise, or `good` with a few bytes changed, some of them into huge numbers.
