@@ -39,6 +39,7 @@ cost the time was not traced.
 - [A mounted snapshot of a lone node's disk passed for the disk itself](bug-mounted-snapshot.md).
 - [A newcomer made a majority with a superseded process](bug-newcomer-and-original.md).
 - [A host that had moved took a superseded process back](bug-moved-host-forgot-a-replacement.md).
+- [A torn batch came back after a second power cut](bug-torn-batch-comes-back.md), which failed a test now and then.
 
 ### Handles
 
@@ -245,6 +246,7 @@ cost the time was not traced.
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
+- [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
