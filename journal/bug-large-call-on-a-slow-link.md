@@ -12,8 +12,7 @@ node (`tessel/src/link/task.rs`). In the node, a request that is still arriving 
 answered as one (`tessel-node/src/network/workers.rs`). A node that has stalled does neither, so it is left as soon as
 before. All five languages share this code.
 
-**The cost.** A client may be sent a `Pong` with no id that it did not ask for. The library already ignored those. A
-wakeup still waits behind a large response on the same connection, for as long as the link takes to carry it.
+**The cost.** A client may be sent a `Pong` with no id that it did not ask for. The library already ignored those. A wakeup still [waits behind a large response](bug-wakeup-behind-a-large-answer.md) on the same connection.
 
 **The test.** `a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked`, in
 `crates/tessel/tests/library/faults.rs`.

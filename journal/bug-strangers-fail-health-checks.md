@@ -16,5 +16,8 @@ to 256 callers are spared at once: with only 64, a check timed out behind a full
 Strangers on the node's own machine are turned away at only 2,560 a second, so a full backlog
 delays a check by about two seconds, and a larger flood from there can still fail it.
 
+**Open.** A program on the node's machine kept 12,000 connections open or waiting. Five checks then took 1.8 s each, and
+a sixth ran out of its 4 s. No test shows this, since it depends on the machine's speed.
+
 **The tests.** `idle_strangers_do_not_keep_a_health_check_out` and
 `a_visitor_that_does_not_read_its_answer_may_be_turned_away`.

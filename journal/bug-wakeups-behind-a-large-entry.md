@@ -19,5 +19,10 @@ ends the known issue that a wakeup waited if the host had to log its node as a n
 **The cost.** Such a part may cost one more entry. While large entries are in its log, a leader keeps a small record for
 each key of each commit that is decided. No format has changed.
 
+**Open.** A new leader serves only once a majority has its whole log. So if the leader fails while a follower lacks a large
+entry, wakeups wait for that entry to cross the link, which takes 6.7 s for 8 MiB at 10 Mbit/s. No fix was tried. The new
+leader would have to tell watchers of commits that it cannot yet show to be durable.
+`known_issue_a_wakeup_after_a_failover_does_not_wait_for_a_large_commit` is expected to fail.
+
 **The tests.** `new_watches_hear_of_decisions`, `large_parts_start_an_entry` and
 `a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link`, in `lab/sim/tests/stories/large.rs`.

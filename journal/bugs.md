@@ -129,7 +129,7 @@ cost the time was not traced.
 - [A worker could act for another session](bug-forged-session.md) **(safety)**
 - [A made-up chain of certificates froze a node](bug-long-certificate-chain.md)
 - [One value made `/metrics` exhaust a node's memory](bug-metrics-exhaust-memory.md)
-- [Idle strangers failed a node's health checks](bug-strangers-fail-health-checks.md)
+- [Idle strangers failed a node's health checks](bug-strangers-fail-health-checks.md). Fixed except for a flood from the node's own machine, for which it is **Open.**
 - [Strangers on the HTTP port took the disk's files](bug-strangers-take-the-last-files.md)
 - [A host accepted an item that no answer could hold](bug-item-too-heavy-to-read.md)
 - [Enrolments at unknown hosts outlived their connection](bug-enrolments-at-unknown-hosts.md)
@@ -205,7 +205,8 @@ cost the time was not traced.
 - [Failovers slow down when each new leader is paused at once](bug-leaders-paused-in-a-row.md). **Open.**
 - [Nodes that kept restarting held up the starts and moves of others](bug-restarts-held-up-other-nodes.md). Starts are fixed, and moves are not. **Open.**
 - [`/ready` passed before a replica had caught up](bug-ready-before-caught-up.md).
-- [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md).
+- [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md). **Open** after a failover.
+- [A wakeup waits behind a large answer on its worker's connection](bug-wakeup-behind-a-large-answer.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
 - [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Small steps of a leader's clock are fixed, and large ones and failovers are not. **Open.**
 
@@ -221,6 +222,7 @@ cost the time was not traced.
 - [A paused worker whose node restarts keeps garbage that it never held](bug-paused-worker-keeps-others-garbage.md), now only after a crash. **Open.**
 - [After a failover, a silent worker keeps later garbage](bug-horizon-after-a-failover.md).
 - [An absent host keeps garbage that it no longer refers to](bug-absent-host-keeps-garbage.md). **Open.**
+- [Absent sponsors keep garbage that they never referred to](bug-absent-sponsors-keep-garbage.md). **Open.**
 - [A release is lost if its host is away and its node dies](bug-release-lost-while-a-host-is-away.md), now only in a flood. **Open.**
 - [The notice of an override was lost on a broken link, and a held variable was deleted](bug-override-notice-lost.md).
 - [Adopting many missing variables took one long turn](bug-missing-adoptions-in-one-turn.md).
@@ -341,6 +343,8 @@ The first three were found by `tessel torture`.
 | A batch's member that wrote the same bytes made the next member's answer speculative. That call could not park on it, and ran again at once (P4). | `tessel torture` on starved cores, in one run of nine | Such a write leaves the batch's snapshot as it is. |
 | A commit that waited over 5 s for its link was refused by the watermark, and so was each rerun (P6). | five commits of 8 MB took 36 to 50 s on starved cores, and up to 8 attempts | A leader that refuses a commit for its age holds the watermark for twice that long. |
 | A home that had given way for being slow needed ten good seconds in a row, and on a noisy machine never had them. | torture's cluster was "not ready" a minute after it was healed | A bad moment takes away only as much as a good one adds. |
+| Names that shared a bucket woke each other's waiters. | the second check, while `tessel torture` changed names on the same cluster (P4). That very collision was not shown. | The buckets are gone, and each name has its own key. |
+| The launcher assumed that outgoing ports start at 32768. | five of eight torture runs could not start a node, where they start at 16384 | It reads the kernel's range. |
 
 ### A fault test that still fails
 
@@ -361,8 +365,8 @@ The second was stopped before its verdict. These takers read more after their po
 After [four more changes](jobs.md#consumers-on-starved-cores) the longest standstill was 1.75 to 2.9 s in most runs, and one run of nine passed. **It still fails.** On a quiet machine at `e0d36fe` the three seeds had
 31, 5 and 44 late calls, with standstills of 2.1 to 2.7 s. The deck has two more faults by now, so those seeds deal other schedules than they did. On a busy machine, a little later, the standstills were 3.8 to 10.6 s.
 Two things are left. A pop in a later branch, on another host than the first, still goes alone. And five commits of 8 MB take 36 to 64 s there, so some runs end before every fault has fired, and once one such commit did not end in time.
-| Names that shared a bucket woke each other's waiters. | the second check, while `tessel torture` changed names on the same cluster (P4). That very collision was not shown. | The buckets are gone, and each name has its own key. |
-| The launcher assumed that outgoing ports start at 32768. | five of eight torture runs could not start a node, where they start at 16384 | It reads the kernel's range. |
+
+[Its own entry](bug-standstills-on-starved-cores.md) has the latest runs.
 
 ## Benchmarks
 
@@ -467,14 +471,17 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 
 ## Not explained
 
+What was seen on 80 machines or on 1,000 nodes cannot be tried on one machine, and has not been run again since
+`4bc972f`.
+
 | what was seen | what is known |
 | --- | --- |
 | The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. With one node down, each such stall leaves the hosts without a majority, so P4's second does not run. Pausing two real nodes for those times, just after a commit, made 1 wake in 14 take 1.73 s, which was 0.02 s after the second pause. So the stalls explain the wake. Why they stood still is **open**. |
-| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed, and again at `d87681b3`, with 50 s of faults. The signal need not have come as they were resumed: a stopped worker that was sent SIGTERM lived until it was resumed, and then ended without a word. Only those ten have `sleep` on their command lines, so another user's `pkill -f sleep` would fit, but that cannot be shown now. The check now gives the exit code. |
-| `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. At `d87681b3` it was watched on 12 busy cores, at 12,000 and 20,000 a second, which was 1.2 and 1.8 times what they carried. Commits never stopped, no call took over 11 attempts, and the backlogs drained in 4 and 18 s. A run at five times their capacity was cut off before it could drain. The full rate needs a whole machine, and was not tried again. |
+| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed, and again at `d87681b3`, with 50 s of faults, and at `7c23c766`. The signal need not have come as they were resumed: a stopped worker that was sent SIGTERM lived until it was resumed, and then ended without a word. Only those ten have `sleep` on their command lines, so another user's `pkill -f sleep` would fit, but that cannot be shown now. The check now gives the exit code. |
+| `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. At `d87681b3` it was watched on 12 busy cores, at 12,000 and 20,000 a second, which was 1.2 and 1.8 times what they carried. Commits never stopped, no call took over 11 attempts, and the backlogs drained in 4 and 18 s. A run at five times their capacity was cut off before it could drain. At `7c23c766`, on two cores that carried about 8,900 a second, every call of three runs ended, and none took over 10 attempts in a row. The backlog drained in 1 and 7 s at 15,000 a second, and in 47 s at 45,000. The full rate needs a whole machine, and was not tried again. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. [One cause](bug-late-wakes-under-overload.md) of such wakes is now known, and is a known issue. |
-| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. [A third cause](bug-late-eviction-under-overload.md) was torture's own limit. |
+| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload), and collectors [no longer give way for long](reclaiming.md#under-overload). One run after that still failed P5, and a second cause was then removed. Three runs since have passed, which is too few to close this. [A third cause](bug-late-eviction-under-overload.md) was torture's own limit. The standstills had two more causes, [in admission](bug-light-worker-behind-a-flood.md) and [in the budget's queue](bug-light-worker-behind-the-budgets-queue.md). Seeds 1 to 3 passed once those were fixed, but standstills remain [on starved cores](bug-standstills-on-starved-cores.md). |
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and [1,000 nodes kept up with 100,000 a second](tail.md#1000-nodes-on-250-machines) for 71 s. **Open** until they have been overloaded, and a run has reached its checks. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. At `7ec88c0` they took up to 1.75 s. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
@@ -482,4 +489,4 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again, nor did three at `d87681b3`, at about 90. The first has since been seen to fail under load because [its workers were starved](bug-benchmark-starved-its-workers.md), which is fixed. |
 | With 520,000 a second offered to 8 nodes and 2,400 workers on one machine, 632 wakes were late at `e0d36fe` (P4). Only one of those workers had lacked a core. | **Open.** They were not traced, but [one cause](bug-late-wakes-under-overload.md) is now known. At 260,000 none was. |
-| One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. At `d87681b3`, 29 short runs with TLS, of 3 to 7 nodes and 24 to 216 workers, all passed at a load average of about 130. |
+| One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. At `d87681b3`, 29 short runs with TLS, of 3 to 7 nodes and 24 to 216 workers, all passed at a load average of about 130. So did ten at `7c23c766`, on two cores. |

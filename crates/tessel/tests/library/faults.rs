@@ -1,8 +1,9 @@
 //! Workers whose connections and nodes fail: one outcome, and the caller learns it.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tessel::{DoubtId, Error, Failure, HostId, NodeId, Outcome, Reason, TVar, Tessel, Tx};
 use tokio::join;
 use tokio::time::sleep;
@@ -61,6 +62,46 @@ async fn a_large_value_crosses_a_slow_link_each_way_while_another_call_is_parked
         set(&node, &flag, true).await;
     };
     in_time(async { join!(wait, transfer) }).await.0.unwrap();
+}
+
+/// The answer to the large read takes several seconds to cross the link. On a busy machine a wakeup may
+/// get ahead of it by chance, so there are three rounds.
+#[tokio::test]
+#[should_panic(expected = "the wakeup waited behind the large answer")]
+async fn known_issue_a_wakeup_overtakes_a_large_answer_on_a_slow_link() {
+    for _ in 0..3 {
+        let took = delay_of_wakeup_beside_a_large_read().await;
+        assert!(took.as_secs() < 1, "the wakeup waited behind the large answer, for {took:?}");
+    }
+}
+
+async fn delay_of_wakeup_beside_a_large_read() -> Duration {
+    let (folder, port) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
+    let node =
+        tessel::NodeOptions::new(folder.path()).listen(port[0].address()).open().await.unwrap();
+    let cable = Cable::to(port[0].address()).await;
+    let behind = Tessel::connect(&cable.address).await.unwrap();
+    let flag = node.var(false).await.unwrap();
+    let vars = try_join_all((0..4).map(|_| node.var("x".repeat(1_000_000)))).await.unwrap();
+    let wait = behind.atomically(async |tx| {
+        let began = Instant::now();
+        tx.check(flag.read(tx).await?)?;
+        Ok(began)
+    });
+    let commit = async {
+        parked(&node, 1).await;
+        cable.allow(Flow::Slow);
+        let read =
+            behind.atomically(async |tx| try_join_all(vars.iter().map(|var| var.read(tx))).await);
+        let raise = async {
+            sleep(2 * A_WHILE).await;
+            set(&node, &flag, true).await;
+            Instant::now()
+        };
+        join!(read, raise).1
+    };
+    let (rerun, committed) = in_time(async { join!(wait, commit) }).await;
+    rerun.unwrap().saturating_duration_since(committed)
 }
 
 /// There is no other node for the worker to move to.

@@ -226,3 +226,25 @@ fn garbage_is_deleted_while_one_sponsor_is_away() {
         Ok(())
     });
 }
+
+/// Host 1 is served throughout, and no other host has ever referred to the garbage.
+#[test]
+#[should_panic(expected = "the garbage is still Dormant")]
+fn known_issue_garbage_is_deleted_while_both_sponsors_are_away() {
+    let residence_of_garbage = |is_sponsored: bool| {
+        let world = &mut World::ready_on(hardware(), 0).unwrap();
+        let garbage = plant(world, 0, 1, A).unwrap();
+        if is_sponsored {
+            hand_over(world, 2).unwrap();
+        }
+        [2, 4, 5, 6].into_iter().for_each(|node| world.inflict(Fault::PowerOff(NodeId(node))));
+        world.run_for(MINUTE);
+        assert!(SPONSORS.0.iter().all(|&host| world.leader(host).is_none()));
+        transact(world, 0, [Set(A)]).unwrap();
+        world.run_for(PROMISED);
+        world.residence(garbage)
+    };
+    assert_eq!(residence_of_garbage(false), Residence::Gone);
+    let residence = residence_of_garbage(true);
+    assert!(residence == Residence::Gone, "the garbage is still {residence:?}");
+}

@@ -117,6 +117,30 @@ fn a_wakeup_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
     assert!(took < ms(1000), "the wakeup took {took:?}");
 }
 
+/// One follower has missed a large commit. The leader dies just after a small one, before its news
+/// has left, and the next leader serves only once that follower has its whole log.
+#[test]
+#[should_panic(expected = "the wakeup waited for the large commit")]
+fn known_issue_a_wakeup_after_a_failover_does_not_wait_for_a_large_commit() {
+    let delay_of_wakeup = |mbit_per_second| {
+        let (mbit_per_second, flag) = (Some(mbit_per_second), A.var.at(100));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(5, 5) }, 1);
+        world.run_for(ms(1000));
+        let parked = world.call(3, [AwaitChange(flag)]);
+        world.run_for(ms(100));
+        world.inflict(Fault::Cut(vec![ONE], vec![NodeId(3)]));
+        world.complete(0, largest(A, 0)).unwrap();
+        world.hold(|it| it.from == ONE && it.to == NodeId(4));
+        let writer = world.complete(1, [Set(flag)]).unwrap();
+        world.inflict(Fault::Kill(ONE));
+        world.run_for(ms(20_000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    assert!(delay_of_wakeup(1000) < ms(1000));
+    let took = delay_of_wakeup(10);
+    assert!(took < ms(1000), "the wakeup waited for the large commit, for {took:?}");
+}
+
 #[test]
 #[should_panic(expected = "the small commit took")]
 fn known_issue_a_call_does_not_wait_for_a_large_commit_to_cross_a_slow_link() {
