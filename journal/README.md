@@ -47,7 +47,7 @@ figures are of the commit and the machine that it names. Older entries use older
 
 | checking and measuring | about | status |
 | --- | --- | --- |
-| [bugs](bugs.md) | every bug that was found, and how | current; its last section lists what is open |
+| [bugs](bugs.md) | every bug that was found, and how | current; open bugs are marked, and its last section lists what is not explained |
 | [small-print](small-print.md) | where the documents have caveats, and which of those no fix can remove | current |
 | [planted-bugs](planted-bugs.md) | 24 bugs planted outside the commit protocol, and which tests caught them | current |
 | [simulator](simulator.md) | judging a seeded run in milliseconds | current |

@@ -12,10 +12,9 @@ cycle, and nothing then led a collection to the cycle again.
 examine more, so it cannot delete anything that is in use.
 
 **The cost.** After such a failover, the next collection may follow more references. A cycle that is so large
-that [deleting it deposes its leader](bug-large-deletion-in-one-turn.md) is now tried again and again, as any
-other such garbage is. The case that first showed this bug is one of those, and on a busy machine it is still
-not deleted: it was tried 19 times in 30 periods. The fix stays, because without it any failover could leak a
-cycle of any size, and large garbage with no cycle was always tried again in this way.
+that [deleting it deposes its leader](bug-large-deletion-in-one-turn.md) was at first tried again and
+again, as any other such garbage was. The case that first showed this bug is one of those, and on a busy machine it was
+tried 19 times in 30 periods. That ended when large deletions came to be done in slices.
 
 **The test.** `a_deletion_that_is_taken_back_leaves_its_cycle_suspected` in `state/references.rs`, and
 `a_cycle_is_deleted_though_its_first_deletion_is_taken_back` in `lab/sim/tests/reclaiming/leaks.rs`.

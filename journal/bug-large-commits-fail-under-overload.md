@@ -13,7 +13,7 @@ shares of the bytes as of [the number](bug-waiting-requests-fill-a-connection.md
 The rest of the 256 MiB is left for parks, which must not wait. A park that does not fit is still an error.
 
 **The cost.** Each request is measured once more, in the worker. A connection has 96 MiB of large requests in flight,
-and not 256. Commits that are in doubt keep their bytes, so 96 MiB of them for a host that is down hold up that
-connection's other large requests until it is back.
+and not 256. At first, commits that were in doubt kept their bytes, so those for a host that was down
+[held up the connection's other large requests](bug-commits-fill-a-connection-in-an-outage.md).
 
 **The test.** `large_commits_wait_for_room_on_their_connection`, in `lab/sim/tests/stories/crowds.rs`.

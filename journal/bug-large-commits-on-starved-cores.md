@@ -16,7 +16,7 @@ map it.
 
 **What has not been shown.** The three seeds were repeated only on a machine at a load of nearly 200 on 26 cores, which
 is far more starved than before. All three failed there, with standstills of 16 to 28 s, and in one a commit of the
-largest size did not end. They need repeating with just the busy loops.
+largest size did not end. Later runs [still failed](bug-standstills-on-starved-cores.md), with shorter standstills.
 
 **The test.** `the_largest_transaction_crosses_in_as_few_turns_as_on_a_socket`, in `tessel-shm/src/tests.rs`. It counts
 the turns, and so shows the cause and not the late calls.

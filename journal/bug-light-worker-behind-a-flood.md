@@ -22,7 +22,8 @@ Merely serving the queues in rotation had been tried before. One round in twenty
 light program's longest wait was 0.4 to 1.5 s in seven rounds, and 2.4 s in the eighth. Of nine torture runs with seeds 1
 to 3, two passed. The others had standstills of 2.4 to 3.9 s, and two also lost over half their rate as the machine's load
 rose to 190. One standstill followed a pause of two nodes. Later, at a load of about 60 on 26 cores, seeds 1 and 2
-both passed with `--seconds 60`. Those runs need repeating on 4 quiet cores.
+both passed with `--seconds 60`. On 4 cores, seed 1
+then showed [a second cause](bug-light-worker-behind-the-budgets-queue.md).
 
 **The test.** `a_light_session_does_not_wait_for_the_backlogs_of_other_nodes`, in
 `gateway/scheduler/admission/tests.rs`.
