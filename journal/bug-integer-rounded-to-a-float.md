@@ -27,7 +27,8 @@ field itself, or a `default_factory` made it (`test_known_issue_a_large_default_
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was
-wanted. To refuse every large integer there would refuse correct `u64` fields.
+wanted. To refuse every large integer there would refuse correct `u64` fields. So would decoding again with a float in
+the integer's place, for an untagged enum of an integer and a float. A type that is only read cannot be encoded again to compare.
 
 **Tests.** "An integer is read as a float only if that is exact", under that name in each of the four
 languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is

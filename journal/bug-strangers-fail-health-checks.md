@@ -17,7 +17,9 @@ Strangers on the node's own machine are turned away at only 2,560 a second, so a
 delays a check by about two seconds, and a larger flood from there can still fail it.
 
 **Open.** A program on the node's machine kept 12,000 connections open or waiting. Five checks then took 1.8 s each, and
-a sixth ran out of its 4 s. No test shows this, since it depends on the machine's speed.
+a sixth ran out of its 4 s. A shorter time of grace would cut short honest checks on a busy machine, and to spare only
+callers that have sent something would just make the flood send a byte.
+`known_issue_a_health_check_does_not_wait_for_strangers_on_the_nodes_machine` shows the wait with a smaller flood.
 
 **The tests.** `idle_strangers_do_not_keep_a_health_check_out` and
 `a_visitor_that_does_not_read_its_answer_may_be_turned_away`.
