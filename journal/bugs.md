@@ -151,6 +151,7 @@ cost the time was not traced.
 - [Commands waited for ever for a move that could not end](bug-commands-wait-for-a-stuck-move.md).
 - [`tessel undrain` left the directory moving](bug-undrain-leaves-the-directory-moving.md).
 - [Calling off a move put two replicas on one machine](bug-called-off-move-crowds-a-machine.md).
+- [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

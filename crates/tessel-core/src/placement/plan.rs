@@ -91,12 +91,12 @@ impl<'a> Planner<'a> {
         let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
-        // If a move is called off, a node that was to take over on the same machine is not needed.
-        let settled = &map.hosts[&host];
-        let is_called_off = replicas.iter().any(|it| settled.contains(it) && !before.contains(it));
+        // A node that returns does not join its stand-in on one machine. Two nodes that have settled
+        // on one machine already may both stay.
+        let is_settled = |node: &NodeId| map.hosts[&host].contains(node);
         let is_sound = |node: NodeId| {
             let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < REPLICAS;
-            map.is_active(node) && (is_apart || settled.contains(&node) || !is_called_off)
+            map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(is_settled))
         };
         others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
         let (sound, unwanted) = others.split_at(others.partition_point(|it| is_sound(**it)));
@@ -131,7 +131,7 @@ impl<'a> Planner<'a> {
     /// than one that is not, even if an unfinished order was to take its replica away.
     fn make_do(&self, host: HostId, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
         let map = self.map;
-        let (running, lost): (Vec<NodeId>, Vec<_>) =
+        let (running, mut lost): (Vec<NodeId>, Vec<_>) =
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
         let left_out = map.hosts[&host].iter().filter(|it| !map.wanted(host).contains(it));
         let left_out = left_out.copied().filter(|&node| is_there(map, node));
@@ -151,6 +151,8 @@ impl<'a> Planner<'a> {
                 replicas.push(node);
             }
         }
+        // A lost node may return while the order stands, so it too should have a machine to itself.
+        lost.sort_by_key(|&node| crowding(map, node, replicas).0);
         let crowded = Vec::from_iter(running.into_iter().filter(|it| !replicas.contains(it)));
         replicas.extend(lost.into_iter().chain(crowded));
     }

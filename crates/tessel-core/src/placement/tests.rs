@@ -184,6 +184,40 @@ fn a_move_that_is_called_off_leaves_no_second_replica_on_the_machine() {
     }
 }
 
+/// Node 4 has taken over from node 1, on the same machine. Node 1 returns while node 3 is out of service.
+#[test]
+fn a_home_that_returns_puts_no_second_replica_on_its_machine() {
+    for is_absent in [false, true] {
+        let mut map = cluster("a b c a");
+        map.absent.insert(NodeId(1));
+        settle(&mut map);
+        assert!(map.hosts[&HostId(1)].contains(&NodeId(4)));
+        if is_absent {
+            map.absent.insert(NodeId(3));
+        } else {
+            map.standings.insert(NodeId(3), Standing::Drained);
+        }
+        map.absent.remove(&NodeId(1));
+        settle(&mut map);
+        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+        assert_eq!(map.hosts[&HostId(1)][0], NodeId(1));
+    }
+}
+
+/// Node 4 is lost while it takes over from node 1. Node 3 is lost too, but soon returns.
+#[test]
+fn a_follower_that_returns_does_not_join_its_stand_in_on_one_machine() {
+    let mut map = cluster("a b c a c");
+    map.standings.insert(NodeId(1), Standing::Gone);
+    for absent in [&[][..], &[4], &[3, 4], &[4]] {
+        map.absent = absent.iter().copied().map(NodeId).collect();
+        map.epoch += 1;
+        plan(&mut map);
+    }
+    let is_crowded = |it: &Move| it.to.contains(&NodeId(3)) && it.to.contains(&NodeId(5));
+    assert!(!map.moves.values().any(is_crowded), "{:?}", map.moves);
+}
+
 /// Node 4 is taking over from node 2, on the same machine, when node 3 is lost.
 #[test]
 fn a_replica_that_is_moving_does_not_stay_on_the_machine_that_it_moves_to() {
