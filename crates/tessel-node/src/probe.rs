@@ -112,7 +112,11 @@ impl Probe<'_> {
         let mut failure = io::Error::other("its name has no address");
         for address in self.address.to_socket_addrs()? {
             match TcpStream::connect_timeout(&address, self.timeout) {
-                Ok(stream) => return stream.set_read_timeout(Some(self.timeout)).map(|()| stream),
+                Ok(stream) => {
+                    stream.set_read_timeout(Some(self.timeout))?;
+                    stream.set_write_timeout(Some(self.timeout))?;
+                    return Ok(stream);
+                }
                 Err(error) => failure = error,
             }
         }
@@ -239,5 +243,23 @@ mod tests {
     fn notices_do_not_put_off_the_time_limit() {
         let mut line = line_with(Duration::ZERO, vec![(0, Response::Unreachable(HostId(1)))]);
         assert_eq!(line.response().unwrap_err().kind(), ErrorKind::TimedOut);
+    }
+
+    /// The listener's connection is never read, like that of a node which has been paused.
+    #[test]
+    fn a_large_request_to_a_paused_node_times_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = &listener.local_addr().unwrap().to_string();
+        let timeout = Duration::from_secs(1);
+        let probe = Probe { address, cluster: ClusterId(1), node: NodeId(1), timeout };
+        let stream = Stream::new(probe.connect().unwrap(), None);
+        let mut line = Line { stream, input: Vec::new(), timeout };
+        let (sender, failure) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let send = || line.send(Request::Condemn("a".repeat(1 << 20)));
+            sender.send(std::iter::repeat_with(send).find_map(Result::err).map(in_plain_words))
+        });
+        let failure = failure.recv_timeout(60 * timeout).expect("it is still sending");
+        assert_eq!(failure.unwrap(), "it did not answer in time");
     }
 }
