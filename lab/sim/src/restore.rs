@@ -16,6 +16,7 @@ pub(crate) fn play(world: &mut World, plan: &Plan, mix: &Rc<Mix>, dice: &mut Dic
     let mut restored = World::restored(plan.hardware.clone(), dice.seed(), &backup);
     std::mem::swap(&mut restored.trace, &mut world.trace);
     std::mem::swap(&mut restored.probes, &mut world.probes);
+    restored.excuse_lost_last_chances(world.history().has_few_last_chances);
     *world = restored;
     mix.forget_doubts();
 
