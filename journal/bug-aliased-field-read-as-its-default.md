@@ -19,13 +19,10 @@ ignored only if one of them might find a stored field.
 Under pydantic 2.11, a field with `Field(init=False)` was read as its default too. It is now set afterwards.
 
 A model read such a field as its default if a validator of its own renamed the field to its alias. A first repair refused
-such a model, and with it some correct ones. Models now follow the same rule for aliases as dataclasses (`_by_alias`).
+such a model, and with it some correct ones. Models now follow the same rule for aliases as dataclasses.
 
-**What is open.** `_by_alias` looks only at the record's own fields. If pydantic validates a part again, and that part's aliases
-are each other's field names, their values are swapped. Turning aliases off everywhere prevents that, and was tried, but
-it makes the commoner validators and defaults that use aliases lose values. So models have gained this fault in exchange for that
-one. `test_known_issue_an_alias_does_not_find_another_field_of_a_part` is expected to fail. So is
-`test_known_issue_an_invalid_pydantic_dataclass_is_a_wrong_type`, since such a class's own error is passed on as it is.
+That rule looked only at the record's own fields, and so [let the aliases of a part swap its values](bug-alias-finds-another-field.md).
+The fix for that also replaced the check of a class with code of its own.
 
 **Tests.** `test_a_pydantic_dataclass_is_read_by_its_names_and_not_its_aliases`, and the seven tests that
 follow it in `python/tests/test_codecs.py`.

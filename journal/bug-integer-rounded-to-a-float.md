@@ -22,8 +22,14 @@ fields, or a dataclass that pydantic had made inside it. It now compares those t
 integer back, if that is just its `default` and the other numbers and strings are as they were stored.
 A first repair made the record a second time without the field, which
 applied its validators twice (`test_a_validator_is_not_applied_twice_for_the_sake_of_a_default`).
-Any other such integer is still refused when it is read, even if the program assigned it to the
-field itself, or a `default_factory` made it (`test_known_issue_a_large_default_from_a_factory_is_read`). The error says to use `int` or `int | float`.
+It then still refused an integer from a `default_factory`, in a `RootModel`, in a list or dict that is a default, or in a
+part that pydantic validates again. All those are now read. A factory such as `time.time_ns` cannot be asked what it gave,
+so a field with a factory gets any integer back. Any other such integer is refused when it is read, even if the program
+assigned it to the field itself, and so is one in a record that pydantic makes anew for a set. The error says to use
+`int` or `int | float`.
+
+The comparison had also skipped the records in a set, where an integer was still rounded. It now counts the integers in a
+set before and after.
 
 **What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was
@@ -33,3 +39,5 @@ wanted. To refuse every large integer there would refuse correct `u64` fields.
 languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is
 expected to fail. In `python/tests/test_codecs.py`, `test_nor_is_one_rounded_in_a_rarer_place` shows what
 was missed, and `test_a_default_that_no_float_can_hold_is_read_as_it_was_written` what was broken.
+The later repairs have `test_a_large_default_from_a_factory_or_a_root_model_is_read` and
+`test_an_integer_is_not_rounded_in_a_set_of_records`.

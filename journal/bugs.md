@@ -82,7 +82,10 @@ cost the time was not traced.
 - [Go refused a change that wrote a variable which another goroutine was modifying](bug-go-refuses-a-nested-write.md).
 - [Many goroutines that modified one variable took quadratic time](bug-go-writers-wake-each-other.md).
 - [An integer was rounded when it was read as a float](bug-integer-rounded-to-a-float.md). Fixed except in some Rust types. **Open.**
-- [A pydantic dataclass read a field with an alias as its default](bug-aliased-field-read-as-its-default.md). Fixed except in a part that is validated again. **Open.**
+- [A pydantic dataclass read a field with an alias as its default](bug-aliased-field-read-as-its-default.md).
+- [Pydantic read one field's value as another's](bug-alias-finds-another-field.md).
+- [An invalid pydantic dataclass raised pydantic's error](bug-invalid-dataclass-is-not-a-wrong-type.md).
+- [A part of a pydantic model skips the validator that undoes its serializer](bug-part-skips-its-validator.md). **Open.**
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).
 - [A task of an earlier attempt left its action in a later one](bug-action-of-an-earlier-attempt.md).
 - [A Node.js program could hang at its end](bug-node-js-never-exits.md).

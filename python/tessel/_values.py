@@ -10,11 +10,12 @@ import contextlib
 import functools
 import sys
 import types
-from collections import abc, deque
+from collections import Counter, abc, deque
 
 from . import _native
+from ._aliases import aliased_fields
 from ._codecs import Codec, codec_for, mark_of_codec
-from ._errors import BadValue, WrongType
+from ._errors import BadValue, Misuse, WrongType
 from ._handle import Handle
 from ._typing import Any
 from ._unknown import Trial, check_models, class_of, layout_of, note_model, with_unknown
@@ -356,61 +357,93 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     stored = _as_dict(value) or _expect({} if value == () else value, dict)
     hints, fields = _hints(kind, parts), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
-    try:
-        made = _construct(kind, {name: it for name, it in found.items() if fields[name].init})
-    except TypeError as error:
-        raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
-    for name in found:
-        # Pydantic 2.11 does not tell the dataclass of its own `Field(init=False)`.
-        checked = _pydantic_fields(kind).get(name)
-        if not fields[name].init or (checked and checked.init is False):
-            object.__setattr__(made, name, found[name])
     if hasattr(kind, "__pydantic_validator__"):
-        _unrounded(found, made)
+        made = _validated(kind, stored, found, _construct)
+    else:
+        try:
+            made = _construct(kind, found)
+        except TypeError as error:
+            raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
     if len(found) == len(stored):
         return made
     return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
 
 
-def _construct(kind: Any, arguments: dict[str, Any]) -> Any:
+def _construct(kind: Any, found: dict[str, Any], by_alias: bool | None = None) -> Any:
     """Makes a dataclass. Pydantic's `__init__` would ignore the name of a field with an alias."""
-    if not hasattr(kind, "__pydantic_validator__"):
-        return kind(**arguments)
+    fields = _fields(kind)
+    arguments = {name: it for name, it in found.items() if fields[name].init}
     if _is_made_by_validator(kind):
         made, given = object.__new__(kind), _loaded("pydantic_core", "ArgsKwargs")((), arguments)
         validate = kind.__pydantic_validator__.validate_python
-        validate(given, self_instance=made, by_alias=_by_alias(kind, arguments), by_name=True)
-        return made
-    made = kind(**arguments)
-    config = getattr(kind, "__pydantic_config__", {})
-    if config.get("populate_by_name") or config.get("validate_by_name"):
-        return made
-    for name, field in _pydantic_fields(kind).items():
-        if name not in arguments or field.validation_alias in (None, name):
-            continue
-        held = getattr(made, name, None)
-        if [held] != [arguments[name]] and (field.default_factory or held == field.default):
+        validate(given, self_instance=made, by_alias=by_alias, by_name=True)
+    else:
+        made = kind(**arguments)
+    for name in found:
+        # Pydantic 2.11 does not tell the dataclass of its own `Field(init=False)`.
+        checked = _pydantic_fields(kind).get(name)
+        if not fields[name].init or (checked and checked.init is False):
+            object.__setattr__(made, name, found[name])
+    return made
+
+
+def _validate_model(kind: Any, value: Any, by_alias: bool | None) -> Any:
+    given = dict(value) if type(value) is dict else value  # A validator may edit its input.
+    return kind.model_validate(given, by_alias=by_alias, by_name=True)
+
+
+def _validated(kind: Any, stored: Any, value: Any, make: abc.Callable[..., Any]) -> Any:
+    """Has pydantic make a `kind` of `value`, which is `stored` with its parts revived.
+
+    A record is stored by its fields' names, but its own validators and defaults may use aliases. So
+    pydantic is told to take both, unless an alias would find a value that is not its field's. Where
+    it may still lose a value or take the wrong one, which raises no error, the result is checked.
+    """
+    aliased = aliased_fields(kind, _is_dataclass(kind) and not _is_made_by_validator(kind))
+    dicts = [it for it in _within(value) if isinstance(it, dict)] if aliased else []
+    clashing = [it for it in aliased if it.clashes(dicts)]
+    by_alias = False if any(it.is_always_validated for it in clashing) else None
+    try:
+        made = make(kind, value, by_alias)
+    except (TypeError, ValueError) as error:
+        raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+    _unrounded(value, made)
+    at_risk = (it for it in aliased if by_alias is False or it in clashing or not it.takes_name)
+    for name in dict.fromkeys(it.owner for it in at_risk):
+        if not _is_kept(name, stored, value, made):
+            advice = "configure the class that has the alias with `populate_by_name=True`"
+            if clashing:
+                advice = f"give `{clashing[0].name}` an alias that is not a stored field's name"
             raise WrongType(
-                f"{kind.__qualname__} ignores `{name}`, which has an alias; configure it with "
-                "`populate_by_name=True`"
+                f"{kind.__qualname__} would not read `{name}` as it is stored, which is by names "
+                f"and not by aliases; {advice}"
             )
     return made
 
 
-def _by_alias(kind: Any, stored: Any) -> bool | None:
-    """Pydantic's `by_alias`, for a record that is stored by its fields' names.
+def _is_kept(name: str, stored: Any, value: Any, made: Any) -> bool:
+    """Whether a field of `made` has the value that it was given, or would be stored as it was."""
+    given = _by_field(value, made)
+    if name not in given:
+        return True
+    with contextlib.suppress(ValueError):  # An array may refuse to be compared.
+        if [given[name]] == [getattr(made, name, None)]:
+            return True
+    for it in _within(made):
+        if _is_model(type(it)) and vars(it).keys() & (it.model_extra or {}):
+            return (
+                False  # A field's value was taken for an extra, and would be stored in its place.
+            )
+    with contextlib.suppress(BadValue, Misuse, KeyError):
+        return _by_field(_native.as_stored(made), made)[name] == _by_field(stored, made)[name]
+    return False
 
-    A class's own validators and defaults may use its aliases. So those are turned off only if one
-    of them might find a stored value that is not its field's.
-    """
-    if not isinstance(stored, dict) or not _is_record(kind):
-        return False
-    for name, field in _pydantic_fields(kind).items():
-        for alias in getattr(field.validation_alias, "choices", [field.validation_alias or name]):
-            path = getattr(alias, "path", [alias])
-            if path[0] in stored and path != [name]:
-                return False
-    return None
+
+def _by_field(value: Any, made: Any) -> dict[Any, Any]:
+    """What `value` has for each field of `made`. A `RootModel` has the one field `root`."""
+    if getattr(made, "__pydantic_root_model__", False):
+        return {"root": value.root if isinstance(value, type(made)) else value}
+    return _as_dict(_attributes(value)) or {}
 
 
 def _pydantic_fields(kind: Any) -> dict[str, Any]:
@@ -439,67 +472,101 @@ def _revive_model(value: Any, kind: Any) -> Any:
                 raise  # Pydantic would take the first member that fits.
             return stored  # The model may have a serializer and a validator of its own.
 
-    trial, stored = Trial(), None
+    trial, stored, given = Trial(), None, value
     if kind.__pydantic_root_model__:
-        value = prepared(value, "root")
+        given = prepared(value, "root")
     elif (stored := _as_dict(value)) is not None:
-        value = {name: prepared(it, name) for name, it in stored.items()}
-    given = dict(value) if stored else value  # A validator may edit its input.
+        given = {name: prepared(it, name) for name, it in stored.items()}
     try:
-        model = kind.model_validate(given, by_alias=_by_alias(kind, value), by_name=True)
-    except ValueError as error:
+        model = _validated(kind, value, given, _validate_model)
+    except WrongType:
         trial.discard()
-        raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+        raise
     if stored and isinstance(model, kind):
         note_model(model, stored)
-    return _unrounded(value, model)
+    return model
 
 
 def _unrounded(stored: Any, made: Any) -> Any:
     """Returns `made`, unless it has a float that was rounded from an integer in `stored`."""
     if (number := _rounded(stored, made)) is None:
         return made
-    # Pydantic does not validate a default, so a float field may have been written with one such as
-    # `sys.maxsize`. It gets that back, unless another field may have been derived from the float.
-    if isinstance(stored, dict) and _is_record(type(made)):
-        for name, field in _pydantic_fields(type(made)).items():
-            it = stored.get(name)
-            if type(it) is int and _rounded(it, getattr(made, name, None)) and it == field.default:
-                object.__setattr__(made, name, it)
-        fields = _attributes(made)
-        plain = {name: it for name, it in stored.items() if type(it) in (bool, int, float, str)}
-        is_same = all(fields.get(name, it) == it or it != it for name, it in plain.items())  # NaN.
-        if is_same and _rounded(stored, made) is None:
-            return made
+    records = (
+        it for it in _pairs(stored, made) if _is_model(type(it[1])) or _is_record(type(it[1]))
+    )
+    if all(_restore_defaults(*it) for it in records) and _rounded(stored, made) is None:
+        return made
     raise WrongType(
         f"{number} would be rounded if it were read as a float; use `int` or `int | float`"
     )
 
 
-def _rounded(stored: Any, made: Any, within: tuple[int, ...] = ()) -> int | None:
+def _restore_defaults(stored: Any, made: Any) -> bool:
+    """Undoes the rounding in each field of a record that may have been written with its default.
+
+    Pydantic does not validate a default, so a float field may hold one such as `sys.maxsize`, or
+    whatever a factory such as `time.time_ns` gave. Returns false if another field has changed, as
+    that may have been derived from the float.
+    """
+    given, kind = _by_field(stored, made), class_of(made)
+    for name, field in (_fields(kind) | _pydantic_fields(kind)).items():
+        it, held = given.get(name), getattr(made, name, None)
+        if _rounded(it, held) and (callable(field.default_factory) or it == field.default):
+            if _as_floats(it) == _as_floats(held):
+                object.__setattr__(made, name, it)
+    fields = _by_field(made, made)
+    plain = {name: it for name, it in given.items() if type(it) in (bool, int, float, str)}
+    return all(fields.get(name, it) == it or it != it for name, it in plain.items())  # NaN.
+
+
+def _rounded(stored: Any, made: Any) -> int | None:
     """An integer in `stored` that was rounded to a float in `made`, if there is one."""
-    parts: list[tuple[Any, Any]] = []
-    if isinstance(made, (float, complex)):
+    for it, held in _pairs(stored, made):
         # A subclass, such as NumPy's, may round an integer to compare with it.
-        if type(stored) is int and stored != complex(made) == float(stored):
-            return stored
-    elif made is stored or id(made) in within:
-        pass
-    elif _is_model(type(made)) or _is_dataclass(type(made)):
+        if type(it) is int and isinstance(held, (float, complex)):
+            if it != complex(held) == float(it):
+                return it
+    return None
+
+
+def _pairs(stored: Any, made: Any, within: tuple[int, ...] = ()) -> abc.Iterator[tuple[Any, Any]]:
+    """`stored` and each of its parts, with what that became in `made`, unless it was left alone."""
+    if made is stored or id(made) in within:
+        return
+    yield stored, made
+    parts: list[tuple[Any, Any]] = []
+    if _is_model(type(made)) or _is_dataclass(type(made)):
         parts = [(_attributes(stored), _attributes(made))]
     elif isinstance(stored, dict) and isinstance(made, dict):
         parts = [(it, made.get(key)) for key, it in stored.items()]
         parts.append((set(stored), set(made)))
-    elif isinstance(stored, (set, frozenset)) and isinstance(made, (set, frozenset)):
-        if missing := stored - made:
-            by_floats = {_as_floats(it): it for it in made}
-            parts = [(it, by_floats.get(_as_floats(it))) for it in missing]
+    elif isinstance(made, (set, frozenset)) and stored != made:
+        # Items in no order cannot be paired. An integer that is gone is paired with its float.
+        before, after = (
+            Counter(it for it in _within(side) if isinstance(it, (int, float, complex)))
+            for side in (stored, made)
+        )
+        parts = [(it, float(it)) for it in before - after if type(it) is int and float(it) in after]
     elif isinstance(stored, (list, tuple, deque)) and isinstance(made, (list, tuple, deque)):
         parts = list(zip(stored, made, strict=False))
     for part in parts:
-        if (number := _rounded(*part, (*within, id(made)))) is not None:
-            return number
-    return None
+        yield from _pairs(*part, (*within, id(made)))
+
+
+def _within(value: Any) -> abc.Iterator[Any]:
+    """`value` and all that it holds. A record holds a dict of its fields."""
+    pending, seen = [value], {}
+    while pending:
+        yield (it := pending.pop())
+        if isinstance(it, (int, float, str)) or id(it) in seen:
+            continue
+        seen[id(it)] = it
+        if isinstance(it, dict):
+            pending += (*it, *it.values())
+        elif isinstance(it, (deque, *_COLLECTIONS)):
+            pending += it
+        elif (fields := _attributes(it)) is not it:
+            pending.append(fields)
 
 
 def _attributes(value: Any) -> Any:
@@ -512,11 +579,13 @@ def _attributes(value: Any) -> Any:
     return value
 
 
-def _as_floats(key: Any) -> Any:
-    """What a key or a set's item would be if all its integers were rounded."""
-    if isinstance(key, tuple):
-        return tuple(map(_as_floats, key))
-    return float(key) if type(key) is int else key
+def _as_floats(value: Any) -> Any:
+    """What a value would be if all its integers were rounded."""
+    if isinstance(value, dict):
+        return dict(map(_as_floats, value.items()))
+    if type(value) in _COLLECTIONS:
+        return type(value)(map(_as_floats, value))
+    return float(value) if type(value) is int else value
 
 
 def _entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[Any, Any]]:

@@ -2,9 +2,10 @@
 
 import copy
 import enum
+import itertools
 import sys
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Annotated, Generic, Literal, TypeVar
@@ -12,6 +13,7 @@ from uuid import UUID
 
 import pydantic
 import pytest
+from pydantic.alias_generators import to_camel
 
 import tessel
 
@@ -522,9 +524,8 @@ def test_a_record_that_refers_to_itself_is_read(t):
     assert read_as(t, {"ring": {"size": 1}}, Holder).ring.size == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize("is_model", [False, True])
-def test_known_issue_an_alias_does_not_find_another_field_of_a_part(t, is_model):
+def test_an_alias_does_not_find_another_field_of_a_part(t, is_model):
     @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(revalidate_instances="always"))
     class Swapped:
         left: int = pydantic.Field(alias="right")
@@ -538,19 +539,124 @@ def test_known_issue_an_alias_does_not_find_another_field_of_a_part(t, is_model)
     assert vars(found.held) == {"left": 1, "right": 2}
 
 
-@pytest.mark.xfail(strict=True, raises=tessel.WrongType)
-def test_known_issue_a_large_default_from_a_factory_is_read(t):
-    class Limited(pydantic.BaseModel):
-        limit: float = pydantic.Field(default_factory=lambda: sys.maxsize)
+def test_nor_does_an_alias_find_an_extra_field_of_a_part(t):
+    class Part(pydantic.BaseModel, extra="allow", revalidate_instances="always"):
+        size: int = pydantic.Field(alias="Size")
 
-    assert read_as(t, Limited(), Limited) == Limited()
+    holder = pydantic.create_model("Holder", held=Part)
+    found = read_as(t, {"held": {"size": 1, "Size": 2}}, holder).held
+    assert (found.size, found.model_extra) == (1, {"Size": 2})
 
 
-@pytest.mark.xfail(strict=True, raises=pydantic.ValidationError)
-def test_known_issue_an_invalid_pydantic_dataclass_is_a_wrong_type(t):
+@pytest.mark.parametrize("by_name", [False, True])
+def test_a_field_that_a_model_s_own_init_ignores_is_not_read_as_the_default(t, by_name):
+    class Account(pydantic.BaseModel, populate_by_name=by_name):
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+        def __init__(self, **fields):
+            super().__init__(**fields)
+
+    if by_name:
+        assert read_as(t, {"balance": "5"}, Account).balance == 5
+    else:
+        with pytest.raises(tessel.WrongType, match="populate_by_name"):
+            read_as(t, Account(Balance=5), Account)
+
+
+def test_nor_is_one_that_an_older_pydantic_ignores_in_a_wrap_validator(t, monkeypatch):
+    class Account(pydantic.BaseModel):
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+        @pydantic.model_validator(mode="wrap")
+        @classmethod
+        def as_in_2_12(cls, given, handler):
+            return handler({name: it for name, it in given.items() if name == "Balance"})
+
+    assert not tessel._aliases._wrapping_forgets_names()
+    monkeypatch.setattr(tessel._aliases, "_wrapping_forgets_names", lambda: True)
+    with pytest.raises(tessel.WrongType, match="populate_by_name"):
+        read_as(t, Account(Balance=5), Account)
+
+
+def test_a_model_that_stores_itself_by_its_aliases_is_read(t):
+    class Account(pydantic.BaseModel):
+        balance: int = pydantic.Field(default=0, alias="Balance")
+
+        @pydantic.model_serializer
+        def by_alias(self):
+            return {"Balance": self.balance}
+
+    assert read_as(t, Account(Balance=5), Account).balance == 5
+
+
+def test_an_ordinary_model_with_aliases_may_change_what_it_reads(t):
+    class Tree(pydantic.BaseModel, alias_generator=to_camel):
+        leaf_count: int
+        type: Annotated[str, pydantic.BeforeValidator(str.strip)] = ""
+        sub_trees: list["Tree"] = []
+        raw: dict[str, int] = {}
+
+    value = {"leaf_count": "1", "type": " a", "sub_trees": [{"leaf_count": "2"}]}
+    found = read_as(t, value | {"raw": {"leafCount": 3}}, Tree)
+    assert found == Tree(leafCount=1, type="a", subTrees=[{"leafCount": 2}], raw={"leafCount": 3})
+
+
+@pytest.mark.parametrize("again", ["never", "always"])
+def test_a_large_default_from_a_factory_or_a_root_model_is_read(t, again):
+    config = pydantic.ConfigDict(revalidate_instances=again)
+    numbers = itertools.count(2**60 + 1)
+
+    class Made(pydantic.BaseModel):
+        model_config = config
+        at: float = pydantic.Field(default_factory=lambda: next(numbers))
+        limits: dict[str, list[float]] = {"a": [1, sys.maxsize]}
+
+    @pydantic.dataclasses.dataclass(config=config)
+    class Stamped:
+        at: float = field(default_factory=lambda: next(numbers))
+
+    class Limit(pydantic.RootModel[float]):
+        model_config = config
+        root: float = sys.maxsize
+
+    for kind in (Made, Stamped, Limit):
+        holder = pydantic.create_model("Holder", held=list[kind])
+        for value in (kind(), holder(held=[kind()])):
+            assert t.atomically(t.var(value).read) == value
+    with pytest.raises(tessel.WrongType, match="would be rounded"):
+        read_as(t, sys.maxsize - 1, Limit)
+
+
+def test_an_integer_is_not_rounded_in_a_set_of_records(t):
+    class Part(pydantic.BaseModel, frozen=True):
+        size: float
+
+    holder = pydantic.create_model("Holder", held=set[Part])
+    assert read_as(t, {"held": [{"size": 2**53}]}, holder).held == {Part(size=2**53)}
+    with pytest.raises(tessel.WrongType, match="would be rounded"):
+        read_as(t, {"held": [{"size": 2**53 + 1}]}, holder)
+
+
+def test_an_invalid_pydantic_dataclass_is_a_wrong_type(t):
     @pydantic.dataclasses.dataclass
     class Account:
         balance: int = pydantic.Field(ge=0)
 
-    with pytest.raises(tessel.WrongType):
-        read_as(t, {"balance": -1}, Account)
+    holder = pydantic.create_model("Holder", held=Account)
+    for value, kind in [({"balance": -1}, Account), ({"held": {"balance": -1}}, holder)]:
+        with pytest.raises(tessel.WrongType, match="greater than or equal to 0"):
+            read_as(t, value, kind)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t):
+    class Box(pydantic.BaseModel):
+        held: Annotated[
+            Plain,
+            pydantic.PlainSerializer(lambda it: {"size": it.size * 100}),
+            pydantic.BeforeValidator(
+                lambda it: Plain(it["size"] / 100) if type(it) is dict else it
+            ),
+        ]
+
+    assert read_as(t, Box(held=Plain(4)), Box).held == Plain(4)
