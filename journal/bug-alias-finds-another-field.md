@@ -24,7 +24,12 @@ change what they read.
 serializer is refused too. Python walks the value of a class with aliases once more. On a busy machine, to make a model of
 four fields took 43 µs at best and not 37, and one that holds 100 of them 5.2 ms and not 3.8. Other classes are as fast as they were.
 
+**What the first fix broke.** It searched every alias of every part for each record that it read. With 150 classes that
+refer to each other, a read took 3 s and not 33 ms, and the first took 17 s. It also refused a model with its own
+`__init__` whose validator sorted a list of parts with aliases. Now the aliases of a part count only if pydantic will
+validate that part, and that read takes 25 ms.
+
 **Tests.** `test_an_alias_does_not_find_another_field_of_a_part` and the five tests that follow it in
-`python/tests/test_codecs.py`, and `python/tests/test_pydantic_shapes.py`, which samples the shapes. Of all 34,290, 7,744
+`python/tests/test_codecs.py`, the last four in that file, and `python/tests/test_pydantic_shapes.py`, which samples the shapes. Of all 34,290, 7,744
 were read wrongly before, and none is now. The fix refuses 754 that were read rightly, all with clashing aliases or with
 an `__init__` of their own.

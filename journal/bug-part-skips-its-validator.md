@@ -2,14 +2,25 @@
 
 **How it showed.** A model's field held a dataclass. Its serializer stored `{"size": 400}` for a size of 4, and its
 validator divided by 100 when it was given a dict. The model was read with a size of 400, and no error. If the serializer
-renames a field that has a default, the default is read.
+renames a field that has a default, the default was read. A `Decimal` that was stored in cents was read as 100 times as much.
 
 **Cause.** Python makes a model's parts first, since pydantic knows neither codecs, handles nor how enums are stored. It
 passes on the stored form only if that fails. Here it succeeds, so the validator gets an instance and leaves it alone.
 
-**What is open.** No fix has been tried yet. To pass on the stored form for every field with a serializer would lose the
-enums, handles, unions and unknown fields in those that are read rightly today. To require that such a field is stored
-the same again would refuse this model, but also one whose part has gained a field.
+**Fix.** `_serializers.py` lists the fields that the program's own serializers store. Such a field is read as before and
+then stored again. If that differs from what is stored, pydantic is given the stored form instead, and the closer reading
+is kept. A gained field, the order of a set and the rounding of a float do not count against a reading. If neither reading
+fits, they differ, and the field has a validator that could convert it, reading fails with `WrongType`. It also fails if a
+validator has put a stored form, such as an enum's name, into a dataclass, which checks nothing.
 
-**Test.** `test_known_issue_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored` in
-`python/tests/test_codecs.py` is expected to fail.
+To pass on the stored form for every such field would have lost the enums, handles and unions in it.
+
+**Cost.** Reading runs the serializers. A recursive model with both a `model_serializer` and a `model_validator` is stored
+again at every level: a tree of six levels took 200 ms to read and not 85, and a chain of 100 took 1.9 s and not 0.12.
+Models without serializers do none of this. A value that was stored before its field had a serializer and a validator may
+be refused, or be read as that validator converts it.
+
+**Limits.** If the first reading is invalid, as 150 is for a price of at most 100, the value is refused and the stored form
+is not tried. A `model_serializer` is tested only for fields that have a validator or hold a dataclass.
+
+**Tests.** `python/tests/test_pydantic_serializers.py`.

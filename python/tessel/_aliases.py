@@ -12,7 +12,10 @@ from collections import abc
 from ._typing import Any
 
 #: These keys of a schema hold nothing that is used to validate.
-_SKIPPED = ("default", "metadata", "serialization", "config", "definitions", "computed_fields")
+_SKIPPED = (
+    *("default", "metadata", "serialization", "config", "definitions", "computed_fields"),
+    "custom_error_context",
+)
 _BY_NAME = ("validate_by_name", "populate_by_name")
 
 #: Where a schema is: under which field of the outermost record, whether the program's own code has
@@ -28,6 +31,7 @@ class Aliased:
         owner, is_restarted, in_instance = place
         #: The field of the outermost record that is or holds this one.
         self.owner = owner or name
+        self.is_nested = owner is not None
         #: Pydantic leaves a part alone that is given as an instance, unless it is told otherwise.
         self.is_always_validated = not in_instance
         #: A class's own `__init__` starts a new validation, which is not told to take names.
@@ -47,8 +51,12 @@ class Aliased:
 
 
 @functools.lru_cache(maxsize=1024)
-def aliased_fields(kind: Any, has_own_init: bool) -> list[Aliased]:
-    """The fields with aliases in `kind` and in its parts."""
+def aliased_fields(kind: Any, has_own_init: bool, under: str | None = None) -> list[Aliased]:
+    """The fields with aliases in `kind`, and in those of its parts that are always validated.
+
+    With `under`, it gives those in the other parts of that one field instead. There may be
+    thousands, and they matter only if such a part is given as a dict and not as an instance.
+    """
     found, seen = [], set()
     definitions: dict[str, Any] = {}
     pending: list[Any] = [(dict(kind.__pydantic_core_schema__), (None, has_own_init, False), {})]
@@ -60,14 +68,16 @@ def aliased_fields(kind: Any, has_own_init: bool) -> list[Aliased]:
             continue
         seen.add((id(node), place))
         definitions |= {it["ref"]: it for it in node.get("definitions", ())}
-        config, fields = node.get("config", config), _fields_of(node)
+        config, fields = node.get("config", config), fields_of(node)
         place = _inside(node, place, config)
+        if place[0] not in (None, under) and (under or place[2]):
+            continue
         for name, field in fields.items():
             pending.append((field, (place[0] or name, *place[1:]), config))
             if field.get("validation_alias"):
                 found.append(Aliased(name, fields, place, config))
-        pending += [(it, place, config) for it in _parts_of(node, definitions)]
-    return [it for it in found if it.keys]
+        pending += [(it, place, config) for it in parts_of(node, definitions)]
+    return [it for it in found if it.keys and not (under and it.is_always_validated)]
 
 
 def _inside(node: dict[str, Any], place: _Place, config: Any) -> _Place:
@@ -94,14 +104,14 @@ def _wrapping_forgets_names() -> bool:
         return True  # Before 2.11, a validator could not be told to take names at all.
 
 
-def _fields_of(node: dict[str, Any]) -> dict[str, Any]:
+def fields_of(node: dict[str, Any]) -> dict[str, Any]:
     fields = node.get("fields", {})
     if node.get("type") == "dataclass-args":
         return {it["name"]: it for it in fields}
     return fields if isinstance(fields, dict) else {}
 
 
-def _parts_of(node: dict[str, Any], definitions: dict[str, Any]) -> abc.Iterator[Any]:
+def parts_of(node: dict[str, Any], definitions: dict[str, Any]) -> abc.Iterator[Any]:
     """The schemas directly inside `node`, other than those of its fields."""
     for key, part in node.items():
         if key == "schema_ref":

@@ -6,20 +6,24 @@ They live in the class because that is all that `dataclasses.replace` carries ov
 
 A pydantic model has no such place. One that was read without some of its fields is marked, and
 neither it nor a copy can be written. Nor can the attempt that read it write another of its class.
+Pydantic leaves out the unknown fields of a dataclass, so no model may be written with one.
 """
 
 from __future__ import annotations
 
 import operator
+from collections import abc
 
 from ._errors import Misuse
 from ._running import running
+from ._serializers import serialized_fields
 from ._typing import Any
 
 
 def with_unknown(record: Any, layout: dict[Any, Any]) -> Any:
     """Makes `record` carry unknown fields. `layout` has every stored field, in the stored order."""
     kind: Any = type(record)
+    _Partial.is_in_use = True
     namespace = {
         "__slots__": (),
         "__module__": kind.__module__,
@@ -68,9 +72,18 @@ def note_model(model: Any, stored: dict[Any, Any]) -> None:
     sees_all = any(it.info.mode != "after" for it in hooks.model_validators.values())
     skipped = stored.keys() - kind.model_fields.keys() - kind.model_computed_fields.keys()
     if skipped and not sees_all and not hooks.model_serializers:
-        vars(model)["_tessel_partial"] = _Partial()
-        if tx := running.get():
-            tx._read_with_unknown[kind] = kind
+        mark_model(model)
+
+
+def mark_model(model: Any) -> None:
+    """Keeps a pydantic model from being written, since it lacks some of what is stored."""
+    vars(model)["_tessel_partial"] = _Partial()
+    if tx := running.get():
+        tx._read_with_unknown[type(model)] = type(model)
+
+
+def _is_marked(value: Any) -> bool:
+    return "_tessel_partial" in getattr(value, "__dict__", ())
 
 
 class Trial:
@@ -81,31 +94,46 @@ class Trial:
         self._notes = {} if tx is None else tx._read_with_unknown
         self._count = len(self._notes)
 
-    def discard(self) -> None:
+    def discard(self, but: abc.Iterable[Any] = ()) -> None:
+        """`but` has the values that the program does get."""
         while len(self._notes) > self._count:
             self._notes.popitem()
+        self._notes.update({type(it): type(it) for it in but if _is_marked(it)})
 
 
-def check_models(value: Any) -> None:
-    """Fails if `value` has a marked model, or one of a class that the attempt has marked."""
+def check_models(value: Any, *, is_serialized: bool = False) -> None:
+    """Fails if `value` has a marked model, or one of a class that the attempt has marked.
+
+    It also fails for a dataclass with unknown fields, unless the program's own serializer stores
+    that. The serializer may have added them itself, and reading has marked the model if not.
+    """
     tx = running.get() if _Partial.is_in_use else None
     if tx is None:
         return
-    if type(value) in tx._read_with_unknown or "_tessel_partial" in getattr(value, "__dict__", ()):
+    if type(value) in tx._read_with_unknown or _is_marked(value):
         raise Misuse(
             f"this would drop the stored fields that {type(value).__qualname__} does not have; "
             'keep them with `extra="allow"`, or drop them by writing its `model_dump()` to `.of()`'
+        )
+    if layout_of(value) and not is_serialized:
+        raise Misuse(
+            f"a pydantic model would drop the stored fields that {type(value).__qualname__} does "
+            'not have; keep them by making that a model with `extra="allow"`, or drop them by '
+            "writing the outer model's `model_dump()` to `.of()`"
         )
     if isinstance(value, dict):
         parts: Any = value.values()
     elif isinstance(value, (list, tuple, set, frozenset)):
         parts = value
     elif hasattr(value, "__pydantic_root_model__"):
-        parts = vars(value).values()
+        kind: Any = type(value)
+        for name, part in vars(value).items():
+            check_models(part, is_serialized=is_serialized or name in serialized_fields(kind))
+        return
     else:
         parts = (getattr(value, name, None) for name in getattr(value, "__dataclass_fields__", ()))
     for part in parts:
-        check_models(part)
+        check_models(part, is_serialized=is_serialized)
 
 
 def _without_unknown(value: Any) -> Any:

@@ -13,12 +13,13 @@ import types
 from collections import Counter, abc, deque
 
 from . import _native
-from ._aliases import aliased_fields
+from ._aliases import Aliased, aliased_fields
 from ._codecs import Codec, codec_for, mark_of_codec
-from ._errors import BadValue, Misuse, WrongType
+from ._errors import BadValue, WrongType
 from ._handle import Handle
+from ._serializers import CHANGED, LOST, differences, serialized_fields
 from ._typing import Any
-from ._unknown import Trial, check_models, class_of, layout_of, note_model, with_unknown
+from ._unknown import Trial, check_models, class_of, layout_of, mark_model, note_model, with_unknown
 
 _COLLECTIONS = (list, tuple, set, frozenset)
 _CONCRETE: dict[Any, type] = {
@@ -32,6 +33,7 @@ _STORED_AS = {float: int, bytearray: bytes, memoryview: bytes}
 _UNCHECKED = (bool, int, float, str, bytes, dict, object, type(None))
 _NO_FIT = float("inf")
 _AMBIGUOUS = "as a stored value does not name its class"
+_NOT_UNDONE = "as a serializer stored it"
 
 
 def _remembered(function: abc.Callable[..., Any]) -> abc.Callable[..., Any]:
@@ -399,9 +401,7 @@ def _validated(kind: Any, stored: Any, value: Any, make: abc.Callable[..., Any])
     pydantic is told to take both, unless an alias would find a value that is not its field's. Where
     it may still lose a value or take the wrong one, which raises no error, the result is checked.
     """
-    aliased = aliased_fields(kind, _is_dataclass(kind) and not _is_made_by_validator(kind))
-    dicts = [it for it in _within(value) if isinstance(it, dict)] if aliased else []
-    clashing = [it for it in aliased if it.clashes(dicts)]
+    aliased, clashing = _aliases_in(kind, value)
     by_alias = False if any(it.is_always_validated for it in clashing) else None
     try:
         made = make(kind, value, by_alias)
@@ -421,6 +421,25 @@ def _validated(kind: Any, stored: Any, value: Any, make: abc.Callable[..., Any])
     return made
 
 
+def _aliases_in(kind: Any, value: Any) -> tuple[list[Aliased], list[Aliased]]:
+    """The fields with aliases that pydantic will validate in `value`, and those that clash."""
+    has_own_init = _is_dataclass(kind) and not _is_made_by_validator(kind)
+    given, aliased = _given(kind, value), list(aliased_fields(kind, has_own_init))
+    for name, held in given.items():
+        if not isinstance(held, (int, float, str)) and any(_dicts_in(held)):
+            if inner := aliased_fields(kind, has_own_init, name):
+                keys = set().union(*_dicts_in(held))
+                aliased += [it for it in inner if it.name in keys or it.keys & keys]
+    owners = {it.owner for it in aliased if it.is_nested}
+    dicts = {name: list(_dicts_in(given.get(name))) for name in owners}
+    clashing = [it for it in aliased if it.clashes(dicts[it.owner] if it.is_nested else [given])]
+    return aliased, clashing
+
+
+def _dicts_in(value: Any) -> abc.Iterator[dict[Any, Any]]:
+    return (it for it in _within(value, into_models=False) if isinstance(it, dict))
+
+
 def _is_kept(name: str, stored: Any, value: Any, made: Any) -> bool:
     """Whether a field of `made` has the value that it was given, or would be stored as it was."""
     given = _by_field(value, made)
@@ -431,10 +450,9 @@ def _is_kept(name: str, stored: Any, value: Any, made: Any) -> bool:
             return True
     for it in _within(made):
         if _is_model(type(it)) and vars(it).keys() & (it.model_extra or {}):
-            return (
-                False  # A field's value was taken for an extra, and would be stored in its place.
-            )
-    with contextlib.suppress(BadValue, Misuse, KeyError):
+            # A field's value was taken for an extra, and would be stored in its place.
+            return False
+    with contextlib.suppress(Exception):  # A serializer may fail in any way on a wrong value.
         return _by_field(_native.as_stored(made), made)[name] == _by_field(stored, made)[name]
     return False
 
@@ -463,13 +481,15 @@ def _is_made_by_validator(kind: Any) -> bool:
 
 def _revive_model(value: Any, kind: Any) -> Any:
     """Pydantic has the last word, but it knows neither codecs, handles nor how enums are stored."""
+    unrevived = []
 
     def prepared(stored: Any, name: str) -> Any:
         try:
             return revive(stored, _hints(kind).get(name))
         except WrongType as error:
-            if _AMBIGUOUS in str(error):
-                raise  # Pydantic would take the first member that fits.
+            if _AMBIGUOUS in str(error) or _NOT_UNDONE in str(error):
+                raise  # Pydantic would take the first member or reading that fits.
+            unrevived.append(name)
             return stored  # The model may have a serializer and a validator of its own.
 
     trial, stored, given = Trial(), None, value
@@ -478,13 +498,88 @@ def _revive_model(value: Any, kind: Any) -> Any:
     elif (stored := _as_dict(value)) is not None:
         given = {name: prepared(it, name) for name, it in stored.items()}
     try:
-        model = _validated(kind, value, given, _validate_model)
+        if serialized_fields(kind):
+            model = _revive_serialized(kind, value, given, trial)
+        else:
+            model = _validated(kind, value, given, _validate_model)
+        for name in unrevived if isinstance(model, kind) else ():
+            if not _is_revived(vars(model).get(name)):
+                raise _not_undone(kind, name)
     except WrongType:
         trial.discard()
         raise
     if stored and isinstance(model, kind):
         note_model(model, stored)
     return model
+
+
+def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
+    """Makes a model that has serializers of its own. `given` is `value` with its parts revived.
+
+    If a revived field would not be stored the same again, pydantic is given its stored form
+    instead, and the reading that comes closer is kept.
+    """
+    stored, fields = _given(kind, value), _given(kind, given)
+    has_validator = serialized_fields(kind)
+    revived = [it for it in has_validator if fields.get(it) is not stored.get(it)]
+    forms = {it: _native.as_stored(stored[it]) for it in revived}  # A validator may edit its input.
+
+    def make(names: list[str]) -> Any:
+        parts = fields | {name: _native.as_stored(forms[name]) for name in names}
+        parts = parts if _is_record(kind) else parts["root"]
+        return _validated(kind, value, parts, _validate_model)
+
+    model = _validated(kind, value, given, _validate_model)
+    if not forms or not isinstance(model, kind):
+        return model
+    chosen, is_partial = list[str](), False
+    for name, found in differences(model, forms).items():
+        if not any(found):
+            continue
+        held, is_agreed = vars(model).get(name), False
+        with contextlib.suppress(Exception):  # A validator need not expect the stored form.
+            other = make([*chosen, name])
+            closer = differences(other, {name: forms[name]})[name]
+            if closer < found and not closer[CHANGED] and _is_revived(vars(other)[name]):
+                model, found, chosen = other, closer, [*chosen, name]
+            is_agreed = [vars(other)[name]] == [held]
+        if found[CHANGED] and has_validator[name] and not is_agreed:
+            raise _not_undone(kind, name)
+        if found[LOST] and (name in chosen or any(map(layout_of, _within(held)))):
+            is_partial = True
+    if chosen:
+        trial.discard(but=_within(model))
+    if is_partial:
+        mark_model(model)
+    return model
+
+
+def _not_undone(kind: Any, name: str) -> WrongType:
+    return WrongType(
+        f"{kind.__qualname__} would not read `{name}` {_NOT_UNDONE}; put the serializer and the "
+        "validator on a nested model, or see `tessel.register_codec`"
+    )
+
+
+def _given(kind: Any, value: Any) -> dict[Any, Any]:
+    """What `value` has for each field, if it is to be made into a `kind`."""
+    return (_as_dict(value) or {}) if _is_record(kind) else {"root": value}
+
+
+def _is_revived(value: Any) -> bool:
+    """Whether no dataclass in `value` was left with the stored form of an enum, a date or such."""
+    for record in (it for it in _within(value) if _is_dataclass(type(it))):
+        for name, it in _attributes(record).items():
+            with contextlib.suppress(WrongType):
+                if not _has_class(it):
+                    revived = revive(it, _hints(class_of(record)).get(name))
+                    if _has_class(revived) and [revived] != [it]:
+                        return False
+    return True
+
+
+def _has_class(value: Any) -> bool:
+    return any(map(type_of, _within(value)))
 
 
 def _unrounded(stored: Any, made: Any) -> Any:
@@ -553,8 +648,11 @@ def _pairs(stored: Any, made: Any, within: tuple[int, ...] = ()) -> abc.Iterator
         yield from _pairs(*part, (*within, id(made)))
 
 
-def _within(value: Any) -> abc.Iterator[Any]:
-    """`value` and all that it holds. A record holds a dict of its fields."""
+def _within(value: Any, *, into_models: bool = True) -> abc.Iterator[Any]:
+    """`value` and all that it holds. A record holds a dict of its fields.
+
+    Without `into_models`, it looks only into those models that pydantic validates again.
+    """
     pending, seen = [value], {}
     while pending:
         yield (it := pending.pop())
@@ -565,8 +663,13 @@ def _within(value: Any) -> abc.Iterator[Any]:
             pending += (*it, *it.values())
         elif isinstance(it, (deque, *_COLLECTIONS)):
             pending += it
-        elif (fields := _attributes(it)) is not it:
-            pending.append(fields)
+        elif into_models or not _is_model(type(it)) or _is_validated_again(it):
+            if (fields := _attributes(it)) is not it:
+                pending.append(fields)
+
+
+def _is_validated_again(model: Any) -> bool:
+    return model.model_config.get("revalidate_instances") == "always"
 
 
 def _attributes(value: Any) -> Any:

@@ -14,6 +14,7 @@ from uuid import UUID
 import pydantic
 import pytest
 from pydantic.alias_generators import to_camel
+from pydantic_core.core_schema import custom_error_schema
 
 import tessel
 
@@ -648,15 +649,50 @@ def test_an_invalid_pydantic_dataclass_is_a_wrong_type(t):
             read_as(t, value, kind)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t):
-    class Box(pydantic.BaseModel):
-        held: Annotated[
-            Plain,
-            pydantic.PlainSerializer(lambda it: {"size": it.size * 100}),
-            pydantic.BeforeValidator(
-                lambda it: Plain(it["size"] / 100) if type(it) is dict else it
-            ),
-        ]
+def test_a_model_s_own_init_does_not_keep_it_from_changing_a_list_of_parts(t):
+    class Part(pydantic.BaseModel, alias_generator=to_camel):
+        part_id: int = 0
 
-    assert read_as(t, Box(held=Plain(4)), Box).held == Plain(4)
+    class Kit(pydantic.BaseModel):
+        parts: Annotated[list[Part], pydantic.AfterValidator(lambda it: it[:1])]
+
+        def __init__(self, **fields):
+            super().__init__(**fields)
+
+    assert read_as(t, {"parts": [{"part_id": 1}, {}]}, Kit).parts == [Part(partId=1)]
+
+
+def test_a_serializer_that_fails_on_a_lost_value_does_not_hide_the_advice(t):
+    class Account(pydantic.BaseModel):
+        code: Annotated[str, pydantic.PlainSerializer(str.upper)] = pydantic.Field(None, alias="C")
+
+        def __init__(self, **fields):
+            super().__init__(**fields)
+
+    with pytest.raises(tessel.WrongType, match="populate_by_name"):
+        read_as(t, Account(C="A"), Account)
+
+
+def test_the_aliases_of_parts_that_pydantic_leaves_alone_are_not_searched(t, monkeypatch):
+    class Camel(pydantic.BaseModel, alias_generator=to_camel):
+        pass
+
+    part = pydantic.create_model("Part", __base__=Camel, part_id=int)
+    kit = pydantic.create_model("Kit", __base__=Camel, all_parts=list[part])
+    asked = []
+    monkeypatch.setattr(tessel._aliases.Aliased, "clashes", lambda it, _: asked.append(it.name))
+    read_as(t, {"all_parts": [{"part_id": 1}]}, kit)
+    assert asked == ["part_id", "all_parts"]
+
+
+def test_the_context_of_an_error_is_not_taken_for_a_schema(t):
+    def with_context(kind, handler):
+        context = {"definitions": "none"}
+        return custom_error_schema(
+            handler(kind), "odd", custom_error_message="odd", custom_error_context=context
+        )
+
+    kind = pydantic.create_model(
+        "Box", size=Annotated[int, pydantic.GetPydanticSchema(with_context)]
+    )
+    assert read_as(t, {"size": 1}, kind).size == 1

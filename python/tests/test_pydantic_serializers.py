@@ -1,0 +1,174 @@
+"""A field that a pydantic model's own serializer stores is read as it was written, or refused."""
+
+import enum
+from dataclasses import dataclass
+from datetime import date, datetime
+from decimal import Decimal
+from typing import Annotated
+
+import pydantic
+import pytest
+from pydantic import BeforeValidator, PlainSerializer, WrapSerializer, create_model
+
+import tessel
+
+
+class Speed(enum.Enum):
+    SLOW = 1
+    RUSH = 2
+
+
+@dataclass
+class Part:
+    size: float = 0
+    speed: Speed = Speed.SLOW
+
+
+class PartModel(pydantic.BaseModel):
+    size: float = 0
+
+
+def converted(kind, store, stored_as, load):
+    """`kind`, with a serializer and with a validator that converts only the stored form."""
+    validator = BeforeValidator(lambda it: load(it) if type(it) is stored_as else it)
+    return Annotated[kind, PlainSerializer(store), validator]
+
+
+def scaled(kind, key):
+    return converted(
+        kind, lambda it: {key: it.size * 100}, dict, lambda it: kind(size=it.pop(key) / 100)
+    )
+
+
+Cents = converted(Decimal, lambda it: int(it * 100), int, lambda it: Decimal(it) / 100)
+DayFirst = converted(
+    date, lambda it: f"{it:%Y-%d-%m}", str, lambda it: datetime.strptime(it, "%Y-%d-%m").date()
+)
+
+
+@dataclass
+class Masked:
+    bits: converted(int, hex, str, lambda it: int(it, 16))
+
+
+def read_as(t, value, kind):
+    return t.atomically(t.var(value).of(kind).read)
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"),
+    [
+        (scaled(Part, "size"), Part(4)),
+        (scaled(Part, "size"), Part(0.07)),
+        (scaled(Part, "hundredths"), Part(4)),
+        (scaled(PartModel, "size"), PartModel(size=4)),
+        (scaled(PartModel, "hundredths"), PartModel(size=4)),
+        (Cents, Decimal("1.50")),
+        (dict[str, list[Cents | None]], {"a": [Decimal("1.50"), None]}),
+        (DayFirst, date(2031, 2, 3)),
+        (Masked, Masked(16)),
+    ],
+)
+def test_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t, hint, value):
+    box = create_model("Box", first=hint, second=hint, speed=Speed)
+    written = box(first=value, second=value, speed=Speed.RUSH)
+    for it in (
+        written,
+        create_model("Outer", box=box)(box=written),
+        pydantic.RootModel[hint](value),
+    ):
+        var = t.var(it)
+        assert t.atomically(var.modify, lambda read: read) == it
+        assert t.atomically(var.read) == it
+
+
+def test_so_does_a_part_of_a_model_that_serializes_itself(t):
+    class Priced(pydantic.BaseModel):
+        price: Decimal
+        speed: Speed
+
+        @pydantic.model_serializer(mode="wrap")
+        def in_cents(self, handler):
+            return handler(self) | {"price": int(self.price * 100)}
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def from_cents(cls, given):
+            price = given["price"]
+            return given | {"price": Decimal(price) / 100} if type(price) is int else given
+
+    priced = Priced(price=Decimal("1.50"), speed=Speed.RUSH)
+    assert read_as(t, priced, Priced) == priced
+
+
+@pytest.mark.parametrize("key", ["size", "hundredths"])
+@pytest.mark.parametrize("make", [Part, dict])
+def test_a_part_that_neither_form_gives_back_is_refused(t, key, make):
+    # The stored form has the enum's name, which neither pydantic nor this validator converts.
+    hint = converted(
+        Part,
+        lambda it: {key: it.size * 100, "speed": it.speed},
+        dict,
+        lambda it: make(size=it[key] / 100, speed=it["speed"]),
+    )
+    box = create_model("Box", held=hint)
+    written = box(held=Part(4, Speed.RUSH))
+    for it in (written, create_model("Outer", box=box)(box=written)):
+        with pytest.raises(tessel.WrongType, match="register_codec"):
+            read_as(t, it, type(it))
+
+
+def test_so_is_one_that_a_validator_makes_with_the_name_of_an_enum(t):
+    hint = converted(Part, lambda it: [it.size, it.speed], list, lambda it: Part(*it))
+    box = create_model("Box", held=hint)
+    with pytest.raises(tessel.WrongType, match="register_codec"):
+        read_as(t, box(held=Part(4, Speed.RUSH)), box)
+
+
+def test_a_part_with_a_serializer_may_hold_a_handle(t):
+    @dataclass
+    class Job:
+        reply: tessel.TVar[Speed]
+
+    hint = Annotated[Job, WrapSerializer(lambda it, dump: dump(it)), BeforeValidator(lambda it: it)]
+    box = create_model("Box", __config__={"arbitrary_types_allowed": True}, job=hint)
+    found = read_as(t, box(job=Job(t.var(Speed.RUSH))), box)
+    assert t.atomically(found.job.reply.read) is Speed.RUSH
+
+
+def test_a_harmless_serializer_does_not_keep_older_or_foreign_values_from_being_read(t):
+    same = BeforeValidator(lambda it: it)
+    box = create_model(
+        "Box",
+        part=Annotated[Part, WrapSerializer(lambda it, handler: handler(it)), same],
+        speeds=Annotated[set[Speed], PlainSerializer(list), same],
+        at=Annotated[datetime, PlainSerializer(datetime.isoformat), same],
+        speed=Annotated[Speed, PlainSerializer(lambda it: it.value)],
+    )
+    at = "2031-02-03T12:04:05Z"
+    for speeds in (["SLOW", "RUSH"], ["RUSH", "SLOW"]):
+        var = t.var({"part": {"speed": "RUSH"}, "speeds": speeds, "at": at, "speed": "RUSH"})
+        expected = box(part=Part(0, Speed.RUSH), speeds=set(Speed), at=at, speed=Speed.RUSH)
+        assert t.atomically(var.of(box).read) == expected
+        t.atomically(var.of(box).modify, lambda it: it)
+
+
+@pytest.mark.parametrize(
+    "hint",
+    [Part, Annotated[Part, WrapSerializer(lambda it, dump: dump(it))], scaled(Part, "size")],
+)
+def test_a_model_cannot_drop_the_unknown_fields_of_a_dataclass(t, hint):
+    box, stored = create_model("Box", held=list[hint]), {"held": [{"size": 4, "note": "new"}]}
+    var = t.var(stored)
+    read = t.atomically(var.of(box).read)
+    with pytest.raises(tessel.Misuse, match="would drop"):
+        t.atomically(var.of(box).write, read)
+    assert t.atomically(var.of().read) == stored
+    t.atomically(var.of().write, read.model_dump())
+
+
+def test_a_field_that_its_serializer_adds_is_not_an_unknown_one(t):
+    hint = Annotated[Part, WrapSerializer(lambda it, handler: handler(it) | {"version": 1})]
+    var = t.var(create_model("Box", held=hint)(held=Part(4, Speed.RUSH)))
+    t.atomically(var.modify, lambda it: it)
+    assert t.atomically(var.read).held == Part(4, Speed.RUSH)
