@@ -20,12 +20,11 @@ _CONVERTERS = ("function-before", "function-wrap", "function-plain")
 
 
 @functools.lru_cache(maxsize=1024)
-def serialized_fields(kind: Any) -> dict[str, bool]:
-    """Each field that has a serializer, and whether it has a validator that might undo that.
+def serialized_fields(kind: Any) -> list[str]:
+    """The fields that have a serializer. A nested model answers for its own fields.
 
-    A validator of the whole model counts for every field. A serializer of the whole model counts
-    only where a validator or a dataclass's aliases might undo it, since to test it is slow. A
-    nested model answers for its own fields.
+    A serializer of the whole model counts only where a validator or a dataclass's aliases might
+    undo it, since to test it is slow. A validator of the whole model counts for every field.
     """
     serialized, validated, with_dataclass, seen = set(), set(), set(), set()
     definitions: dict[str, Any] = {}
@@ -39,6 +38,8 @@ def serialized_fields(kind: Any) -> dict[str, bool]:
         seen.add((id(node), owner))
         if owner and node.get("type") == "model":
             continue
+        if node.get("type") == "generator":
+            return []  # To store an `Iterable` again would use it up.
         definitions |= {it["ref"]: it for it in node.get("definitions", ())}
         if _is_own_serializer(node.get("serialization", {})):
             serialized.add(owner)
@@ -53,7 +54,7 @@ def serialized_fields(kind: Any) -> dict[str, bool]:
         validated.update(kind.model_fields)
     if None in serialized:
         serialized |= validated | with_dataclass
-    return {name: name in validated for name in kind.model_fields if name in serialized}
+    return [name for name in kind.model_fields if name in serialized]
 
 
 def _is_own_serializer(schema: dict[str, Any]) -> bool:

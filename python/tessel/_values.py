@@ -517,11 +517,11 @@ def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
     """Makes a model that has serializers of its own. `given` is `value` with its parts revived.
 
     If a revived field would not be stored the same again, pydantic is given its stored form
-    instead, and the reading that comes closer is kept.
+    instead, and the reading that comes closer is kept. A difference alone proves nothing, since a
+    serializer may add the time or a nonce, and another program may have written the value.
     """
     stored, fields = _given(kind, value), _given(kind, given)
-    has_validator = serialized_fields(kind)
-    revived = [it for it in has_validator if fields.get(it) is not stored.get(it)]
+    revived = [it for it in serialized_fields(kind) if fields.get(it) is not stored.get(it)]
     forms = {it: _native.as_stored(stored[it]) for it in revived}  # A validator may edit its input.
 
     def make(names: list[str]) -> Any:
@@ -536,14 +536,15 @@ def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
     for name, found in differences(model, forms).items():
         if not any(found):
             continue
-        held, is_agreed = vars(model).get(name), False
+        held, other, closer = vars(model).get(name), model, found
         with contextlib.suppress(Exception):  # A validator need not expect the stored form.
             other = make([*chosen, name])
-            closer = differences(other, {name: forms[name]})[name]
-            if closer < found and not closer[CHANGED] and _is_revived(vars(other)[name]):
-                model, found, chosen = other, closer, [*chosen, name]
-            is_agreed = [vars(other)[name]] == [held]
-        if found[CHANGED] and has_validator[name] and not is_agreed:
+            # A stored form that nothing has converted would always be stored the same again.
+            if vars(other)[name] not in (held, forms[name]):
+                closer = differences(other, {name: forms[name]})[name]
+        if closer < found and not closer[CHANGED] and _is_revived(vars(other)[name]):
+            model, found, chosen = other, closer, [*chosen, name]
+        elif closer[CHANGED] < found[CHANGED]:
             raise _not_undone(kind, name)
         if found[LOST] and (name in chosen or any(map(layout_of, _within(held)))):
             is_partial = True
