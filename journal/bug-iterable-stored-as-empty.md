@@ -1,4 +1,4 @@
-# A pydantic `Iterable` is stored as empty
+# A pydantic `Iterable` was stored as empty
 
 **How it showed.** A model had a field of the type `Iterable[int]`, with a serializer that made a list of it. The model was
 written with `[1, 2]` through a handle of its type. The variable then held `[]`, and there was no error.
@@ -6,7 +6,9 @@ written with `[1, 2]` through a handle of its type. The variable then held `[]`,
 **Cause.** Pydantic keeps such a field as an iterator that can be used once. `check_unions` serializes the model to test that
 it can be read back, and the write then serializes it again.
 
-**What is open.** No fix has been tried. A transaction that runs again would find the iterator used up too, so the likely fix
-is to refuse the type. Reading does not use the iterator up, unless the model is part of another whose own serializer stores it.
+**Fix.** A transaction that runs again would find the iterator used up too. So to write a model that holds one fails with
+`BadValue`, which says to declare a `list`.
 
-**Test.** `test_known_issue_writing_does_not_use_up_an_iterable` in `python/tests/test_pydantic_serializers.py` is expected to fail.
+**Cost.** Such a model could be written once through a handle with no type, and no longer can.
+
+**Test.** `test_an_iterable_is_refused_and_not_stored_as_empty` in `python/tests/test_pydantic_serializers.py`.

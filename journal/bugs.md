@@ -87,7 +87,7 @@ cost the time was not traced.
 - [Pydantic read one field's value as another's](bug-alias-finds-another-field.md).
 - [An invalid pydantic dataclass raised pydantic's error](bug-invalid-dataclass-is-not-a-wrong-type.md).
 - [A part of a pydantic model skips the validator that undoes its serializer](bug-part-skips-its-validator.md). **Partly open.**
-- [A pydantic `Iterable` is stored as empty](bug-iterable-stored-as-empty.md). **Open.**
+- [A pydantic `Iterable` was stored as empty](bug-iterable-stored-as-empty.md).
 - [A pydantic model dropped the unknown fields of a dataclass](bug-model-drops-fields-of-a-dataclass.md).
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).
 - [A task of an earlier attempt left its action in a later one](bug-action-of-an-earlier-attempt.md).

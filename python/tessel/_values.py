@@ -17,7 +17,7 @@ from ._aliases import Aliased, aliased_fields
 from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
-from ._serializers import CHANGED, LOST, differences, serialized_fields
+from ._serializers import CHANGED, LOST, differences, has_iterable, serialized_fields
 from ._typing import Any
 from ._unknown import Trial, check_models, class_of, layout_of, mark_model, note_model, with_unknown
 
@@ -58,6 +58,11 @@ def simplify(value: Any) -> Any:
         return codec.encode(value)
     if _is_model(kind):
         check_models(value)
+        if has_iterable(kind) and any(isinstance(it, abc.Iterator) for it in _within(value)):
+            raise BadValue(
+                f"{kind.__qualname__} holds an `Iterable`, which can be used only once, but a "
+                "transaction may run again; declare it as a `list`"
+            )
         return value.model_dump(by_alias=False, round_trip=True)
     if _is_dataclass(kind):
         return layout_of(value) | {name: getattr(value, name) for name in _fields(kind)}

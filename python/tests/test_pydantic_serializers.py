@@ -221,11 +221,22 @@ def test_reading_does_not_use_up_an_iterable(t):
     assert list(read_as(t, {"sizes": [1, 2]}, Lazy).sizes) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_writing_does_not_use_up_an_iterable(t):
-    var = t.var({"sizes": []})
-    t.atomically(var.of(Lazy).write, Lazy(sizes=[1, 2]))
-    assert t.atomically(var.of().read) == {"sizes": [1, 2]}
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_an_iterable_is_refused_and_not_stored_as_empty(t, is_nested):
+    value = lazy = Lazy(sizes=[1, 2])
+    if is_nested:
+        value = create_model("Box", parts=list[Lazy])(parts=[lazy])
+    var = t.var({"sizes": [7]})
+    for handle in (var.of(type(value)), var.of()):
+        with pytest.raises(tessel.BadValue, match="declare it as a `list`"):
+            t.atomically(handle.write, value)
+    assert t.atomically(var.of().read) == {"sizes": [7]}
+    assert list(lazy.sizes) == [1, 2]
+
+
+def test_an_iterable_that_is_absent_is_no_obstacle(t):
+    box = create_model("Box", sizes=(Iterable[int] | None, None))
+    assert read_as(t, box(), box) == box()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
