@@ -21,3 +21,6 @@ But the replica had by then acted on a log without it.
 
 **The test.** `a_torn_batch_at_the_start_of_a_segment_never_comes_back` in `crates/tessel-store/src/log/tests.rs`. The test that
 found it is unchanged.
+
+`what_a_recovery_finds_present_or_absent_stays_so` in `crates/tessel-store/src/tests/restarts.rs` looks for the whole class, with no
+threads. It fails without this fix, without either seal's flush, and without the rewriting of an unsealed batch or its flush.

@@ -2,4 +2,5 @@
 
 pub mod disk;
 mod power;
+mod restarts;
 mod workload;
