@@ -40,6 +40,7 @@ cost the time was not traced.
 - [A newcomer made a majority with a superseded process](bug-newcomer-and-original.md).
 - [A host that had moved took a superseded process back](bug-moved-host-forgot-a-replacement.md).
 - [A torn batch came back after a second power cut](bug-torn-batch-comes-back.md), which failed a test now and then.
+- [An older manifest silently shortened the log](bug-older-manifest-shortens-the-log.md).
 
 ### Handles
 

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tessel_wire::log::Ballot;
 use tessel_wire::{HostId, frame};
 
-use crate::error::{Doing, Result, reading};
+use super::batch::{HEADER_BYTES, Header};
+use crate::error::{Doing, Result, StoreError, reading};
 use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
 const MANIFEST: &str = "manifest";
@@ -48,6 +49,19 @@ impl Manifest {
 
     pub fn save(&self, dir: &OwnedDir) -> Result<()> {
         dir.save(MANIFEST, self)
+    }
+
+    /// Fails if a segment that is not listed holds `next_batch` or a later one, as when an older
+    /// manifest has been put back. Otherwise such a segment is empty, or has only dropped batches.
+    pub fn expect_latest(&self, dir: &OwnedDir, next_batch: u64) -> Result<()> {
+        let mut names = file::names(&dir.path)?;
+        names.retain(|name| name.starts_with(SEGMENT_PREFIX));
+        names.retain(|name| self.segments.iter().all(|listed| listed.name() != *name));
+        let goes_on = |name: &&String| {
+            first_header(dir, name).is_some_and(|header| header.number >= next_batch)
+        };
+        let Some(name) = names.iter().find(goes_on) else { return Ok(()) };
+        Err(StoreError::damaged(&dir.path.join(MANIFEST), format!("it is older than {name}")))
     }
 }
 
@@ -91,6 +105,14 @@ impl Segment {
     pub fn name(self) -> String {
         format!("{SEGMENT_PREFIX}{}", self.slot)
     }
+}
+
+/// The header of the first batch in a segment's file, if that can be read.
+fn first_header(dir: &OwnedDir, name: &str) -> Option<Header> {
+    let mut reader = dir.open(name).ok()?;
+    let (segment, mut bytes) = (reader.value::<Segment>().ok()?, [0; HEADER_BYTES]);
+    File::open(&reader.path).ok()?.read_exact_at(&mut bytes, FIRST_OFFSET).ok()?;
+    Header::parse(&bytes, segment.salt)
 }
 
 /// Writes real zeros, because the first write to a hole or a merely reserved block changes metadata.

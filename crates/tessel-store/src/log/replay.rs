@@ -44,6 +44,7 @@ pub fn read(dir: &OwnedDir) -> Result<Replay> {
         let problem = format!("the log breaks off at batch {next}, which had been flushed");
         return Err(StoreError::damaged(&path, problem));
     }
+    manifest.expect_latest(dir, next)?;
     if witnessed == next {
         replay.unsealed.clear();
     }

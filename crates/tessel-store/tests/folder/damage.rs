@@ -127,6 +127,22 @@ fn an_older_snapshot_in_place_of_the_latest_is_noticed() {
 }
 
 #[test]
+fn an_older_manifest_in_place_of_the_latest_is_noticed() {
+    let root = enrolled(&map(1));
+    let old = contents(&root).remove("manifest").unwrap();
+    let mut running = Running::start(&root);
+    for index in 2.. {
+        running.append(BUSY, index, 3000);
+        // A segment is prepared only once the one before it is in use.
+        if stored_file(&root, "segment-2").exists() {
+            break;
+        }
+    }
+    drop(running);
+    assert!(is_noticed(&contents(&root), |files| _ = files.insert("manifest".into(), old)));
+}
+
+#[test]
 fn a_damaged_snapshot_blanks_its_own_replica_which_can_then_be_rebuilt() {
     let [mut files, _] = history(&map(3));
     files.get_mut("snapshot-0").unwrap()[40] ^= 1;
