@@ -327,3 +327,71 @@ fn known_issue_a_light_worker_is_served_promptly_beside_a_flood_on_starved_cores
     let slow = calls.into_iter().filter(|&call| warehouse.took(call) > 2 * SECOND).count();
     assert!(slow == 0, "the light worker stood still in {slow} calls");
 }
+
+/// One worker keeps 4,000 wide calls open through an outage of every host, and suffers `at_the_end`
+/// as the hosts come back. A light worker then wakes another's parks, one after another. Neither of
+/// the two shares a connection or a variable with the flood.
+fn assert_prompt_after_a_flooded_outage(outage: Duration, at_the_end: Option<Fault>) {
+    let (flooder, ringer, parker) = (0, 1, 2);
+    let (hosts, lost) = ([1, 2, 3].map(HostId), [2, 3].map(NodeId));
+    let mut world = World::ready_on(Hardware::plain(3, 3), 0).unwrap();
+    let shape = Shape::Array { len: 2000, fill: Content::Count(0) };
+    let arrays = world.create(flooder, hosts.map(|host| Create(host, shape.clone()))).unwrap();
+    let flags = Vec::from_iter((0..40).map(|nth| VarId::root(hosts[nth % 3]).at(nth as u64)));
+    let parks = Vec::from_iter(flags.iter().map(|&flag| world.call(parker, [AwaitChange(flag)])));
+    world.run_for(SECOND);
+
+    world.set_costs(Costs { input: us(80), send: us(80), packet: us(0) });
+    world.keep_in_place(flooder);
+    for first in (0..4000).map(|task| task % 1990) {
+        let cells = arrays.iter().flat_map(|array| (first..first + 10).map(|nth| array.at(nth)));
+        world.repeat(flooder, Vec::from_iter(cells.map(|cell| Add(cell, 1))), 60 * SECOND);
+    }
+    world.run_for(2 * SECOND);
+    lost.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+    world.run_for(outage);
+    at_the_end.into_iter().for_each(|fault| world.inflict(fault));
+    lost.into_iter().for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+
+    let mut rings = Vec::new();
+    for flag in flags {
+        world.run_for(ms(250));
+        rings.push(world.call(ringer, [Set(flag)]));
+    }
+    world.run_for(3 * SECOND);
+    let (calls, now) = (&world.history().calls, world.now());
+    let (mut slowest_call, mut slowest_wake) = (Duration::ZERO, Duration::ZERO);
+    for (ring, park) in rings.into_iter().zip(parks) {
+        // Every host has its majority, so a call that has failed counts as one that is still open.
+        let done = calls[ring].end.as_ref().filter(|(_, end)| *end == End::Done);
+        let ended = done.map_or(now, |&(at, _)| at);
+        let woken = calls[park].attempts.get(1).map_or(now, |rerun| rerun.began);
+        slowest_call = slowest_call.max(ended - calls[ring].began);
+        slowest_wake = slowest_wake.max(woken.max(ended) - ended);
+    }
+    assert!(
+        slowest_call <= 2 * SECOND && slowest_wake <= SECOND,
+        "behind the backlog, a call took {slowest_call:?} and a wakeup {slowest_wake:?}"
+    );
+}
+
+#[test]
+fn a_floods_backlog_delays_no_one_after_a_short_outage() {
+    assert_prompt_after_a_flooded_outage(3 * SECOND, None);
+}
+
+/// The worker resolves every commit that waited at the gateway, and then reruns each with locks.
+/// Neither step waits for admission.
+#[test]
+#[should_panic(expected = "behind the backlog")]
+fn known_issue_a_floods_backlog_delays_no_one_after_it_reconnects() {
+    assert_prompt_after_a_flooded_outage(3 * SECOND, Some(Fault::Disconnect(0)));
+}
+
+/// Commits for an unreachable host are admitted so that they can fail. If the host comes back first,
+/// they are all sent at once.
+#[test]
+#[should_panic(expected = "behind the backlog")]
+fn known_issue_a_floods_backlog_delays_no_one_after_a_long_outage() {
+    assert_prompt_after_a_flooded_outage(8 * SECOND, None);
+}
