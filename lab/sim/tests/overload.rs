@@ -388,10 +388,8 @@ fn known_issue_a_floods_backlog_delays_no_one_after_it_reconnects() {
     assert_prompt_after_a_flooded_outage(3 * SECOND, Some(Fault::Disconnect(0)));
 }
 
-/// Commits for an unreachable host are admitted so that they can fail. If the host comes back first,
-/// they are all sent at once.
+/// The hosts come back during the last chance of the commits that wait for them.
 #[test]
-#[should_panic(expected = "behind the backlog")]
-fn known_issue_a_floods_backlog_delays_no_one_after_a_long_outage() {
+fn a_floods_backlog_delays_no_one_after_a_long_outage() {
     assert_prompt_after_a_flooded_outage(8 * SECOND, None);
 }

@@ -749,6 +749,9 @@ impl Gateway {
     fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
         self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
+        for (caller, host) in self.scheduler.admission.take_failed() {
+            self.answer(caller, Response::Unreachable(host), now);
+        }
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
         {

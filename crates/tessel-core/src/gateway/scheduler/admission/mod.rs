@@ -21,6 +21,8 @@
 //!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent
 //!   there.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
+//! - A request that waits here for a host stays until that host is back, and then takes its turn like
+//!   a new one. If the host stays unreachable, the request fails without ever starting.
 //! - Only so many of a connection's requests stay [stuck] here during an outage.
 
 mod credits;
@@ -92,6 +94,8 @@ struct Waiting {
     request: Request,
     bytes: usize,
     large: Option<Large>,
+    /// When it was first seen to wait for a host that is unreachable.
+    last_chance_from: Option<Time>,
 }
 
 /// The size of a large commit, and the host that gets most of it.
@@ -170,6 +174,8 @@ pub struct Admission {
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
     stuck: StuckRequests,
+    /// The waiting requests whose last chance has just ended, each with its unreachable host.
+    failed: Vec<(Caller, HostId)>,
     /// The keys for which a request for locks has recently ended, and when. Their wait queues are
     /// moving.
     moved_at: FxHashMap<Key, Time>,
@@ -180,7 +186,7 @@ impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
         let (arrivals, entries, accounts, stuck, moved_at, swept_at) = Default::default();
-        let (admissions, served) = Default::default();
+        let (admissions, served, failed) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -194,6 +200,7 @@ impl Default for Admission {
             entries,
             accounts,
             stuck,
+            failed,
             moved_at,
             swept_at,
         }
@@ -218,7 +225,7 @@ impl Admission {
             }
             _ => !has_locks && is_new(&request),
         };
-        let new = Waiting { caller, request, bytes, large };
+        let new = Waiting { caller, request, bytes, large, last_chance_from: None };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
@@ -298,9 +305,17 @@ impl Admission {
                 let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
                 lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
             }
+            &State::Waiting(Gate::Leader(host), _) if transport.is_unreachable(host, now) => {
+                Response::Unreachable(host)
+            }
             State::Waiting(..) => Response::Stuck,
         };
         Some((caller, response))
+    }
+
+    /// Takes the requests that must now fail, each with its unreachable host. None has started.
+    pub fn take_failed(&mut self) -> Vec<(Caller, HostId)> {
+        std::mem::take(&mut self.failed)
     }
 
     /// Notes that a request has been answered or cancelled.
@@ -429,6 +444,23 @@ impl Admission {
             self.record(caller, State::Started(started), usage);
         }
         self.uncount_large(2 * timeout, transport, now);
+        self.end_last_chances(transport, now);
+    }
+
+    /// Finds the requests that have waited for an unreachable host for [`timing::LAST_CHANCE`]. If they
+    /// were started so that they could fail, and the host came back first, it would get them all at once.
+    fn end_last_chances(&mut self, transport: &Transport, now: Time) {
+        for (&gate, queue) in &mut self.queues {
+            if let Gate::Leader(host) = gate
+                && transport.is_unreachable(host, now)
+            {
+                for it in queue.values_mut() {
+                    if now - *it.last_chance_from.get_or_insert(now) >= timing::LAST_CHANCE {
+                        self.failed.push((it.caller, host));
+                    }
+                }
+            }
+        }
     }
 
     /// Stops counting the large commits that their hosts have voted on, once they have been out for
@@ -452,7 +484,7 @@ impl Admission {
     /// Moves the requests whose host has a leader again to the back of their sessions' queues. With
     /// their old places they would all go before any other session's.
     fn rejoin_after_outage(&mut self, transport: &mut Transport, now: Time) {
-        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
+        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now));
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
             self.stuck.remove(waiting.caller);
@@ -466,12 +498,15 @@ impl Admission {
 
     /// What keeps a request from starting, apart from the budget.
     fn obstacle(&mut self, it: &Waiting, transport: &mut Transport, now: Time) -> Option<Gate> {
+        // An unreachable host comes first, since the request is to fail whatever its other hosts do.
+        if let Some(host) = hosts_of(&it.request).find(|&host| transport.is_unreachable(host, now))
+        {
+            return Some(Gate::Leader(host));
+        }
         let mut full = None;
         for host in hosts_of(&it.request) {
             match transport.sound_leader(host, now) {
                 Some(node) => full = full.or((!self.node(node).has_room()).then_some(node)),
-                // The request proceeds, so that it fails with `Unreachable`.
-                None if transport.is_unreachable(host, now) => return None,
                 None => return Some(Gate::Leader(host)),
             }
         }
@@ -555,7 +590,7 @@ impl Admission {
     }
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
-        let Waiting { caller, request, bytes, large } = waiting;
+        let Waiting { caller, request, bytes, large, .. } = waiting;
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             true => Use::Stuck,
