@@ -331,7 +331,10 @@ fn known_issue_a_light_worker_is_served_promptly_beside_a_flood_on_starved_cores
 /// One worker keeps 4,000 wide calls open through an outage of every host, and suffers `at_the_end`
 /// as the hosts come back. A light worker then wakes another's parks, one after another. Neither of
 /// the two shares a connection or a variable with the flood.
-fn assert_prompt_after_a_flooded_outage(outage: Duration, at_the_end: Option<Fault>) {
+fn assert_prompt_after_a_flooded_outage(
+    outage: Duration,
+    at_the_end: impl IntoIterator<Item = Fault>,
+) {
     let (flooder, ringer, parker) = (0, 1, 2);
     let (hosts, lost) = ([1, 2, 3].map(HostId), [2, 3].map(NodeId));
     let mut world = World::ready_on(Hardware::plain(3, 3), 0).unwrap();
@@ -380,12 +383,18 @@ fn a_floods_backlog_delays_no_one_after_a_short_outage() {
     assert_prompt_after_a_flooded_outage(3 * SECOND, None);
 }
 
-/// The worker resolves every commit that waited at the gateway, and then reruns each with locks.
-/// Neither step waits for admission.
+/// The worker resolves every commit that waited at the gateway, and then reruns each.
 #[test]
-#[should_panic(expected = "behind the backlog")]
-fn known_issue_a_floods_backlog_delays_no_one_after_it_reconnects() {
+fn a_floods_backlog_delays_no_one_after_it_reconnects() {
     assert_prompt_after_a_flooded_outage(3 * SECOND, Some(Fault::Disconnect(0)));
+}
+
+/// The flood's node restarts too, so every worker there reconnects to a gateway that knows no leader.
+#[test]
+fn a_floods_backlog_delays_no_one_after_its_node_restarts() {
+    let node = NodeId(1);
+    let restart = [Fault::Kill(node), Fault::Restart(node, Comeback::Intact)];
+    assert_prompt_after_a_flooded_outage(3 * SECOND, restart);
 }
 
 /// The hosts come back during the last chance of the commits that wait for them.

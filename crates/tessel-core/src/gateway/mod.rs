@@ -132,14 +132,13 @@ impl Gateway {
             }
         }
         match message.request {
-            request @ (Request::Query { .. } | Request::Commit { .. }) => {
-                self.submit(caller, request, bytes, now)
-            }
-            Request::Resolve { id, hosts } => {
-                sessions.open(caller, Open::Resolve(id));
+            Request::Resolve { id, hosts } if self.coordinator.has_round(id) => {
                 self.scheduler.admission.on_resolve(caller, &hosts, now);
-                self.coordinator.resolve(Some(caller), id, hosts, transport, now);
-                self.drain_coordinator(now);
+                self.resolve(caller, id, hosts, now);
+            }
+            request
+            @ (Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. }) => {
+                self.submit(caller, request, bytes, now)
             }
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
@@ -420,8 +419,15 @@ impl Gateway {
             Request::Commit { id, priority, parts } => {
                 self.commit(Commit { caller, id, call: priority, parts }, now)
             }
-            _ => unreachable!("only queries and commits are scheduled"),
+            Request::Resolve { id, hosts } => self.resolve(caller, id, hosts, now),
+            _ => unreachable!("only requests for hosts are scheduled"),
         }
+    }
+
+    fn resolve(&mut self, caller: Caller, id: TxId, hosts: Vec<HostId>, now: Time) {
+        self.sessions.open(caller, Open::Resolve(id));
+        self.coordinator.resolve(Some(caller), id, hosts, &mut self.transport, now);
+        self.drain_coordinator(now);
     }
 
     fn query(

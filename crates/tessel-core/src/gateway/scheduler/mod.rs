@@ -32,7 +32,7 @@ use super::transport::Transport;
 use crate::io::ConnId;
 use crate::{Clock, Time};
 
-/// What becomes of a query or a commit that a worker has sent.
+/// What becomes of a query, a commit or a request to resolve one.
 #[derive(Debug)]
 pub enum Submitted {
     /// The request may start now.
@@ -60,7 +60,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Decides when a query or a commit of `bytes` may start.
+    /// Decides when a request of `bytes` may start.
     pub fn submit(
         &mut self,
         caller: Caller,
@@ -75,11 +75,12 @@ impl Scheduler {
                 Submitted::Resting(priority)
             }
             None => {
-                let (Request::Query { priority, .. } | Request::Commit { priority, .. }) = &request
-                else {
-                    unreachable!("only queries and commits are scheduled");
+                let has_locks = match &request {
+                    Request::Query { priority, .. } | Request::Commit { priority, .. } => {
+                        self.calls.contains_key(priority)
+                    }
+                    _ => false,
                 };
-                let has_locks = self.calls.contains_key(priority);
                 let admitted =
                     self.admission.submit(caller, request, bytes, has_locks, transport, now);
                 admitted.map_or(Submitted::Queued, Submitted::Start)

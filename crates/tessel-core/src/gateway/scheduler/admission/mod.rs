@@ -23,6 +23,9 @@
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
 //! - A request that waits here for a host stays until that host is back, and then takes its turn like
 //!   a new one. If the host stays unreachable, the request fails without ever starting.
+//! - A request to resolve a commit waits too, since a worker that reconnects may have thousands. It
+//!   needs only the budget and a leader for one of its hosts, whose answer may settle it. No other call
+//!   depends on it, because a host that has an undecided commit asks for its recovery by itself.
 //! - Only so many of a connection's requests stay [stuck] here during an outage.
 
 mod credits;
@@ -96,6 +99,17 @@ struct Waiting {
     large: Option<Large>,
     /// When it was first seen to wait for a host that is unreachable.
     last_chance_from: Option<Time>,
+}
+
+impl Waiting {
+    fn is_resolve(&self) -> bool {
+        matches!(self.request, Request::Resolve { .. })
+    }
+
+    /// A request to resolve a commit never fails, since that commit may have been applied.
+    fn may_fail(&self) -> bool {
+        !self.is_resolve()
+    }
 }
 
 /// The size of a large commit, and the host that gets most of it.
@@ -223,6 +237,7 @@ impl Admission {
             Request::Commit { parts, .. } if large.is_some() => {
                 parts.iter().all(|(_, part)| has_no_refs(part))
             }
+            Request::Resolve { .. } => true,
             _ => !has_locks && is_new(&request),
         };
         let new = Waiting { caller, request, bytes, large, last_chance_from: None };
@@ -262,7 +277,8 @@ impl Admission {
         }
     }
 
-    /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
+    /// Notes that a worker has asked for the outcome of a commit that has a round here already. That
+    /// sends nothing, and may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
         let hosts = hosts.iter().map(|&host| (host, None)).collect();
         let started = Started { at: now, hosts, ..Started::default() };
@@ -305,7 +321,9 @@ impl Admission {
                 let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
                 lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
             }
-            &State::Waiting(Gate::Leader(host), _) if transport.is_unreachable(host, now) => {
+            &State::Waiting(gate @ Gate::Leader(host), place)
+                if transport.is_unreachable(host, now) && self.queues[&gate][&place].may_fail() =>
+            {
                 Response::Unreachable(host)
             }
             State::Waiting(..) => Response::Stuck,
@@ -386,6 +404,7 @@ impl Admission {
             return;
         }
         self.swept_at = now;
+        self.rejoin_resolves(transport, now);
         let gateways = transport.map.members.len().max(1);
         self.budget.set_sessions(self.accounts.active());
         self.budget.set_least((MIN_FOR_A_CLUSTER / gateways as f64).max(BUDGET.least));
@@ -454,7 +473,7 @@ impl Admission {
             if let Gate::Leader(host) = gate
                 && transport.is_unreachable(host, now)
             {
-                for it in queue.values_mut() {
+                for it in queue.values_mut().filter(|it| it.may_fail()) {
                     if now - *it.last_chance_from.get_or_insert(now) >= timing::LAST_CHANCE {
                         self.failed.push((it.caller, host));
                     }
@@ -492,12 +511,33 @@ impl Admission {
         }
     }
 
+    /// Does the same for the requests to resolve a commit, if any other of their hosts has a leader again.
+    fn rejoin_resolves(&mut self, transport: &mut Transport, now: Time) {
+        let mut ready = Vec::new();
+        for (&gate, queue) in self.queues.range(Gate::Leader(HostId(0))..) {
+            for (&place, it) in queue.iter().filter(|(_, it)| it.is_resolve()) {
+                if hosts_of(&it.request).any(|host| transport.is_sound(host, now)) {
+                    ready.push((gate, place));
+                }
+            }
+        }
+        for (gate, place) in ready {
+            let waiting = self.dequeue(gate, place);
+            self.stuck.remove(waiting.caller);
+            self.enqueue(Gate::Budget, place.1, waiting);
+        }
+    }
+
     pub fn next_timer(&self) -> Time {
         if self.entries.is_empty() { Time::NEVER } else { self.swept_at + timing::MIN_TIMEOUT }
     }
 
     /// What keeps a request from starting, apart from the budget.
     fn obstacle(&mut self, it: &Waiting, transport: &mut Transport, now: Time) -> Option<Gate> {
+        if let Request::Resolve { hosts, .. } = &it.request {
+            let can_ask = hosts.iter().any(|&host| transport.is_sound(host, now));
+            return hosts.first().filter(|_| !can_ask).map(|&host| Gate::Leader(host));
+        }
         // An unreachable host comes first, since the request is to fail whatever its other hosts do.
         if let Some(host) = hosts_of(&it.request).find(|&host| transport.is_unreachable(host, now))
         {
@@ -590,15 +630,19 @@ impl Admission {
     }
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
+        // A request to resolve a commit keeps its other hosts busy even if one is unreachable. It does
+        // not wait for their windows, and so must not fill them.
+        let is_resolve = waiting.is_resolve();
         let Waiting { caller, request, bytes, large, .. } = waiting;
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
+            _ if is_resolve => Use::Active,
             true => Use::Stuck,
             false if !locks.is_empty() => Use::Blocked,
             false => Use::Active,
         };
         let is_counted = usage == Use::Active;
-        let with_node = |host| (host, transport.leader(host).filter(|_| is_counted));
+        let with_node = |host| (host, transport.leader(host).filter(|_| is_counted && !is_resolve));
         let hosts: SmallVec<_> = hosts_of(&request).map(with_node).collect();
         let cost = if is_counted { hosts.len() } else { 0 };
         self.budget.add(cost);
@@ -648,12 +692,14 @@ fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bo
 }
 
 fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
-    let (queries, parts): (&[_], &[_]) = match request {
-        Request::Query { queries, .. } => (queries, &[]),
-        Request::Commit { parts, .. } => (&[], parts),
-        _ => (&[], &[]),
+    let (queries, parts, hosts): (&[_], &[_], &[_]) = match request {
+        Request::Query { queries, .. } => (queries, &[], &[]),
+        Request::Commit { parts, .. } => (&[], parts, &[]),
+        Request::Resolve { hosts, .. } => (&[], &[], hosts),
+        _ => (&[], &[], &[]),
     };
-    queries.iter().map(|(host, _)| *host).chain(parts.iter().map(|(host, _)| *host))
+    let named = queries.iter().map(|(host, _)| host).chain(parts.iter().map(|(host, _)| host));
+    named.chain(hosts).copied()
 }
 
 /// The keys that a request asks to lock. The request may wait at these for as long as older calls

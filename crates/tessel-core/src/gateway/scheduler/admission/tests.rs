@@ -436,3 +436,38 @@ fn a_long_queue_does_not_delay_word_that_its_host_is_unreachable() {
     let responses = answers.map(|(_, message)| message.response);
     assert_eq!(responses.filter(|it| *it == Response::Unreachable(B)).count(), 7000);
 }
+
+impl Rig {
+    fn resolve(&mut self, hosts: &[HostId]) {
+        self.last += 1;
+        let id = TxId::new(Timestamp(self.last), Secret(FLOOD.0).session(), hosts.iter().copied());
+        self.send(FLOOD, Request::Resolve { id, hosts: hosts.to_vec() });
+    }
+
+    /// Polls, and returns how many status queries have left for `host`.
+    fn status_queries(&mut self, host: HostId) -> usize {
+        let mut out = Vec::new();
+        self.gateway.poll(&mut Detector::default(), self.now);
+        self.gateway.take_outgoing(self.now, &mut out);
+        out.retain(|it| matches!(&it.message, PeerMessage::ToHost(it) if it.host == host && matches!(it.request, host::Request::QueryAndFence(_))));
+        out.len()
+    }
+}
+
+#[test]
+fn requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back() {
+    let mut rig = Rig::new();
+    for host in [A, B] {
+        rig.gateway.transport.leader(host);
+        rig.gateway.handle_broken_link(NodeId(host.0), true, rig.now);
+    }
+    (0..1000).for_each(|_| rig.resolve(&[A, B]));
+    for _ in 0..200 {
+        rig.now = rig.now + 50 * MS;
+        rig.sent();
+    }
+    assert!(rig.gateway.take_responses().all(|(_, it)| it.id == RequestId::default()));
+    rig.now = rig.now + timing::MIN_TIMEOUT;
+    rig.reply(B, RequestId::default(), Reply::Serving);
+    assert_eq!(rig.status_queries(B), BUDGET.initial as usize / 2);
+}
