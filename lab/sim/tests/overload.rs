@@ -335,6 +335,15 @@ fn assert_prompt_after_a_flooded_outage(
     outage: Duration,
     at_the_end: impl IntoIterator<Item = Fault>,
 ) {
+    assert_prompt_after_an_outage_with(|_, _| None, outage, at_the_end);
+}
+
+/// The same, but each of the flood's tasks begins its calls with its `first_step`, if it has one.
+fn assert_prompt_after_an_outage_with(
+    mut first_step: impl FnMut(&mut World, u64) -> Option<Step>,
+    outage: Duration,
+    at_the_end: impl IntoIterator<Item = Fault>,
+) {
     let (flooder, ringer, parker) = (0, 1, 2);
     let (hosts, lost) = ([1, 2, 3].map(HostId), [2, 3].map(NodeId));
     let mut world = World::ready_on(Hardware::plain(3, 3), 0).unwrap();
@@ -346,9 +355,10 @@ fn assert_prompt_after_a_flooded_outage(
 
     world.set_costs(Costs { input: us(80), send: us(80), packet: us(0) });
     world.keep_in_place(flooder);
-    for first in (0..4000).map(|task| task % 1990) {
+    for (task, first) in (0..4000).map(|task| (task, task % 1990)) {
         let cells = arrays.iter().flat_map(|array| (first..first + 10).map(|nth| array.at(nth)));
-        world.repeat(flooder, Vec::from_iter(cells.map(|cell| Add(cell, 1))), 60 * SECOND);
+        let steps = first_step(&mut world, task).into_iter().chain(cells.map(|cell| Add(cell, 1)));
+        world.repeat(flooder, Vec::from_iter(steps), 60 * SECOND);
     }
     world.run_for(2 * SECOND);
     lost.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
@@ -401,4 +411,25 @@ fn a_floods_backlog_delays_no_one_after_its_node_restarts() {
 #[test]
 fn a_floods_backlog_delays_no_one_after_a_long_outage() {
     assert_prompt_after_a_flooded_outage(8 * SECOND, None);
+}
+
+/// Such commits cannot wait for admission before they start, so they wait for the outage in the coordinator.
+#[test]
+fn a_backlog_of_commits_that_store_references_delays_no_one() {
+    let link = |_: &mut World, task| Some(Link(VarId::root(HostId(1)).at(100 + task), HostId(1)));
+    for outage in [3 * SECOND, 8 * SECOND] {
+        assert_prompt_after_an_outage_with(link, outage, None);
+    }
+}
+
+/// A request for an item never waits for admission, and nor does the commit that follows it.
+#[test]
+#[should_panic(expected = "behind the backlog")]
+fn known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one() {
+    let mut bag = None;
+    let look = |world: &mut World, _| {
+        let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+        Some(OrElse(vec![Pop(Items::Bag(*bag.get_or_insert_with(create)))], Vec::new()))
+    };
+    assert_prompt_after_an_outage_with(look, 3 * SECOND, None);
 }

@@ -416,6 +416,13 @@ impl Gateway {
             Request::Query { priority, attempt, queries } => {
                 self.query(caller, (priority, attempt), queries, now)
             }
+            // The commit has waited again, and the coordinator has kept its parts.
+            Request::Commit { id, .. }
+                if matches!(self.sessions.get(caller), Some(Open::Commit { .. })) =>
+            {
+                self.coordinator.try_prepare(id, &mut self.transport, now);
+                self.drain_coordinator(now);
+            }
             Request::Commit { id, priority, parts } => {
                 self.commit(Commit { caller, id, call: priority, parts }, now)
             }
@@ -625,6 +632,10 @@ impl Gateway {
         while let Some(event) = self.coordinator.next_event(&mut self.transport, now) {
             match event {
                 coordinator::Event::Outcome(outcome) => self.on_outcome(outcome, now),
+                coordinator::Event::Held { caller, id, call, hosts, lost } => {
+                    self.revoke_locks(call);
+                    self.scheduler.admission.wait_again(caller, id, call, &hosts, lost, now);
+                }
             }
         }
     }
@@ -756,7 +767,7 @@ impl Gateway {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
         self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
         for (caller, host) in self.scheduler.admission.take_failed() {
-            self.answer(caller, Response::Unreachable(host), now);
+            self.hand_back(caller, Response::Unreachable(host), now);
         }
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)

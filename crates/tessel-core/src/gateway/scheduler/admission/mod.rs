@@ -23,6 +23,8 @@
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
 //! - A request that waits here for a host stays until that host is back, and then takes its turn like
 //!   a new one. If the host stays unreachable, the request fails without ever starting.
+//! - A commit that has started, but is unsent because a host is lost, comes back to wait in the same
+//!   way. Its call has given up its locks, and the coordinator still protects its references.
 //! - A request to resolve a commit waits too, since a worker that reconnects may have thousands. It
 //!   needs only the budget and a leader for one of its hosts, whose answer may settle it. No other call
 //!   depends on it, because a host that has an undecided commit asks for its recovery by itself.
@@ -277,6 +279,30 @@ impl Admission {
         }
     }
 
+    /// Has a commit that has started, and has been sent to no host, wait for the `lost` one of its
+    /// `hosts`, and then for its turn. It is admitted with empty parts, since the coordinator
+    /// keeps the real ones.
+    pub fn wait_again(
+        &mut self,
+        caller: Caller,
+        id: TxId,
+        priority: Priority,
+        hosts: &[HostId],
+        lost: HostId,
+        now: Time,
+    ) {
+        let Some(Entry { state: State::Started(started), .. }) = self.entries.get(&caller) else {
+            return;
+        };
+        let (bytes, large) = (started.bytes, started.large);
+        self.on_closed(caller, now);
+        let parts = hosts.iter().map(|&host| (host, Part::default())).collect();
+        let request = Request::Commit { id, priority, parts };
+        self.arrivals += 1;
+        let waiting = Waiting { caller, request, bytes, large, last_chance_from: None };
+        self.enqueue(Gate::Leader(lost), self.arrivals, waiting);
+    }
+
     /// Notes that a worker has asked for the outcome of a commit that has a round here already. That
     /// sends nothing, and may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
@@ -331,7 +357,7 @@ impl Admission {
         Some((caller, response))
     }
 
-    /// Takes the requests that must now fail, each with its unreachable host. None has started.
+    /// Takes the requests that must now fail, each with its unreachable host. None has been sent.
     pub fn take_failed(&mut self) -> Vec<(Caller, HostId)> {
         std::mem::take(&mut self.failed)
     }
@@ -469,15 +495,13 @@ impl Admission {
     /// Finds the requests that have waited for an unreachable host for [`timing::LAST_CHANCE`]. If they
     /// were started so that they could fail, and the host came back first, it would get them all at once.
     fn end_last_chances(&mut self, transport: &Transport, now: Time) {
-        for (&gate, queue) in &mut self.queues {
-            if let Gate::Leader(host) = gate
-                && transport.is_unreachable(host, now)
+        let queues = self.queues.range_mut(Gate::Leader(HostId(0))..);
+        for it in queues.flat_map(|(_, queue)| queue.values_mut()).filter(|it| it.may_fail()) {
+            if let Some(host) =
+                hosts_of(&it.request).find(|&host| transport.is_unreachable(host, now))
+                && now - *it.last_chance_from.get_or_insert(now) >= timing::LAST_CHANCE
             {
-                for it in queue.values_mut().filter(|it| it.may_fail()) {
-                    if now - *it.last_chance_from.get_or_insert(now) >= timing::LAST_CHANCE {
-                        self.failed.push((it.caller, host));
-                    }
-                }
+                self.failed.push((it.caller, host));
             }
         }
     }
