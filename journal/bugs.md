@@ -185,7 +185,7 @@ cost the time was not traced.
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
 - [After a failover, light workers still waited behind a flood](bug-light-worker-behind-the-budgets-queue.md).
-- [After an outage, a flood's backlog gets past admission](bug-backlog-gets-past-admission.md). **Open.**
+- [After an outage, a flood's backlog gets past admission](bug-backlog-gets-past-admission.md). **Open** for takes and later reads.
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
