@@ -160,6 +160,7 @@ cost the time was not traced.
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
 - [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
 - [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
+- [A node's port stayed taken while a forked child lived](bug-port-kept-by-a-child.md), which failed a test now and then.
 - [A file that the disk could not read failed every start](bug-unreadable-file.md).
 
 ### Calls that wait too long

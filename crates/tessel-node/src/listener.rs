@@ -1,7 +1,8 @@
 //! The sockets that a node listens on.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -18,13 +19,32 @@ const BACKLOG: i32 = 65_535;
 /// leaves nothing behind, a copied folder does not include it, and no path can be too long.
 #[derive(Debug)]
 pub struct Listener {
-    pub(crate) tcp: Socket,
-    unix: Socket,
+    pub(crate) tcp: Listening,
+    unix: Listening,
     pub(crate) unix_name: String,
     pub(crate) shared: Option<SharedPort>,
     pub(crate) identity: Option<&'static Identity>,
     local: SocketAddr,
     address: String,
+}
+
+/// A socket that stops listening when it is dropped.
+#[derive(Debug)]
+pub(crate) struct Listening(Socket);
+
+impl Deref for Listening {
+    type Target = Socket;
+
+    fn deref(&self) -> &Socket {
+        &self.0
+    }
+}
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        // Closing is not enough while a forked child shares the descriptor.
+        _ = self.0.shutdown(Shutdown::Both);
+    }
 }
 
 /// How a caller reaches a node.
@@ -47,7 +67,7 @@ impl Entrance {
 /// nodes that are running (`SO_REUSEPORT`).
 #[derive(Debug)]
 pub(crate) struct SharedPort {
-    pub socket: Socket,
+    pub socket: Listening,
     /// Each node's own address, this one's included.
     pub siblings: Vec<String>,
 }
@@ -96,7 +116,7 @@ impl Listener {
     pub(crate) fn socket(&self, entrance: Entrance) -> Option<&Socket> {
         match entrance {
             Entrance::OwnPort => Some(&self.tcp),
-            Entrance::SharedPort => self.shared.as_ref().map(|shared| &shared.socket),
+            Entrance::SharedPort => self.shared.as_ref().map(|shared| &*shared.socket),
             Entrance::Unix => Some(&self.unix),
         }
     }
@@ -128,7 +148,7 @@ impl Listener {
     }
 }
 
-fn listen(address: &SockAddr, is_shared: bool) -> io::Result<Socket> {
+fn listen(address: &SockAddr, is_shared: bool) -> io::Result<Listening> {
     let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
     if address.domain() != Domain::UNIX {
         socket.set_reuse_address(true)?;
@@ -138,5 +158,5 @@ fn listen(address: &SockAddr, is_shared: bool) -> io::Result<Socket> {
     }
     socket.bind(address)?;
     socket.listen(BACKLOG)?;
-    Ok(socket)
+    Ok(Listening(socket))
 }

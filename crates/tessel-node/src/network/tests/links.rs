@@ -257,6 +257,15 @@ fn a_peers_new_address_is_saved_before_it_is_linked_to_and_its_old_one_never_is_
     assert!(matches!(one.turn().greet(hello(2, &new)).1, Greeting::Peer(_)));
 }
 
+/// A duplicate of a descriptor shares its socket, just as a forked child's copy does.
+#[test]
+fn a_dropped_listener_frees_its_port_though_a_child_shares_its_socket() {
+    let listener = listener();
+    let (address, _inherited) = (listener.address().to_owned(), listener.tcp.try_clone().unwrap());
+    drop(listener);
+    Listener::bind(&address).unwrap();
+}
+
 #[test]
 fn garbage_from_a_peer_ends_the_link() {
     let mut one = Rig::first(&[""]);
