@@ -161,6 +161,7 @@ cost the time was not traced.
 - [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
 - [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
 - [A node's port stayed taken while a forked child lived](bug-port-kept-by-a-child.md), which failed a test now and then.
+- [`tessel up` failed just after its nodes had been killed](bug-up-just-after-a-kill.md), which failed a test now and then.
 - [A file that the disk could not read failed every start](bug-unreadable-file.md).
 
 ### Calls that wait too long

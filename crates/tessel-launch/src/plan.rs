@@ -4,11 +4,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tessel_store::StoreError;
 use tessel_wire::NodeId;
 
 use crate::folder::{Folder, Layout};
 use crate::node::Launcher;
-use crate::{Claim, Cluster, Error, Node};
+use crate::{Claim, Cluster, Error, Node, retry_briefly};
 
 /// Enough for a node to find the cluster while a few others are down too.
 const SEEDS: usize = 8;
@@ -142,9 +143,18 @@ fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
 /// Whether `node` has been removed from the cluster. It must then be left out of `--peers`, or a
 /// node that has the only replicas would wait for it.
 fn was_removed(folder: &Folder, node: NodeId) -> bool {
-    let data = Some(folder.data_of(node)).filter(|data| data.exists());
-    let membership = data.and_then(|data| tessel_store::Folder::open(&data).ok()?.membership());
+    let membership = open_data(folder, node).and_then(|data| data.membership());
     membership.is_some_and(|(me, map)| map.has_dismissed(me.node))
+}
+
+/// Opens the data of `node`, if it has any. A node that was just killed may let go of its port before
+/// its lock, so this gives it a moment.
+fn open_data(folder: &Folder, node: NodeId) -> Option<tessel_store::Folder> {
+    let data = Some(folder.data_of(node)).filter(|data| data.exists())?;
+    retry_briefly(|| match tessel_store::Folder::open(&data) {
+        Err(StoreError::InUse { .. }) => None,
+        opened => Some(opened.ok()),
+    })?
 }
 
 /// The flags by which a node that has lost its folder learns who it is.
@@ -160,4 +170,18 @@ fn flags(index: usize, advertise: &[String], members: &[(usize, &String)]) -> Ve
         flags.extend(["--peers".to_owned(), seeds.join(",")]);
     }
     flags
+}
+
+#[test]
+fn a_launcher_waits_for_a_dying_node_to_unlock_its_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan::new("tessel", dir.path(), 1);
+    let data = plan.clone().lay_out().unwrap().node(0).dir().to_owned();
+    let dying = tessel_store::Folder::open(&data).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(300));
+        drop(dying);
+    });
+    let _cluster = plan.lay_out().unwrap();
+    tessel_store::Folder::open(&data).unwrap();
 }
