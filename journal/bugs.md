@@ -244,6 +244,7 @@ cost the time was not traced.
 - [Torture timed eviction only once the faults were over](bug-eviction-timed-after-the-faults.md).
 - [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
+- [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).

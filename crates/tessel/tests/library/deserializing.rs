@@ -1,6 +1,8 @@
 //! A handle that arrives outside any transaction keeps its variable, or is refused.
 
 use tessel::{AnyHandle, Dynamic, Error, TVar, Tessel};
+use tessel_node::Probe;
+use tessel_wire::reclaim::Residence;
 use tokio::runtime::{self, Runtime};
 
 use crate::support::*;
@@ -63,7 +65,7 @@ impl Scene {
         let read = self.network.block_on(async {
             let sender = Tessel::connect(&self.address).await.unwrap();
             sender.unregister("sent").await.unwrap();
-            outlast_garbage(&sender).await;
+            outlast_garbage(&sender, &self.address).await;
             let again: TVar<u8> = sender.handle(received.id()).unwrap().cast().unwrap();
             sender.atomically(async |tx| again.read(tx).await).await
         });
@@ -76,13 +78,14 @@ async fn live(tessel: &Tessel) -> u64 {
     tessel.status().await.unwrap().copies.iter().map(|it| it.variables).sum()
 }
 
-/// Waits until several variables in turn have been made, dropped and collected.
-async fn outlast_garbage(tessel: &Tessel) {
+/// Waits until several variables in turn have been made, dropped and collected. It asks about each by
+/// its id, because the count of live variables also changes when another goes dormant or wakes.
+async fn outlast_garbage(tessel: &Tessel, address: &str) {
+    let (cluster, node) = (tessel.cluster(), tessel.node());
+    let residence = |var| Probe { address, cluster, node, timeout: PATIENCE }.residences(&[var]);
     for _ in 0..5 {
-        let garbage = tessel.var(0).await.unwrap();
-        let before = live(tessel).await;
-        drop(garbage);
-        eventually(async || live(tessel).await < before).await;
+        let garbage = tessel.var(0).await.unwrap().id().variable();
+        eventually(async || residence(garbage).unwrap() == [Some(Residence::Gone)]).await;
     }
 }
 
@@ -200,7 +203,7 @@ fn a_deserialized_handle_outlasts_its_connection_and_then_lets_go() {
         };
         let with_it = kept().await;
         sender.unregister("sent").await.unwrap();
-        outlast_garbage(&sender).await;
+        outlast_garbage(&sender, &address).await;
         let var: TVar<u8> = received.cast().unwrap();
         assert_eq!(get(&sender, &var).await, 7);
         drop((received, var));
