@@ -245,6 +245,7 @@ cost the time was not traced.
 - [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
 - [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
+- [A test removed a node before a new host had a leader](bug-test-removed-a-node-too-soon.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).

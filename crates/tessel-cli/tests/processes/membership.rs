@@ -248,6 +248,8 @@ fn a_removed_node_that_knows_only_removed_nodes_learns_of_it_from_its_peers() {
     copy(&folder, &old);
     rig.start().unwrap();
     (0..3).for_each(|_| _ = rig.add_node(&[]).unwrap());
+    // A removal is refused while a host that needs the node has no leader, as a new host has not.
+    rig.wait_until_served(PATIENCE).unwrap();
     for index in 0..3 {
         rig.tessel(&["remove", &(index + 1).to_string()]).ok();
         eventually("it stops", || rig.node_mut(index).exit_status());
