@@ -246,6 +246,7 @@ cost the time was not traced.
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
 - [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
 - [A test removed a node before a new host had a leader](bug-test-removed-a-node-too-soon.md).
+- [Two tests of large messages hung if their thread was paused](bug-tests-needed-an-unbroken-link.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).

@@ -73,6 +73,14 @@ fn pair() -> [Rig; 2] {
     [Rig::new(ONE, first, &map), Rig::new(TWO, second, &map)]
 }
 
+/// A pair whose link outlasts a pause of the test's thread. The kernel takes a peer that leaves its
+/// buffer full for a stall, and what was waiting on a broken link is lost.
+fn patient_pair() -> [Rig; 2] {
+    let mut pair = pair();
+    pair.iter_mut().for_each(|rig| rig.network.links.set_timeout(PATIENCE));
+    pair
+}
+
 impl Rig {
     /// Node 2 calls from the address that the map has for it.
     fn greet_as_two(&mut self, run: u64, serial: u64) -> (Remote, Greeting) {
@@ -474,7 +482,7 @@ fn what_a_peer_cannot_take_is_dropped_whole() {
 
 #[test]
 fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_asked_for() {
-    let [mut one, mut two] = pair();
+    let [mut one, mut two] = patient_pair();
     one.say(TWO, 0);
     until(|| {
         one.turn();
@@ -502,7 +510,7 @@ fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_aske
 
 #[test]
 fn a_message_larger_than_any_frame_arrives_even_if_it_had_to_wait_for_the_link() {
-    let [mut one, mut two] = pair();
+    let [mut one, mut two] = patient_pair();
     let huge = PeerMessage::Map(map_of(&[&"x".repeat(limits::FRAME_BYTES + 1)]));
     one.network.send_to_peer(TWO, &huge, Instant::now());
     one.say(TWO, 1);
