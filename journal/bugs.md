@@ -169,6 +169,8 @@ cost the time was not traced.
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
 - [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
 - [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
+- [A node's port stayed taken while a forked child lived](bug-port-kept-by-a-child.md), which failed a test now and then.
+- [`tessel up` failed just after its nodes had been killed](bug-up-just-after-a-kill.md), which failed a test now and then.
 - [A file that the disk could not read failed every start](bug-unreadable-file.md).
 
 ### Calls that wait too long
@@ -254,6 +256,9 @@ cost the time was not traced.
 - [Torture timed eviction only once the faults were over](bug-eviction-timed-after-the-faults.md).
 - [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
+- [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
+- [A test removed a node before a new host had a leader](bug-test-removed-a-node-too-soon.md).
+- [Two tests of large messages hung if their thread was paused](bug-tests-needed-an-unbroken-link.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
