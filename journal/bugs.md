@@ -119,6 +119,7 @@ cost the time was not traced.
 - [The README's first command failed in a new clone](bug-readme-demo-did-not-start.md): it built only one of two programs.
 - [A command could take a notice for its answer](bug-command-takes-a-notice-for-its-answer.md): only the library skipped those.
 - [A command could wait for ever to send to a paused node](bug-command-sends-for-ever.md): only its reads had a time limit.
+- [A command took a signal for a node's silence](bug-command-takes-a-signal-for-silence.md): it did not repeat an interrupted read.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.

@@ -113,7 +113,6 @@ impl Call {
             match self.stream.read(&mut buffer) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::ConnectionReset).into()),
                 Ok(count) => input.extend_from_slice(&buffer[..count]),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     return Err(CallError::Timeout);
                 }

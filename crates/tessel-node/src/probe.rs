@@ -206,6 +206,8 @@ pub fn in_plain_words(error: io::Error) -> String {
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
+    use std::os::unix::thread::JoinHandleExt;
+    use std::thread;
 
     use tessel_wire::Timestamp;
 
@@ -215,12 +217,16 @@ mod tests {
     fn line_with(timeout: Duration, responses: Vec<(u64, Response)>) -> Line {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        Line { stream: Stream::new(stream, None), input: framed(responses), timeout }
+    }
+
+    fn framed(responses: Vec<(u64, Response)>) -> Vec<u8> {
         let mut input = Vec::new();
         for (id, response) in responses {
             let message = ToWorker { id: RequestId(id), credits: 0, clock: Timestamp(1), response };
             frame::put(&message, &mut input);
         }
-        Line { stream: Stream::new(stream, None), input, timeout }
+        input
     }
 
     #[test]
@@ -237,6 +243,29 @@ mod tests {
         assert_eq!(line.response().unwrap(), Response::Unreachable(HostId(2)));
         assert_eq!(line.response().unwrap(), Response::Pong);
         assert_eq!(line.response().unwrap_err().to_string(), "a bad frame");
+    }
+
+    #[test]
+    #[expect(unsafe_code)]
+    fn a_signal_is_not_taken_for_silence() {
+        extern "C" fn ignore(_: libc::c_int) {}
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut node, timeout) = (listener.accept().unwrap().0, Duration::from_secs(90));
+        socket.set_read_timeout(Some(timeout)).unwrap();
+        let mut line = Line { stream: Stream::new(socket, None), input: Vec::new(), timeout };
+        let waiter = thread::spawn(move || line.response());
+        for _ in 0..50 {
+            thread::sleep(Duration::from_millis(1));
+            // SAFETY: The handler does nothing, and the thread has not been joined.
+            unsafe {
+                libc::signal(libc::SIGURG, ignore as *const () as libc::sighandler_t);
+                libc::pthread_kill(waiter.as_pthread_t(), libc::SIGURG);
+            }
+        }
+        node.write_all(&framed(vec![(1, Response::Pong)])).unwrap();
+        assert_eq!(waiter.join().unwrap().unwrap(), Response::Pong);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A blocking connection to a node.
 
-use std::io::{self, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use crate::{Identity, Session};
@@ -27,7 +27,11 @@ impl Stream {
 impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.unread.is_empty() {
-            let count = self.socket.read(buffer)?;
+            let count = match self.socket.read(buffer) {
+                // Linux ends a read that has a timeout at any signal, or if the process is stopped.
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                read => read?,
+            };
             let Some(session) = self.session.as_mut().filter(|_| count > 0) else {
                 return Ok(count);
             };
