@@ -252,6 +252,7 @@ cost the time was not traced.
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
 - [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
+- [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 

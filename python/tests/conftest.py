@@ -30,15 +30,25 @@ class Cluster:
 
     def ask(self, *words):
         """What the `tessel` command says."""
-        command = [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]
-        return json.loads(subprocess.check_output(command))
+        return json.loads(subprocess.check_output(self._command(*words)))
+
+    def _command(self, *words):
+        return [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]
+
+    def is_collected(self, id):
+        """A host cannot say during an election, and any node that stalls may cause one."""
+        why = subprocess.run(self._command("why", id), capture_output=True, text=True)
+        if why.returncode:
+            assert len(self.nodes) > 1 and "cannot say" in why.stderr, why.stderr
+            return False
+        return json.loads(why.stdout)["state"] != "live"
 
     def outlast_garbage(self, address=None):
         """Waits until several variables in turn have been made, dropped and collected."""
         with tessel.connect(address or self.address) as t:
             for _ in range(5):
                 garbage = t.var(0).id
-                eventually(lambda it=garbage: self.ask("why", it)["state"] != "live")
+                eventually(lambda it=garbage: self.is_collected(it))
 
     @contextmanager
     def paused(self):
