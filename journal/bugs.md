@@ -253,6 +253,7 @@ cost the time was not traced.
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
 - [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
 - [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
+- [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 

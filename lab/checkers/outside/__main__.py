@@ -201,6 +201,8 @@ def judge(record, untimed):
     loads = {work.__name__ for work in load.CONTENDED} | specialists.LOADS | jobs.LOADS
     for idle in loads - commits.keys():
         found["violations"].append(f"no call of {idle} succeeded")
+    for idle in specialists.TIMED_LOADS - commits.keys():
+        found["late" if untimed else "violations"].append(f"no call of {idle} succeeded")
     return {
         "calls": len(calls),
         "attempts": len(record.attempts),

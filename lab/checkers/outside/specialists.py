@@ -37,10 +37,22 @@ def updating(reads, writes=(), size=None):
 def rereader(worker):
     """Writes a variable and at once uses it again, although another writer may have intervened."""
 
-    def loop(t, rivals, own, twin):
+    def until_woken(own):
         def parking(tx, world, seen, rng, slot):
             load.update(tx, world, seen, [own], [])
             tx.check(tx.reason == "woken")
+
+        return parking
+
+    def park_patiently(t, rival, own):
+        """This call has no timeout, so it succeeds however slow the machine is."""
+        parked = worker.spawn(worker.perform, "patient", t, until_woken(own))
+        while parked.is_alive():
+            worker.perform("rival", rival, updating([own], [own]))
+            parked.join(0.05)
+
+    def loop(t, rivals, own, twin):
+        parking = until_woken(own)
 
         def intrude():
             keys = random.choice([[own], [own, twin]])
@@ -64,6 +76,7 @@ def rereader(worker):
     neighbours = [seated(worker), elsewhere(worker)]
     for keys in zip(load.OWN, load.TWINS, strict=True):
         t = seated(worker)
+        park_patiently(t, neighbours[0], keys[0])
         yield partial(loop, t, [t, *neighbours], *keys)
 
 
@@ -213,4 +226,6 @@ def idle_parker(worker):
 
 ROLES = {role.__name__: role for role in (rereader, crowd, bulk_sender, scarce_taker, idle_parker)}
 #: The loads of which some call must succeed.
-LOADS = {"rereader", "rival", "parking", "crowded", "purses", "parcels", "count", "claim"}
+LOADS = {"rereader", "rival", "patient", "crowded", "purses", "parcels", "count", "claim"}
+#: The same for loads whose every call has a short timeout, and so needs a fast machine.
+TIMED_LOADS = {"parking"}

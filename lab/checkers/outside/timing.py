@@ -75,7 +75,7 @@ def stale_wakes(record):
     }
     for call in record.calls.values():
         for parked, woken in itertools.pairwise(call.attempts):
-            if call.load == "parking" and woken["reason"] == "woken":
+            if call.load in ("parking", "patient") and woken["reason"] == "woken":
                 (read,) = parked["read"].items()
                 change = successors.get(read)
                 if not change or change.began > woken["at"]:
