@@ -254,6 +254,7 @@ cost the time was not traced.
 - [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
 - [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
 - [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
+- [A TypeScript test could let its event loop end](bug-test-let-the-event-loop-end.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 

@@ -65,8 +65,14 @@ test("a body does not wait for its own time limit, nor for any timer if it can b
     await tessel.atomically(body, options); // The late read would fail an attempt that had waited.
     await assert.rejects(late, { code: "Misuse" });
   };
-  await hasEndedAtOnce(100);
-  await hasEndedAtOnce(20, { signal: new AbortController().signal });
+  // Node does not stay alive for an unreferenced immediate, and the body's timer may fire first.
+  const alive = setInterval(() => {}, 10);
+  try {
+    await hasEndedAtOnce(100);
+    await hasEndedAtOnce(20, { signal: new AbortController().signal });
+  } finally {
+    clearInterval(alive);
+  }
 });
 
 test("a body that leaves a file request commits under fake timers", () => {
