@@ -125,6 +125,7 @@ cost the time was not traced.
 - [The README's first command failed in a new clone](bug-readme-demo-did-not-start.md): it built only one of two programs.
 - [A command could take a notice for its answer](bug-command-takes-a-notice-for-its-answer.md): only the library skipped those.
 - [A command could wait for ever to send to a paused node](bug-command-sends-for-ever.md): only its reads had a time limit.
+- [A command took a signal for a node's silence](bug-command-takes-a-signal-for-silence.md): it did not repeat an interrupted read.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.
@@ -263,6 +264,9 @@ cost the time was not traced.
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
 - [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
+- [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
+- [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
+- [A TypeScript test could let its event loop end](bug-test-let-the-event-loop-end.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
