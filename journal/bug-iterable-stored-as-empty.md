@@ -7,8 +7,11 @@ written with `[1, 2]` through a handle of its type. The variable then held `[]`,
 it can be read back, and the write then serializes it again.
 
 **Fix.** A transaction that runs again would find the iterator used up too. So to write a model that holds one fails with
-`BadValue`, which says to declare a `list`.
+`BadValue`, which says to declare a `list`. The first fix looked only in models whose schema has an `Iterable`, and so missed one
+in a field of the type `Any`, in an extra field, or behind a plain validator. Now every model's stored fields are searched.
 
-**Cost.** Such a model could be written once through a handle with no type, and no longer can.
+**Cost.** Such a model could be written once through a handle with no type, and no longer can. An open file is an iterator
+too, so its field must be excluded. The search is in Python, and takes about 10 µs for a small model, and 0.1 µs more for each number in it.
 
-**Test.** `test_an_iterable_is_refused_and_not_stored_as_empty` in `python/tests/test_pydantic_serializers.py`.
+**Tests.** `test_an_iterable_is_refused_and_not_stored_as_empty` and
+`test_an_iterator_is_refused_whatever_its_field_is_declared_as` in `python/tests/test_pydantic_serializers.py`.

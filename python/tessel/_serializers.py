@@ -57,21 +57,6 @@ def serialized_fields(kind: Any) -> list[str]:
     return [name for name in kind.model_fields if name in serialized]
 
 
-@functools.lru_cache(maxsize=1024)
-def has_iterable(kind: Any) -> bool:
-    """Whether a model or a part of it has an `Iterable`, which pydantic keeps as an iterator."""
-    pending: list[Any] = [dict(kind.__pydantic_core_schema__)]
-    seen = {}
-    while pending:
-        node = pending.pop()
-        if isinstance(node, (dict, list, tuple)) and id(node) not in seen:
-            seen[id(node)] = node
-            if isinstance(node, dict) and node.get("type") == "generator":
-                return True
-            pending += node.values() if isinstance(node, dict) else node
-    return False
-
-
 def _is_own_serializer(schema: dict[str, Any]) -> bool:
     """Pydantic has some for types such as `Sequence`, and those for JSON alone are not used."""
     module = getattr(schema.get("function"), "__module__", None) or ""

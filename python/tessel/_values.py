@@ -17,7 +17,7 @@ from ._aliases import Aliased, aliased_fields
 from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
-from ._serializers import CHANGED, LOST, differences, has_iterable, serialized_fields
+from ._serializers import CHANGED, LOST, differences, serialized_fields
 from ._typing import Any
 from ._unknown import Trial, check_models, class_of, layout_of, mark_model, note_model, with_unknown
 
@@ -58,10 +58,10 @@ def simplify(value: Any) -> Any:
         return codec.encode(value)
     if _is_model(kind):
         check_models(value)
-        if has_iterable(kind) and any(isinstance(it, abc.Iterator) for it in _within(value)):
+        if _holds_iterator(value):
             raise BadValue(
-                f"{kind.__qualname__} holds an `Iterable`, which can be used only once, but a "
-                "transaction may run again; declare it as a `list`"
+                f"{kind.__qualname__} holds an iterator or an `Iterable`, which can be used only "
+                "once, but a transaction may run again; declare it as a `list`"
             )
         return value.model_dump(by_alias=False, round_trip=True)
     if _is_dataclass(kind):
@@ -654,10 +654,19 @@ def _pairs(stored: Any, made: Any, within: tuple[int, ...] = ()) -> abc.Iterator
         yield from _pairs(*part, (*within, id(made)))
 
 
-def _within(value: Any, *, into_models: bool = True) -> abc.Iterator[Any]:
+def _holds_iterator(model: Any) -> bool:
+    """Its declared types cannot tell, since a field such as one of the type `Any` may hold one."""
+    kinds = set(map(type, _within(model, only_stored=True)))
+    return any(issubclass(kind, abc.Iterator) for kind in kinds)
+
+
+def _within(
+    value: Any, *, into_models: bool = True, only_stored: bool = False
+) -> abc.Iterator[Any]:
     """`value` and all that it holds. A record holds a dict of its fields.
 
-    Without `into_models`, it looks only into those models that pydantic validates again.
+    Without `into_models`, it looks only into those models that pydantic validates again. With
+    `only_stored`, it passes over the fields that a model excludes.
     """
     pending, seen = [value], {}
     while pending:
@@ -671,7 +680,18 @@ def _within(value: Any, *, into_models: bool = True) -> abc.Iterator[Any]:
             pending += it
         elif into_models or not _is_model(type(it)) or _is_validated_again(it):
             if (fields := _attributes(it)) is not it:
+                if only_stored and (excluded := _excluded(type(it))):
+                    fields = {name: fields[name] for name in fields.keys() - excluded}
                 pending.append(fields)
+
+
+@_remembered
+def _excluded(kind: Any) -> set[str]:
+    """The fields that a model does not store. A serializer of the whole model may store any."""
+    has_fields = _is_model(kind) and _is_record(kind)
+    if not has_fields or kind.__pydantic_decorators__.model_serializers:
+        return set()
+    return {name for name, field in _fields(kind).items() if field.exclude}
 
 
 def _is_validated_again(model: Any) -> bool:

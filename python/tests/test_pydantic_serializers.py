@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import date, datetime
 from decimal import Decimal
-from typing import Annotated
+from typing import Annotated, Any
 
 import pydantic
 import pytest
@@ -232,6 +232,27 @@ def test_an_iterable_is_refused_and_not_stored_as_empty(t, is_nested):
             t.atomically(handle.write, value)
     assert t.atomically(var.of().read) == {"sizes": [7]}
     assert list(lazy.sizes) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("hint", "make"),
+    [
+        (Any, lambda: Lazy(sizes=[1, 2])),
+        (dict[str, Any], lambda: {"part": Lazy(sizes=[1, 2])}),
+        (Annotated[Any, PlainSerializer(list)], lambda: iter([1, 2])),
+        (Annotated[Iterable[int], pydantic.PlainValidator(iter), PlainSerializer(list)], list),
+    ],
+)
+def test_an_iterator_is_refused_whatever_its_field_is_declared_as(t, hint, make):
+    box = create_model("Box", held=hint)
+    with pytest.raises(tessel.BadValue, match="declare it as a `list`"):
+        t.atomically(t.var(None).of(box).write, box(held=make()))
+
+
+@pytest.mark.parametrize("hint", [Iterable[int], Any])
+def test_an_iterator_that_is_excluded_is_no_obstacle(t, hint):
+    box = create_model("Box", size=int, rest=(hint, pydantic.Field((), exclude=True)))
+    assert read_as(t, box(size=1, rest=iter([2])), box).size == 1
 
 
 def test_an_iterable_that_is_absent_is_no_obstacle(t):
