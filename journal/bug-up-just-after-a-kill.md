@@ -8,6 +8,6 @@ waited for each node's port, but not for the lock on its folder. It also took a 
 
 **The fix.** The launcher waits for each folder as it does for each port, for about three seconds at most.
 
-**What it cost.** If a folder really is in use, the refusal comes three seconds later.
+**What it cost.** If folders really are in use while their nodes' ports are free, the refusal comes three seconds later for each.
 
 **The test.** `a_launcher_waits_for_a_dying_node_to_unlock_its_folder` in `crates/tessel-launch/src/plan.rs`.
