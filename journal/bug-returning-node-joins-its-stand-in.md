@@ -15,10 +15,11 @@ machines. A commit could then be acknowledged with both of its disks on one mach
 move that is called off. Among lost nodes, the planner prefers those that have a machine to themselves (`mend` and `make_do` in `placement/plan.rs`).
 
 **The cost.** If the third node is absent, the host goes home only when that node returns or another machine joins. Until then it is served by its two running
-replicas, as in any other outage, and the home has a new replica that is waiting.
+replicas, as in any other outage. At first the home had a new replica that waited meanwhile, which was [a bug too](bug-returned-node-waits-for-a-lost-one.md).
+A node that is being removed also keeps its replica if the only other place for it is the home's machine.
 
 **What is left.** A node that joins while only two machines are in service gets a new host on those two, since the host could not start with an absent replica.
-Its replicas spread when a third machine is in service again.
+Its replicas spread when a third machine is in service again. That has [a file of its own](bug-host-on-two-of-three-machines.md).
 
 **The tests.** `a_home_that_returns_puts_no_second_replica_on_its_machine` and `a_follower_that_returns_does_not_join_its_stand_in_on_one_machine`, in
 `placement/tests.rs`.

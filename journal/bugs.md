@@ -154,6 +154,8 @@ cost the time was not traced.
 - [`tessel undrain` left the directory moving](bug-undrain-leaves-the-directory-moving.md).
 - [Calling off a move put two replicas on one machine](bug-called-off-move-crowds-a-machine.md).
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
+- [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
+- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** while the third is down.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
@@ -238,6 +240,7 @@ cost the time was not traced.
 - [A slow large entry went on deposing leaders while quick ones of its size got through](bug-slow-entry-among-quick-ones.md).
 - [The simulator took the replay of a large log for a spin](bug-replay-taken-for-a-spin.md).
 - [The simulator took a body's reading of its own write for a torn read](bug-own-write-taken-for-a-read.md).
+- [The simulator forgot after a restore that its gateways keep few stuck requests](bug-restore-forgot-few-last-chances.md).
 - [The least delta took the highest count below zero](bug-least-delta.md).
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.

@@ -114,6 +114,14 @@ fn so_do_they_when_gateways_hand_back_what_waits_for_an_outage() {
     check_seeds(Options { hand_backs: true, ..Options::default() }, &paths);
 }
 
+/// The gateways of the restored cluster keep as few stuck requests as those of the first. In this seed
+/// one of them fails a call at once, just after its clock has leapt.
+#[test]
+fn so_does_a_seed_whose_gateways_hand_back_after_a_restore() {
+    let options = Options { restores: true, hand_backs: true, stops: true, ..Options::default() };
+    run(7_700_193, options).verdict.unwrap();
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

@@ -92,11 +92,12 @@ impl<'a> Planner<'a> {
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
         // A node that returns does not join its stand-in on one machine. Two nodes that have settled
-        // on one machine already may both stay.
-        let is_settled = |node: &NodeId| map.hosts[&host].contains(node);
+        // on one machine already may both stay, and so may any two if the host has only one replica.
+        let settled = &map.hosts[&host];
+        let may_share = |node: &NodeId| settled.contains(node) || settled.len() < REPLICAS;
         let is_sound = |node: NodeId| {
             let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < REPLICAS;
-            map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(is_settled))
+            map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(may_share))
         };
         others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
         let (sound, unwanted) = others.split_at(others.partition_point(|it| is_sound(**it)));
@@ -117,6 +118,11 @@ impl<'a> Planner<'a> {
             replicas.truncate(before.len());
         }
         self.spread(&mut replicas);
+        if self.had_better_stay(host, &replicas) {
+            let first = replicas[0];
+            replicas.clone_from(settled);
+            replicas.sort_by_key(|&it| (it != first, !map.is_active(it)));
+        }
         // A follower becomes the interim leader for an absent home without any order.
         let is_same =
             replicas.len() == before.len() && replicas.iter().all(|it| before.contains(it));
@@ -125,6 +131,17 @@ impl<'a> Planner<'a> {
         }
         self.shift(host, before, &replicas);
         Some((host, replicas))
+    }
+
+    /// Whether a move to `replicas` would only relieve active nodes, and could not end. A newcomer
+    /// must hear from every replica that stays, so it would wait for a lost one.
+    fn had_better_stay(&self, host: HostId, replicas: &[NodeId]) -> bool {
+        let (map, settled) = (self.map, &self.map.hosts[&host]);
+        let relieved = Vec::from_iter(settled.iter().filter(|it| !replicas.contains(it)));
+        !relieved.is_empty()
+            && relieved.iter().all(|&&it| map.is_active(it))
+            && replicas.len() == settled.len()
+            && replicas.iter().any(|&it| !is_there(map, it))
     }
 
     /// Fills up `replicas` when no good node is left. An unwanted node that is running is better
@@ -144,10 +161,9 @@ impl<'a> Planner<'a> {
                 replicas.push(node);
             }
         }
-        for (&node, &standing) in &map.standings {
-            let is_spare = standing == Standing::Drained && map.members[&node].permanent;
+        for node in self.spares() {
             let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;
-            if is_spare && is_apart && is_there(map, node) && !replicas.contains(&node) {
+            if is_apart && !replicas.contains(&node) {
                 replicas.push(node);
             }
         }
@@ -157,19 +173,30 @@ impl<'a> Planner<'a> {
         replicas.extend(lost.into_iter().chain(crowded));
     }
 
+    /// The drained nodes that could hold a replica which has no other machine to go to.
+    fn spares(&self) -> impl Iterator<Item = NodeId> {
+        let map = self.map;
+        let drained = map.standings.iter().filter(|(_, it)| **it == Standing::Drained);
+        drained.map(|(&node, _)| node).filter(|&it| map.members[&it].permanent && is_there(map, it))
+    }
+
     /// Whether `home` stays the home, rather than `other`.
     fn awaits(&self, home: NodeId, other: NodeId) -> bool {
         let is_only_absent = !self.map.is_active(home) && !self.map.standings.contains_key(&home);
         is_only_absent || !self.map.is_active(other)
     }
 
-    /// Takes each follower off a machine or zone that it shares, if there is room elsewhere.
+    /// Takes each follower off a machine or zone that it shares, if there is room elsewhere. A
+    /// drained node is better than a shared machine.
     fn spread(&self, replicas: &mut [NodeId]) {
         for at in (1..replicas.len()).filter(|_| self.machines > 1) {
             let here = crowding(self.map, replicas[at], replicas);
             let others = [&replicas[..at], &replicas[at + 1..]].concat();
+            let is_apart =
+                |it: &NodeId| !others.contains(it) && crowding(self.map, *it, &others).0 == 0;
+            let spare = || self.spares().find(is_apart).filter(|_| here.0 > 0);
             if here != (0, 0)
-                && let Some(best) = self.best_beside(&others)
+                && let Some(best) = self.best_beside(&others).or_else(spare)
                 && crowding(self.map, best, &others) < here
             {
                 replicas[at] = best;

@@ -200,7 +200,86 @@ fn a_home_that_returns_puts_no_second_replica_on_its_machine() {
         map.absent.remove(&NodeId(1));
         settle(&mut map);
         assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+        map.absent.clear();
+        settle(&mut map);
+        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
         assert_eq!(map.hosts[&HostId(1)][0], NodeId(1));
+    }
+}
+
+/// Node 4 has taken over from node 1. A new replica on node 1 would wait for node 3, and node 1 would
+/// not be ready meanwhile. Node 3 is found absent either before or after node 1 returns.
+#[test]
+fn a_host_does_not_set_out_for_home_while_it_would_wait_for_a_lost_replica() {
+    for first in [&[1, 3][..], &[]] {
+        let mut map = cluster("a b c a");
+        map.absent.insert(NodeId(1));
+        settle(&mut map);
+        for absent in [first, &[3]] {
+            map.absent = absent.iter().copied().map(NodeId).collect();
+            map.epoch += 1;
+            plan(&mut map);
+        }
+        assert!(!map.wanted(HostId(1)).contains(&NodeId(1)), "{:?}", map.moves);
+        settle(&mut map);
+        map.absent.clear();
+        settle(&mut map);
+        assert_eq!(map.hosts[&HostId(1)][0], NodeId(1));
+    }
+}
+
+/// Host 1 is growing from one replica, on two machines, when node 2 is lost and a third machine joins.
+#[test]
+fn three_replicas_on_two_machines_are_better_than_one_replica() {
+    let mut map = cluster("a b");
+    join(&mut map, members("a").remove(0));
+    map.epoch += 1;
+    plan(&mut map);
+    map.absent.insert(NodeId(2));
+    join(&mut map, members("c").remove(0));
+    settle(&mut map);
+    assert_eq!(map.hosts[&HostId(1)], [1, 3, 4].map(NodeId));
+}
+
+/// A node joins while the only node of one machine is drained. The cluster had two machines, or three.
+#[test]
+fn a_drained_node_is_better_than_a_shared_machine() {
+    for (words, joiner) in [("a a b", "c"), ("a c b", "a")] {
+        let mut map = cluster(words);
+        map.standings.insert(NodeId(3), Standing::Drained);
+        settle(&mut map);
+        join(&mut map, members(joiner).remove(0));
+        settle(&mut map);
+        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+        assert!(map.hosts.values().all(|replicas| replicas[0] != NodeId(3)));
+    }
+}
+
+/// A cluster of three machines, one of which was absent when the last node joined.
+fn joined_during_an_outage(words: &str, joiner: &str) -> ClusterMap {
+    let mut map = cluster(words);
+    map.absent.insert(NodeId(3));
+    settle(&mut map);
+    join(&mut map, members(joiner).remove(0));
+    settle(&mut map);
+    map
+}
+
+/// This is an open bug: `journal/bug-host-on-two-of-three-machines.md`.
+#[test]
+#[should_panic(expected = "a machine has two replicas of a host")]
+fn a_node_that_joins_during_an_outage_gets_a_host_on_three_machines() {
+    let map = joined_during_an_outage("a c b", "a");
+    assert!(is_spread(&map, |member| &member.machine), "a machine has two replicas of a host");
+}
+
+#[test]
+fn hosts_spread_to_three_machines_once_the_outage_ends() {
+    for (words, joiner) in [("a a b", "c"), ("a c b", "a")] {
+        let mut map = joined_during_an_outage(words, joiner);
+        map.absent.clear();
+        settle(&mut map);
+        assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
     }
 }
 
