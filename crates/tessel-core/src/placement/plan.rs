@@ -117,7 +117,7 @@ impl<'a> Planner<'a> {
             self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len());
         }
-        self.spread(&mut replicas);
+        self.spread(host, &mut replicas);
         if self.had_better_stay(host, &replicas) {
             let first = replicas[0];
             replicas.clone_from(settled);
@@ -187,14 +187,16 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes each follower off a machine or zone that it shares, if there is room elsewhere. A
-    /// drained node is better than a shared machine.
-    fn spread(&self, replicas: &mut [NodeId]) {
+    /// drained node is better than a shared machine. But it may have been switched off, so a host
+    /// that has only one replica grows first.
+    fn spread(&self, host: HostId, replicas: &mut [NodeId]) {
+        let has_grown = self.map.hosts[&host].len() == REPLICAS;
         for at in (1..replicas.len()).filter(|_| self.machines > 1) {
             let here = crowding(self.map, replicas[at], replicas);
             let others = [&replicas[..at], &replicas[at + 1..]].concat();
             let is_apart =
                 |it: &NodeId| !others.contains(it) && crowding(self.map, *it, &others).0 == 0;
-            let spare = || self.spares().find(is_apart).filter(|_| here.0 > 0);
+            let spare = || self.spares().find(is_apart).filter(|_| here.0 > 0 && has_grown);
             if here != (0, 0)
                 && let Some(best) = self.best_beside(&others).or_else(spare)
                 && crowding(self.map, best, &others) < here

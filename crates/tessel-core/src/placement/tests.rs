@@ -241,6 +241,25 @@ fn three_replicas_on_two_machines_are_better_than_one_replica() {
     assert_eq!(map.hosts[&HostId(1)], [1, 3, 4].map(NodeId));
 }
 
+/// Host 1 is growing from one replica when node 2 is drained and switched off. A third machine joins
+/// before node 2 is found absent.
+#[test]
+fn a_host_with_one_replica_does_not_wait_for_a_drained_node() {
+    let mut map = cluster("a b");
+    join(&mut map, members("a").remove(0));
+    map.epoch += 1;
+    plan(&mut map);
+    map.standings.insert(NodeId(2), Standing::Drained);
+    join(&mut map, members("c").remove(0));
+    plan(&mut map);
+    map.absent.insert(NodeId(2));
+    settle(&mut map);
+    assert_eq!(map.hosts[&HostId(1)], [1, 3, 4].map(NodeId));
+    map.absent.clear();
+    settle(&mut map);
+    assert_eq!(map.hosts[&HostId(1)], [1, 2, 4].map(NodeId));
+}
+
 /// A node joins while the only node of one machine is drained. The cluster had two machines, or three.
 #[test]
 fn a_drained_node_is_better_than_a_shared_machine() {
