@@ -125,6 +125,7 @@ cost the time was not traced.
 - [The README's first command failed in a new clone](bug-readme-demo-did-not-start.md): it built only one of two programs.
 - [A command could take a notice for its answer](bug-command-takes-a-notice-for-its-answer.md): only the library skipped those.
 - [A command could wait for ever to send to a paused node](bug-command-sends-for-ever.md): only its reads had a time limit.
+- [A command took a signal for a node's silence](bug-command-takes-a-signal-for-silence.md): it did not repeat an interrupted read.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.
@@ -160,6 +161,8 @@ cost the time was not traced.
 - [`tessel undrain` left the directory moving](bug-undrain-leaves-the-directory-moving.md).
 - [Calling off a move put two replicas on one machine](bug-called-off-move-crowds-a-machine.md).
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
+- [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
+- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** while the third is down.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).
@@ -169,6 +172,8 @@ cost the time was not traced.
 - [Growing `--nodes 2` to `--nodes 3` took the cluster down](bug-growing-from-two-siblings.md).
 - [Machines with new addresses never all met](bug-renumbered-machines-never-meet.md).
 - [`--nodes auto` forgot a last node whose folder was lost](bug-auto-forgets-last-node.md).
+- [A node's port stayed taken while a forked child lived](bug-port-kept-by-a-child.md), which failed a test now and then.
+- [`tessel up` failed just after its nodes had been killed](bug-up-just-after-a-kill.md), which failed a test now and then.
 - [A file that the disk could not read failed every start](bug-unreadable-file.md).
 
 ### Calls that wait too long
@@ -245,6 +250,7 @@ cost the time was not traced.
 - [A slow large entry went on deposing leaders while quick ones of its size got through](bug-slow-entry-among-quick-ones.md).
 - [The simulator took the replay of a large log for a spin](bug-replay-taken-for-a-spin.md).
 - [The simulator took a body's reading of its own write for a torn read](bug-own-write-taken-for-a-read.md).
+- [The simulator forgot after a restore that its gateways keep few stuck requests](bug-restore-forgot-few-last-chances.md).
 - [The least delta took the highest count below zero](bug-least-delta.md).
 - [A leap of the cluster's time kept fences for a minute](bug-fences-kept-after-a-leap.md), which failed a test now and then.
 - [A flooding worker's releases were lost with its node](bug-releases-lost-in-a-flood.md), which failed a test now and then.
@@ -254,10 +260,16 @@ cost the time was not traced.
 - [Torture timed eviction only once the faults were over](bug-eviction-timed-after-the-faults.md).
 - [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
+- [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
+- [A test removed a node before a new host had a leader](bug-test-removed-a-node-too-soon.md).
+- [Two tests of large messages hung if their thread was paused](bug-tests-needed-an-unbroken-link.md).
 - [Torture took a woken body that was killed halfway for a call that never woke](bug-torture-missed-a-killed-rerun.md).
 - [A full run of torture could end before its last fault](bug-torture-ran-out-of-time.md).
 - [A test took the node's own pings for requests](bug-test-counted-added-pings.md).
 - [One test turned off the span that another looked for](bug-span-turned-off-by-another-test.md).
+- [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
+- [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
+- [A TypeScript test could let its event loop end](bug-test-let-the-event-loop-end.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
