@@ -4,10 +4,12 @@
 //! cluster's capacity with a closed loop, and then offers more.
 
 use std::ops::Range;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use tessel_core::Time;
 use tessel_core::reclaim::Pace;
+use tessel_core::rules::Rule;
 use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
@@ -420,6 +422,29 @@ fn a_backlog_of_commits_that_store_references_delays_no_one() {
     for outage in [3 * SECOND, 8 * SECOND] {
         assert_prompt_after_an_outage_with(link, outage, None);
     }
+}
+
+/// Checks that the flood in `story` delays others once `rule` is switched off.
+fn assert_needed(rule: Rule, story: fn()) {
+    let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
+    let said = panic.downcast_ref::<String>();
+    assert!(said.is_some_and(|it| it.contains("behind the backlog")), "{said:?}");
+}
+
+#[test]
+fn resolves_await_admission() {
+    assert_needed(
+        Rule::ResolvesAwaitAdmission,
+        a_floods_backlog_delays_no_one_after_its_node_restarts,
+    );
+}
+
+#[test]
+fn held_commits_await_admission() {
+    assert_needed(
+        Rule::HeldCommitsAwaitAdmission,
+        a_backlog_of_commits_that_store_references_delays_no_one,
+    );
 }
 
 /// A request for an item never waits for admission, and nor does the commit that follows it.

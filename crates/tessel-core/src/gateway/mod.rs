@@ -132,7 +132,9 @@ impl Gateway {
             }
         }
         match message.request {
-            Request::Resolve { id, hosts } if self.coordinator.has_round(id) => {
+            Request::Resolve { id, hosts }
+                if self.coordinator.has_round(id) || !Rule::ResolvesAwaitAdmission.kept() =>
+            {
                 self.scheduler.admission.on_resolve(caller, &hosts, now);
                 self.resolve(caller, id, hosts, now);
             }

@@ -263,6 +263,7 @@ impl Coordinator {
             return;
         }
         let lost = down.into_iter().copied().find(|&host| transport.is_lost(host, now));
+        let lost = lost.filter(|_| Rule::HeldCommitsAwaitAdmission.kept());
         match (lost, &round.origin, &round.callers[..]) {
             (Some(lost), &Origin::Call { priority: call, .. }, &[caller]) => self
                 .events
