@@ -56,6 +56,8 @@ the second way: after an outage of 8 s, the slowest call fell from 3.2 s to 0.5 
 - There was a third way. A commit that stores references or relies on reads starts at once, and waited for the outage in the
   coordinator. Once a host has had no leader for a second, such a commit gives up its call's locks, and waits for admission
   again. Its round stays in the coordinator, which still protects its references, and no longer has a last chance of its own.
+- A rerun's large commit gives up its call's locks before it waits for a lost host. The first change would otherwise have had it
+  keep them through its last chance.
 
 | the flood of 4,000 calls, in the simulator | slowest wakeup before | now | slowest light call now |
 | --- | ---: | ---: | ---: |
@@ -68,7 +70,8 @@ The last row's "before" has the other three changes, and a light call then took 
 
 **The cost.** A worker with a backlog learns the outcomes of its commits in turn, and so later. A `Resolve` may also start a
 heartbeat late, if its first host is not the first to come back. A call may lose two more attempts before it takes locks. A commit
-that has waited for a lost host waits behind its session's backlog without locks, and so is more likely to conflict.
+that has waited for a lost host waits behind its session's backlog without locks, and so is more likely to conflict. If the
+host stays away, that commit fails up to a second later than it did, since its last chance begins only once the host is unreachable.
 
 **Still open.** A query that is not a call's first plain read never waits for admission, and nor does the commit that follows it.
 That includes every request for an item, and the query with which a call waits after its commit was handed back. A gateway keeps
@@ -79,4 +82,5 @@ for a lock uses none of the budget, so admission would not pace it, and if it di
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one` is
 expected to fail. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back` and
-`a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twice`.
+`a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twice`, with the two whose names begin with `a_held_commit`, and
+`a_large_commit_gives_up_its_locks_before_it_waits_for_a_lost_host`. The rules are `ResolvesAwaitAdmission` and `HeldCommitsAwaitAdmission`.

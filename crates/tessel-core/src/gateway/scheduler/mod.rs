@@ -39,7 +39,8 @@ pub enum Submitted {
     Start(Request),
     /// The request waits for admission.
     Queued,
-    /// The request waits for a [respite] to end. Its call's locks must be revoked meanwhile.
+    /// The request waits for a [respite] to end, or for a lost host. Its call's locks must be revoked
+    /// meanwhile.
     Resting(Priority),
 }
 
@@ -81,9 +82,18 @@ impl Scheduler {
                     }
                     _ => false,
                 };
+                // A large commit may wait although its call has locks.
+                let waiting = match &request {
+                    Request::Commit { priority, parts, .. }
+                        if has_locks && parts.iter().any(|it| transport.is_lost(it.0, now)) =>
+                    {
+                        Submitted::Resting(*priority)
+                    }
+                    _ => Submitted::Queued,
+                };
                 let admitted =
                     self.admission.submit(caller, request, bytes, has_locks, transport, now);
-                admitted.map_or(Submitted::Queued, Submitted::Start)
+                admitted.map_or(waiting, Submitted::Start)
             }
         }
     }
