@@ -341,7 +341,7 @@ def stuck_disk(f):
 
 def power_after_stuck_disks(f):
     """Whatever is acknowledged while these disks take no write is lost from them."""
-    f.severe, nodes = True, f.nodes[: f.rng.randint(2, len(f.nodes))]
+    f.severe, nodes = True, f.nodes[: f.rng.randint(min(2, len(f.nodes)), len(f.nodes))]
     with f.stuck(nodes):
         f.wait(0.1, 2)
         for node in f.nodes:
