@@ -67,6 +67,7 @@ cost the time was not traced. `058fd54` was compared on a machine that had other
 
 ### Transactions in the clients
 
+- [A call that left a batch had seen a later commit without an earlier one](bug-attempt-saw-commits-out-of-order.md). **Open.**
 - [Two calls of `modify` in one body committed one change](bug-concurrent-modify.md).
 - [Tasks and joined futures in a Rust body lost writes, or kept undone ones](bug-tasks-in-a-rust-body.md).
 - [One Python thread's abandoned branch undid another's writes](bug-threads-in-a-python-body.md).
@@ -272,6 +273,7 @@ cost the time was not traced. `058fd54` was compared on a machine that had other
 - [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
 - [A TypeScript test could let its event loop end](bug-test-let-the-event-loop-end.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
+- [The check of the promises could not stick the disk of a lone node](bug-check-of-a-lone-nodes-disk.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
 ## Simulator seeds

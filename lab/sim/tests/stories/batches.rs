@@ -182,3 +182,32 @@ fn known_issue_a_member_of_a_batch_waits_only_for_its_own_hosts() {
     let has_ended = the_call(&world, calls[0]).end.is_some();
     assert!(has_ended, "a member waited for a host that it does not need");
 }
+
+/// A call is shown `B` beside the members' new `A`, and then leaves the batch, which does not validate
+/// `B`. So another commit changes `B` before the batch's, and what the call saw was never the state.
+#[test]
+#[should_panic(expected = "an attempt saw the later of two commits without the earlier")]
+fn known_issue_a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits() {
+    let mut world = World::ready(3, 3, 0).unwrap();
+    let first = vec![Append(A), Append(B)];
+    let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], vec![]);
+    let bodies = [vec![Append(A)], vec![Append(A)], vec![ReadMany(vec![A, B]), fickle]];
+    let calls = line_up(&mut world, &bodies).unwrap();
+    let is_shown = |world: &World| {
+        the_call(world, calls[2]).attempts.iter().any(|it| !it.speculative_values.is_empty())
+    };
+    world.run_until("a speculative answer", is_shown).unwrap();
+    world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Commit(_))));
+    world.run_for(ms(50));
+    let change = world.call(1, [Set(B)]);
+    world.run_for(ms(50));
+    let has_changed = the_call(&world, change).end.is_some();
+    let has_batch_ended = the_call(&world, calls[0]).end.is_some();
+    world.release();
+    world.run_for(ms(1000));
+    let has_batch_committed = the_call(&world, calls[0]).attempts.len() == 2;
+    assert!(
+        !(has_changed && !has_batch_ended && has_batch_committed),
+        "an attempt saw the later of two commits without the earlier"
+    );
+}
