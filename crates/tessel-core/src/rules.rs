@@ -110,6 +110,8 @@ rules! {
 
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
+    /// A batch validates all that it has shown beside a speculative value, even to a call that left it.
+    BatchValidatesWhatItShows,
     /// A body that sees a speculative value sees only the answers that came with that value.
     SpeculativeValuesComeAlone,
     /// A commit that read a speculative value is accepted only in that batch.

@@ -68,8 +68,16 @@ pub struct Proposal {
     /// Every participant.
     pub hosts: Vec<HostId>,
     pub part: Part,
-    /// If it is a batch, the transactions in it that have this host, in order.
+    /// If it is a batch, the transactions in it that have this host, in order. An entry with the
+    /// batch's own id and no writes may follow them, to mark the place of the whole batch's last member.
     pub members: Vec<BatchMember>,
+}
+
+impl Proposal {
+    /// The ids of the workers' transactions among its members.
+    pub fn member_ids(&self) -> impl Iterator<Item = TxId> + Clone {
+        self.members.iter().map(|member| member.id).filter(|&id| id != self.id)
+    }
 }
 
 /// A transaction that commits as part of a batch.

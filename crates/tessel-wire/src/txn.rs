@@ -45,7 +45,7 @@ impl Access {
 }
 
 /// The counts from `min` to `max`, both included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bounds {
     pub min: i64,
     pub max: i64,
@@ -203,6 +203,25 @@ impl Seen {
         };
         size_of::<Self>() + on_heap
     }
+
+    /// What a commit must validate if it relies on this answer to `want` at `key`.
+    pub fn condition(&self, key: Key, want: &Want) -> Option<ReadCondition> {
+        match (&self.found, want) {
+            (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
+                Some(ReadCondition::Version(key, self.version))
+            }
+            (&Found::SpeculativeValue { by, .. } | &Found::SpeculativeItem { by, .. }, _) => {
+                Some(ReadCondition::LeftBy(key, by))
+            }
+            (Found::Missing, _) => Some(ReadCondition::Version(key, Timestamp::NEVER)),
+            (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(key, bounds)),
+            (&Found::Item { index, .. }, _) => {
+                Some(ReadCondition::Version(key.var.at(index), Timestamp(index)))
+            }
+            // A variable's kind never changes.
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,7 +283,7 @@ pub struct Listing {
 }
 
 /// Something an attempt saw, and that must still be true when it commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReadCondition {
     Version(Key, Timestamp),
     /// The bounds are on the count before this transaction's own change.

@@ -376,8 +376,8 @@ impl History {
         match outcome {
             &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
             Outcome::Prepared(proposal) => {
-                self.members
-                    .extend(proposal.members.iter().map(|it| (it.id, (id, it.place.into()))));
+                let members = proposal.members.iter().filter(|it| it.id != id);
+                self.members.extend(members.map(|it| (it.id, (id, it.place.into()))));
             }
             Outcome::Arrived(_) | Outcome::Fenced => {}
         }

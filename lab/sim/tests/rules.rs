@@ -477,6 +477,24 @@ fn snapshot_is_one_state() {
     });
 }
 
+/// The third call sees `B` beside the others' new `A`, and leaves. `B` changes while the batch is on its way.
+#[test]
+fn batch_validates_what_it_shows() {
+    story_needs(Rule::BatchValidatesWhatItShows, 3, |world| {
+        world.hold(
+            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
+        );
+        let first = vec![Append(A), Append(B)];
+        let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], vec![]);
+        line_up(world, &[vec![Append(A)], vec![Append(A)], vec![ReadMany(vec![A, B]), fickle]])?;
+        world.run_for(ms(162));
+        world.call(1, [Set(B)]);
+        world.run_for(ms(50));
+        world.release();
+        Ok(())
+    });
+}
+
 /// The second call reads on after its speculative value, whose batch never arrives.
 #[test]
 fn speculative_values_come_alone() {

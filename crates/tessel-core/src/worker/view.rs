@@ -54,21 +54,7 @@ impl Sighting {
     }
 
     fn condition(&self) -> Option<ReadCondition> {
-        match (&self.seen.found, &self.want) {
-            (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
-                Some(ReadCondition::Version(self.key, self.seen.version))
-            }
-            (&Found::SpeculativeValue { by, .. } | &Found::SpeculativeItem { by, .. }, _) => {
-                Some(ReadCondition::LeftBy(self.key, by))
-            }
-            (Found::Missing, _) => Some(ReadCondition::Version(self.key, Timestamp::NEVER)),
-            (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(self.key, bounds)),
-            (&Found::Item { index, .. }, _) => {
-                Some(ReadCondition::Version(self.key.var.at(index), Timestamp(index)))
-            }
-            // A variable's kind never changes.
-            _ => None,
-        }
+        self.seen.condition(self.key, &self.want)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! That state is a prefix of the serial order, with two exceptions. A leader that is about to be
 //! deposed may add commits that are later dropped, and an attempt may be shown the speculative
-//! values of its batch. Such commits must still be seen whole or not at all, and must follow from
+//! values of a batch that never commits. Such commits must still be seen whole or not at all, and must follow from
 //! that same state.
 
 use std::collections::BTreeSet;
@@ -22,7 +22,10 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
             serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
         };
         let ops = without_reads_of_own_writes(&attempt.ops);
-        if !saw_one_state(&ops) && !saw_one_state(&after_speculative_values(history, attempt, ops))
+        let mut writers = attempt.speculative_values.iter().map(|id| &history.commits[id]);
+        let was_batch_lost = writers.any(|writer| writer.timestamp().is_none());
+        if !saw_one_state(&ops)
+            && !(was_batch_lost && saw_one_state(&after_speculative_values(history, attempt, ops)))
         {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));

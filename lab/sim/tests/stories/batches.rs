@@ -183,11 +183,10 @@ fn known_issue_a_member_of_a_batch_waits_only_for_its_own_hosts() {
     assert!(has_ended, "a member waited for a host that it does not need");
 }
 
-/// A call is shown `B` beside the members' new `A`, and then leaves the batch, which does not validate
-/// `B`. So another commit changes `B` before the batch's, and what the call saw was never the state.
+/// A call is shown `B` beside the members' new `A`, and then leaves the batch. If another commit
+/// changed `B` before the batch's, what the call saw would never be the state.
 #[test]
-#[should_panic(expected = "an attempt saw the later of two commits without the earlier")]
-fn known_issue_a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits() {
+fn a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits() {
     let mut world = World::ready(3, 3, 0).unwrap();
     let first = vec![Append(A), Append(B)];
     let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], vec![]);
@@ -210,4 +209,24 @@ fn known_issue_a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commi
         !(has_changed && !has_batch_ended && has_batch_committed),
         "an attempt saw the later of two commits without the earlier"
     );
+}
+
+/// `B`'s host takes part only for a call that has left. It must still decide the batch, and forget it.
+#[test]
+fn a_host_with_no_member_of_a_batch_forgets_it_whatever_fails() {
+    let faults = |node| [Fault::PowerOff(node), Fault::Pause(node), Fault::Isolate(node)];
+    for fault in [ONE, NodeId(2), NodeId(3)].into_iter().flat_map(faults) {
+        for delay in (0..8).map(|step| ms(step) / 4).chain([ms(20), ms(60), ms(120)]) {
+            tell(|world| {
+                let first = vec![Append(A), Append(B)];
+                let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], vec![]);
+                let leaver = vec![ReadMany(vec![A, B]), fickle];
+                line_up(world, &[vec![Append(A)], vec![Append(A)], leaver])?;
+                world.run_until("its prepare", |world| !world.history().members.is_empty())?;
+                world.inflict_after(delay, fault.clone());
+                world.run_for(ms(12_000));
+                Ok(())
+            });
+        }
+    }
 }

@@ -15,6 +15,7 @@
 //! So a hot key waits for a flush and a vote once for each batch, instead of once for each commit.
 //!
 //! - No safety rule rests on the locks. The hosts validate the snapshot as they would any read.
+//!   That includes all that was shown beside a member's write, even to a call that then left.
 //! - A call stays in the hosts' wait queues until the combiner answers it, so it loses nothing if a
 //!   batch leaves it out. A call that is too slow for a batch, or keeps failing in batches, runs
 //!   alone from then on.
@@ -40,6 +41,7 @@ use super::coordinator::{BatchCommit, Commit};
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
 use crate::Time;
+use crate::rules::Rule;
 use crate::timing::{self, BatchTimes};
 
 /// How many times a batch may read its snapshot.
@@ -369,6 +371,11 @@ impl Combiner {
     fn start_bodies(&mut self, batch: Priority, running: &mut Running) {
         while let Some((entry, call)) = running.next_free(&self.waiting) {
             let Some(answers) = running.snapshot.answer(&call.queries) else { continue };
+            if Rule::BatchValidatesWhatItShows.kept() {
+                let conditions = running.snapshot.conditions_of(&call.queries, &answers);
+                let Some(conditions) = conditions else { continue };
+                running.commit.rely_on(conditions);
+            }
             running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
             self.batch_of.insert(call.priority, batch);
             self.waiting.remove(entry.caller);

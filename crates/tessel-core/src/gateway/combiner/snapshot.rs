@@ -88,6 +88,25 @@ impl Snapshot {
         queries.iter().map(answer).collect()
     }
 
+    /// The read conditions under which these answers, just given to `queries`, are a state that the
+    /// batch passes through as it commits. Answers that are not speculative need none, since they
+    /// were all true when the snapshot was read.
+    pub fn conditions_of(
+        &self,
+        queries: &[(HostId, Query)],
+        answers: &[Answer],
+    ) -> Option<Vec<ReadCondition>> {
+        let shown = queries.iter().zip(answers).flat_map(|((_, query), answer)| {
+            let seen = if let Answer::Read { seen, .. } = answer { &seen[..] } else { &[] };
+            query.asks().iter().zip(seen)
+        });
+        if shown.clone().all(|(_, seen)| seen.found.left_by().is_none()) {
+            return Some(Vec::new());
+        }
+        let conditions = shown.filter_map(|(ask, seen)| seen.condition(ask.key, &ask.want));
+        conditions.map(|condition| self.as_of_start(condition)).collect()
+    }
+
     /// Applies a commit, unless it relies on something that is not current here, or does what a
     /// batch cannot. Returns the read conditions that the hosts must check instead of its own.
     pub fn commit(&mut self, id: TxId, parts: &[(HostId, Part)]) -> Option<Vec<ReadCondition>> {

@@ -5,11 +5,15 @@
 //! when they apply the batch. So a worker resolves and releases its commit as if it had gone alone.
 //!
 //! - The member at index `n` commits at the batch's timestamp plus `n`.
+//! - A host may take part without the last member, or without any, if the batch only relies on a
+//!   read there. Its proposal then ends with the batch's own id, at the last member's place. So the host
+//!   knows it for a batch, and orders its later commits after every member.
 //! - No worker releases a batch, so the hosts may forget one before this gateway has heard its
 //!   outcome. If they have no record of a batch, each member is therefore recovered by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use tessel_wire::host::{BatchMember, Decision, Proposal, Request};
 use tessel_wire::*;
 
@@ -28,8 +32,8 @@ const FULL_BYTES: usize = limits::TRANSACTION_BYTES / 2;
 pub struct BatchCommit {
     members: Vec<(TxId, Priority)>,
     parts: BTreeMap<HostId, (Part, Vec<BatchMember>)>,
-    /// The keys whose version is already a read condition in `parts`.
-    read: BTreeSet<Key>,
+    /// The read conditions that are already in `parts`.
+    conditions: FxHashSet<ReadCondition>,
     bytes: usize,
 }
 
@@ -61,13 +65,16 @@ impl BatchCommit {
             part.writes.extend_from_slice(writes);
             members.push(BatchMember { id, place, writes: writes.len() as u32 });
         }
-        let is_new =
-            |it: &_| !matches!(it, &ReadCondition::Version(key, _) if !self.read.insert(key));
-        for condition in conditions.into_iter().filter(is_new) {
-            self.parts.entry(condition.key().host()).or_default().0.conditions.push(condition);
-        }
+        self.rely_on(conditions);
         self.members.push((id, priority));
         self.bytes += weight(parts);
+    }
+
+    /// Has the hosts check these conditions, which are on the state before the batch.
+    pub fn rely_on(&mut self, conditions: Vec<ReadCondition>) {
+        for condition in conditions.into_iter().filter(|&it| self.conditions.insert(it)) {
+            self.parts.entry(condition.key().host()).or_default().0.conditions.push(condition);
+        }
     }
 }
 
@@ -110,8 +117,13 @@ impl Coordinator {
         members.iter().for_each(|member| transport.clock.observe(member.born, now));
         let hosts: Vec<_> = batch.parts.keys().copied().collect();
         let id = TxId::new(transport.clock.draw(now), priority.session, hosts.iter().copied());
-        let proposal =
-            |(part, members)| Proposal { id, priority, hosts: hosts.clone(), part, members };
+        let end = BatchMember { id, place: members.len() as u32 - 1, writes: 0 };
+        let proposal = |(part, mut members): (Part, Vec<BatchMember>)| {
+            if members.last().is_none_or(|last| last.place < end.place) {
+                members.push(end);
+            }
+            Proposal { id, priority, hosts: hosts.clone(), part, members }
+        };
         let proposals = batch.parts.into_values().map(proposal).collect();
         let phase = Phase::Unsent { proposals, since: now };
         self.rounds

@@ -32,7 +32,7 @@ pub struct BatchMembers {
 
 impl BatchMembers {
     pub fn add(&mut self, batch: &Proposal) {
-        let ids = batch.members.iter().map(|member| member.id);
+        let ids = batch.member_ids();
         debug_assert!(
             !ids.clone().any(|id| self.is_undecided(id)) || !Rule::MembersAreFenced.kept(),
             "a transaction is in at most one undecided batch"
@@ -41,8 +41,8 @@ impl BatchMembers {
     }
 
     pub fn remove(&mut self, batch: &Proposal) {
-        for member in &batch.members {
-            self.undecided.remove(&member.id);
+        for id in batch.member_ids() {
+            self.undecided.remove(&id);
             self.is_ready = !self.deferred.is_empty();
         }
     }

@@ -103,8 +103,10 @@ impl Participant {
             for write in writes.by_ref().take(member.writes as usize) {
                 changed.extend(self.write(write, version.max(timestamp), step));
             }
-            step.speculative
-                .mutation(Mutation::Outcome(member.id, Some(Outcome::Committed(timestamp))));
+            if member.id != proposal.id {
+                let outcome = Some(Outcome::Committed(timestamp));
+                step.speculative.mutation(Mutation::Outcome(member.id, outcome));
+            }
         }
         changed.extend(writes.filter_map(|write| self.write(write, version, step)));
         self.clock.note_unflushed(version, step);

@@ -91,7 +91,7 @@ impl Participant {
             self.barrier.record(proposal.part.used());
         }
         self.note_contact(proposal.id.session, step);
-        proposal.members.iter().for_each(|member| self.note_contact(member.id.session, step));
+        proposal.member_ids().for_each(|id| self.note_contact(id.session, step));
     }
 
     /// Records that a session's reads are about to be confirmed.

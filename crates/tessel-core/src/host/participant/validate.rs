@@ -82,9 +82,9 @@ impl Participant {
         if !access::is_well_formed(self.host, part) {
             return Err(Refusal::Malformed.into());
         }
-        let mut members = proposal.members.iter().filter(|_| Rule::MembersAreFenced.kept());
+        let mut members = proposal.member_ids().filter(|_| Rule::MembersAreFenced.kept());
         if !self.is_new(proposal.id, state)
-            || !members.all(|member| self.is_new(member.id, state))
+            || !members.all(|id| self.is_new(id, state))
             || !access::versions_match(state, part)
         {
             return Err(Refusal::Conflict.into());
