@@ -24,7 +24,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bug-two-processes-as-one-node.md) |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
-| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | no: [the note was unsafe](bug-spent-stop-note.md), and is gone |
+| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bug-spent-stop-note.md), and is gone |
 | [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bug-two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
@@ -40,7 +40,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
 | [library](library.md) | what a round trip costs | current |
 | [python](python.md) | the package, and the kinds of variable that came with it | partly: the native half is now shared with the other [clients](clients.md) |
-| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | current |
+| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bug-stored-coroutine.md) are now searched for, and [keys](bug-equal-keys-miss.md) have one encoding |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |

@@ -16,4 +16,4 @@ reconnection, as an idle worker always did. It notes the time of each host's ans
 the gateway would end that.
 
 **The tests.** `a_release_outlasts_its_node_while_its_host_is_away` in `lab/sim/tests/forgetting.rs`, and those in
-`worker/session/releases.rs`.
+`worker/session/releases.rs`, where `known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another` is expected to fail.

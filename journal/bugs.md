@@ -3,8 +3,9 @@
 Every bug that got as far as running code, by what found it. Holes that were found on paper are in the entry for
 each design. P1 to P6 are [the promises](../docs/promises.md). Each is fixed unless it says otherwise.
 
-Most were a late answer or something left behind. The few that could have given a wrong answer or lost data are
-marked **(safety)**. Most of those were found by reading; the worst took the simulator 140,000 seeds.
+In the tables, most were a late answer or something left behind. The few that could have given a wrong answer or lost data are
+marked **(safety)**. Most of those were found by reading; the worst took the simulator 140,000 seeds. Many of the bugs that
+have a file of their own could do such harm too, though few of them are marked.
 
 ## One file for each bug
 

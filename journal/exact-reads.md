@@ -29,7 +29,7 @@ second. Times are the 99th percentile in milliseconds, of a transfer and of a lo
 
 A is ten lines, and is fine until the machine gets busy. Then each held prepare lengthens its marks elsewhere by more
 than it waited, and the delays compound. In B the held prepare is flushed while it waits, and the reader passes over
-it: a transaction whose yes has not left cannot be committed anywhere. B was built (`host/vote.rs`).
+it: a transaction whose yes has not left cannot be committed anywhere. B was built (`host/participant/vote.rs`).
 
 ## What it cost
 

@@ -46,7 +46,7 @@ in 740 µs: half of what one uncontended transfer takes here. No tuning came nea
 | the same, without a hint to the next in line (kept) | 2,961 | 2.3 | 2,002 | 1.29 | |
 | with the hint, and nodes that poll for 1 ms before sleeping | 4,201 | 1.9 | 1,482 | 1.27 | |
 
-Giving keys back (`gateway/straddle.rs`) leaves the rate alone, but only the calls that want the busiest bins now
+Giving keys back (`gateway/reads/straddle.rs`) leaves the rate alone, but only the calls that want the busiest bins now
 wait. Polling was not kept: it burns a core for each node, and still falls far short. Stacking prepares on a key, each
 conditional on the last, was not built: it changes what a logged yes means.
 
@@ -118,7 +118,7 @@ Believing only 30 s of age made things worse, at 21 s: clocks leap, and a call t
 A worker that moves for a fault of its own, while the nodes are calm, still loses its place.
 
 **A call lost 22 attempts**, to older ones that had given its keys back while they waited for a third. From its eighth, a call's
-reruns are now put off by 8 ms, doubling to 512 (`gateway/respite.rs`). Nothing else waits on a backoff, and it keeps its rank.
+reruns are now put off by 8 ms, doubling to 512 (`gateway/scheduler/respite.rs`). Nothing else waits on a backoff, and it keeps its rank.
 
 That seed then passed once, on a quieter machine. Held to four busy cores, where a commit took 30 to 60 ms, the fix for moves alone
 **still failed**: takers waited over 2 s for a queue. Their line was moving, but the check makes no allowance for that one.

@@ -52,7 +52,7 @@ With no load and no trace, the packets that a real node sends in a second, and t
 | 1,000 | | | | 162 | 296 |
 
 An idle node took 0.5 to 0.7% of a core at the median, and the busiest of 300 took 0.9%. The busiest leads the directory, so it also
-has a second host's heartbeats. `tessel-sim/tests/scale.rs` prints the simulated figures.
+has a second host's heartbeats. `lab/sim/tests/scale.rs` prints the simulated figures.
 
 **The price** of calling the roll in turns is that a cluster of 1,000 may take 78 s to find a node absent, and not 45. The other design
 was for each node to watch its neighbour and report only silence. That would keep the 45 s, but it needs a new message, and a

@@ -45,7 +45,7 @@ are 64 bits of SipHash. A worker can still release *its own* commit early, and s
 "The gateway's clock plus a margin" fails both ways. A small margin refuses honest workers after a
 restart or an outage. A large one can be applied again and again: a margin of a year reaches the limit
 in 146,000 requests. So stamps are free up to 2^52, which no honest clock reaches, and beyond that
-workers may pull a gateway along at ten times the speed of time. See `gateway/leash.rs`.
+workers may pull a gateway along at ten times the speed of time. See `clock_limiter.rs`.
 
 ## Found by reading, while writing the hostile client
 
@@ -72,7 +72,7 @@ allowance. The memory now serves one call. Tickets can still be kept in stock, b
 
 How long a call may work with turns is now counted by the gateway too, over all its attempts and its reads. After
 a second it goes to the back of the line, with four times as long. A body of 1 to 4 s thus costs one more attempt
-than it did. See `gateway/standing.rs`, and `forged_tickets_and_attempts_keep_no_one_from_a_variable`.
+than it did. See `gateway/scheduler/call.rs`, and `forged_priorities_and_attempts_keep_no_one_from_a_variable`.
 
 ## Not solved
 
