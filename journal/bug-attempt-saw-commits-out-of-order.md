@@ -6,15 +6,24 @@ then changed `hot1`, and a reader committed with the new `hot1` and the old `hot
 commits without the earlier (P2). The commits themselves were strictly serializable, and no result was wrong.
 
 **The cause.** The attempt was answered from a [batch](../docs/architecture.md#batches): a snapshot of both variables, and on top of
-it a member's write of `hot0`. It then did not become a member. A batch validates only what its members have read, and lets go of
-its other keys as it commits. So `hot1` could change before the batch took its place in the order.
+it a member's write of `hot0`. It then did not become a member. A batch validated only what its members had read, and let go of
+its other keys as it committed. So `hot1` could change before the batch took its place in the order.
 
 The attempt saw a true snapshot and one whole transaction, run on that snapshot. So any invariant that every transaction keeps held
-in what it saw, which is all that the simulator's `consistent` check asks. But P2's small print allows that only for a commit that is never applied.
+in what it saw, which is all that the simulator's `consistent` check asked. But P2's small print allows that only for a commit that is never applied.
 
-**Open.** No fix has been tried yet. The missing rule is that a batch validates every key that it has shown beside a speculative
-value, even to a call that left it. That would add those keys' hosts to its participants, and so make
-[waits for an unneeded host](bug-batch-waits-for-another-host.md) commoner.
+**The fix.** A batch validates everything that it has shown beside a speculative value, whoever it was shown to
+(`Rule::BatchValidatesWhatItShows`). So either what the call saw is a state in the order of commits, or the batch is refused.
 
-**The test.** `known_issue_a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits`, in
-`lab/sim/tests/stories/batches.rs`, is expected to fail.
+A host can now take part in a batch with no member. It must still know the proposal for a batch, since no worker will release
+its record, and its next commit must be later than every member. So a proposal that lacks the last member ends with an entry
+for the batch itself, at that member's place.
+
+**What it cost.** A call that leaves a batch can add a host to it, and so a vote, and a chance of
+[waiting for that host](bug-batch-waits-for-another-host.md). No type has changed, but an earlier build of 0.2 would take that last
+entry for a member and wait for ever, so the two cannot run in one cluster. The earlier build's folders open as before.
+
+**The tests.** `a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits` and
+`a_host_with_no_member_of_a_batch_forgets_it_whatever_fails` are in `lab/sim/tests/stories/batches.rs`, and
+`batch_validates_what_it_shows` is in `rules.rs`. The simulator's `consistent` check is now as strict as P2: it excuses
+a speculative value only if its writer never committed. Without the rule, about one random seed in a thousand fails it.

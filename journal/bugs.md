@@ -68,7 +68,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 
 ### Transactions in the clients
 
-- [A call that left a batch had seen a later commit without an earlier one](bug-attempt-saw-commits-out-of-order.md). **Open.**
+- [A call that left a batch had seen a later commit without an earlier one](bug-attempt-saw-commits-out-of-order.md).
 - [Two calls of `modify` in one body committed one change](bug-concurrent-modify.md).
 - [Tasks and joined futures in a Rust body lost writes, or kept undone ones](bug-tasks-in-a-rust-body.md).
 - [One Python thread's abandoned branch undid another's writes](bug-threads-in-a-python-body.md).

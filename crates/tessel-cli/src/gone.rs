@@ -20,7 +20,7 @@ pub struct Gone {
     /// The machine, as `tessel status` names it
     machine: String,
     /// Confirm the order. If one of the machine's workers does come back, variables that it holds
-    /// may have been deleted, and it may repeat the commits that it had under way
+    /// may have been deleted, and the calls that it was committing may end in doubt
     #[arg(long)]
     for_good: bool,
     #[command(flatten)]

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tessel_sim::{Options, Probes, run};
 
-/// For each of five tests. Some planted bugs took 10,000 seeds to show.
+/// For each test. Some planted bugs took 10,000 seeds to show.
 const SEEDS: u64 = 5_000;
 
 /// If a change to the simulator or the protocols makes one of these unreachable, the seeds that
