@@ -20,10 +20,19 @@ its record, and its next commit must be later than every member. So a proposal t
 for the batch itself, at that member's place.
 
 **What it cost.** A call that leaves a batch can add a host to it, and so a vote, and a chance of
-[waiting for that host](bug-batch-waits-for-another-host.md). No type has changed, but an earlier build of 0.2 would take that last
-entry for a member and wait for ever, so the two cannot run in one cluster. The earlier build's folders open as before.
+[waiting for that host](bug-batch-waits-for-another-host.md). So can a member whose rerun no longer reads a key that was fetched for it.
+
+What such a call was shown can also get the batch refused, as when an older call has locked a count whose bounds it saw. In a simulation
+where half of the calls did that, the hot variable made about half as many commits as before. No call starves, since it joins no batch
+from its seventh attempt on.
+
+No type has changed, but an earlier build of 0.2 would take that last entry for a member and wait for ever. Any batch whose last member
+lacks one of its hosts has such an entry. So the two builds must not run in one cluster, and nothing refuses the mixture, since both have
+format 0.2. The earlier build's folders open as before.
 
 **The tests.** `a_call_that_leaves_a_batch_has_seen_a_state_in_the_order_of_commits` and
 `a_host_with_no_member_of_a_batch_forgets_it_whatever_fails` are in `lab/sim/tests/stories/batches.rs`, and
-`batch_validates_what_it_shows` is in `rules.rs`. The simulator's `consistent` check is now as strict as P2: it excuses
+`batch_validates_what_it_shows` is in `rules.rs`. Beside the first two, `a_batch_validates_every_kind_of_answer_that_it_shows` covers counts and
+tables, and `calls_that_leave_batches_starve_no_member` covers refusals. `a_host_orders_its_next_commit_after_the_members_that_it_lacks`
+and `a_host_with_no_member_of_a_batch_forgets_it_unasked` fail without the last entry. The simulator's `consistent` check is now as strict as P2: it excuses
 a speculative value only if its writer never committed. Without the rule, about one random seed in a thousand fails it.

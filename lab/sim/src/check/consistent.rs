@@ -24,9 +24,9 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let ops = without_reads_of_own_writes(&attempt.ops);
         let mut writers = attempt.speculative_values.iter().map(|id| &history.commits[id]);
         let was_batch_lost = writers.any(|writer| writer.timestamp().is_none());
-        if !saw_one_state(&ops)
-            && !(was_batch_lost && saw_one_state(&after_speculative_values(history, attempt, ops)))
-        {
+        let is_explained = saw_one_state(&ops)
+            || (was_batch_lost && saw_one_state(&after_speculative_values(history, attempt, ops)));
+        if !is_explained {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
         }

@@ -1,5 +1,10 @@
 //! Batches, and the calls that they leave behind.
 
+use tessel_core::rules::Rule;
+use tessel_core::timing::FENCE_LIFETIME;
+use tessel_sim::Weather;
+use tessel_sim::model::SLOTS;
+
 use super::*;
 
 #[test]
@@ -229,4 +234,142 @@ fn a_host_with_no_member_of_a_batch_forgets_it_whatever_fails() {
             });
         }
     }
+}
+
+/// A call that does `look` and changes `A` in its first attempt. Once `A` has changed, it does
+/// `look` and then only `instead`.
+fn leaver(look: &[Step], instead: Vec<Step>) -> Vec<Step> {
+    let changed = [&[AwaitChange(A)], look, &[Fail]].concat();
+    vec![Catch(vec![OrElse(changed, [look, &[Append(A)]].concat())], instead)]
+}
+
+fn is_batch(packet: &Packet) -> bool {
+    matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty())
+}
+
+/// A call sees a count, a count's bounds or a table's empty slot beside the members' new `A`, and
+/// leaves. What it saw changes while the batch is on its way.
+#[test]
+fn a_batch_validates_every_kind_of_answer_that_it_shows() {
+    for (seed, kind) in (0..4).flat_map(|seed| (0..3).map(move |kind| (seed, kind))) {
+        let story = || {
+            let mut world = World::ready(3, 3, seed)?;
+            let shapes = [Shape::One(Content::Count(1)), Shape::Table];
+            let vars = world.create(1, shapes.map(|shape| Create(B.host(), shape)))?;
+            let (count, slot) = (vars[0].head(), vars[1].at(SLOTS.start));
+            let (look, change) = match kind {
+                0 => (Count(count), Add(count, 1)),
+                1 => (Take(count, 1), Take(count, 1)),
+                _ => (Read(slot), Insert(slot)),
+            };
+            world.hold(is_batch);
+            let leaver = leaver(&[look], vec![Sleep(ms(2000))]);
+            line_up(&mut world, &[vec![Append(A)], vec![Append(A)], leaver])?;
+            world.run_for(ms(100));
+            assert!(!world.held().is_empty(), "no batch is on its way");
+            world.complete(1, [change])?;
+            world.release();
+            world.judge(Fences::MustGo)
+        };
+        story().unwrap_or_else(|violation| panic!("seed {seed}, kind {kind}: {violation}"));
+        let verdict = Rule::BatchValidatesWhatItShows.broken_in(story);
+        assert!(verdict.is_err(), "seed {seed}, kind {kind}: the change came too late to matter");
+    }
+}
+
+/// Host 1's clock leaps, so the batch's timestamp is ahead of host 2's clock. A write of `B` waits there
+/// for the decision. It must be ordered after every member, though host 2 has only the first or none.
+#[test]
+fn a_host_orders_its_next_commit_after_the_members_that_it_lacks() {
+    for first in [vec![Append(A)], vec![Append(A), Read(B)]] {
+        tell(|world| {
+            world.inflict(Fault::Weather(Weather { muffles_clocks: true, ..Weather::default() }));
+            world.hold(|it| is_batch(it) && it.to == ONE);
+            let mut bodies = vec![vec![Append(A)]; 6];
+            bodies[0].clone_from(&first);
+            bodies.push(leaver(&[Read(B)], vec![Sleep(ms(2000))]));
+            let calls = line_up(world, &bodies)?;
+            let is_prepared = |world: &World| {
+                let replica = world.node(NodeId(2)).and_then(|node| node.state(B.host()));
+                let mut outcomes = replica.expect("it is host 2's home").state().outcomes();
+                // No worker has sent a commit with a batch's id.
+                outcomes.any(|(id, _)| !world.history().commits.contains_key(&id))
+            };
+            world.run_until("host 2's prepare", is_prepared)?;
+            let write = world.call(1, [Set(B)]);
+            world.run_for(ms(5));
+            world.inflict(Fault::Skew(ONE, ms(50), 1000));
+            world.release();
+            world.run_until("the write", |world| the_call(world, write).end.is_some())?;
+            world.run_for(ms(20));
+            let history = world.history();
+            let timestamp_of = |call| {
+                let commit = history.commits.values().rfind(|it| it.attempt.0 == call);
+                commit.and_then(|it| it.timestamp()).expect("the call has committed")
+            };
+            assert!(calls[..6].iter().all(|&call| history.calls[call].attempts.len() == 2));
+            assert!(calls[..6].iter().all(|&call| timestamp_of(call) < timestamp_of(write)));
+            Ok(())
+        });
+    }
+}
+
+/// Host 1 forgets the batch, and its gateway dies before host 2 is told to. No worker's commit was
+/// forgotten, so host 2 must not wait for a collector to drop the record as a dead worker's.
+#[test]
+fn a_host_with_no_member_of_a_batch_forgets_it_unasked() {
+    tell(|world| {
+        world.hold(|it| {
+            it.from == NodeId(3)
+                && it.to == NodeId(2)
+                && matches!(it.request(), Some(Request::Forget(_)))
+        });
+        let leaver = leaver(&[Read(B)], vec![]);
+        line_up(world, &[vec![Append(A)], vec![Append(A)], leaver])?;
+        world.run_until("its prepare", |world| !world.history().members.is_empty())?;
+        let (batch, _) = *world.history().members.values().next().expect("it has members");
+        let has_record = |world: &World, host: HostId| {
+            let replica = world.node(NodeId(2)).and_then(|node| node.state(host));
+            replica.expect("node 2 has every host").state().outcome(batch).is_some()
+        };
+        world.run_for(ms(1000));
+        assert!(!has_record(world, A.host()) && has_record(world, B.host()));
+        world.inflict(Fault::PowerOff(NodeId(3)));
+        world.held().clear();
+        world.run_for(3 * FENCE_LIFETIME);
+        assert!(!has_record(world, B.host()), "the batch's record is still there");
+        world.release();
+        Ok(())
+    });
+}
+
+/// Each call that leaves has seen the bounds of a count that an older call has locked, so its batch
+/// is refused. A call that keeps losing in batches goes alone.
+#[test]
+fn calls_that_leave_batches_starve_no_member() {
+    tell(|world| {
+        let count = Create(B.host(), Shape::One(Content::Count(1000)));
+        let take = Take(world.create(1, [count])?[0].head(), 1);
+        let slowly = |span| vec![take.clone(), Sleep(span), Append(C)];
+        let first = OrElse(vec![AwaitChange(C), Fail], slowly(ms(10)));
+        let holder = world.call(1, [Catch(vec![first], slowly(ms(3000)))]);
+        world.run_for(ms(3));
+        world.complete(1, [Set(C)])?;
+        world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+        world.run_for(ms(5));
+        // This sets the worker's clock, so that its priorities are the younger.
+        let last_before = world.complete(2, [Read(C)])?;
+        for _ in 0..10 {
+            world.repeat(2, [Append(A)], ms(1000));
+            world.repeat(2, leaver(std::slice::from_ref(&take), vec![]), ms(1000));
+        }
+        world.run_for(ms(1200));
+        let history = world.history();
+        let calls = &history.calls[last_before..];
+        assert!(calls.iter().any(|call| call.attempts.len() > 3), "no batch was refused");
+        for call in calls {
+            assert!(call.attempts.len() <= 8 && call.ended() < call.began + ms(200), "{call:?}");
+        }
+        Ok(())
+    });
 }
