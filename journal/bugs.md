@@ -19,7 +19,7 @@ Together the fixes cost about 5% of the rate of commits. These are the medians a
 | `7f1ac9f` | 78,846 (78,061 to 79,701) | 8.6 (8.4 to 8.8) |
 
 The earlier fixes, up to `161ed3c`, cost nothing measurable: 83,490 against 81,816 in the same comparison. Which of the later ones
-cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-gets-past-admission.md), was compared on a machine that had other work, and the difference was lost in the noise: 67,295
+cost the time was not traced. `058fd54` was compared on a machine that had other work, and the difference was lost in the noise: 67,295
 (64,151 to 72,684) against 62,321 (61,630 to 74,615), with a p99 of 10.4 ms against 12.1.
 
 ### Replicas and moving nodes
@@ -192,7 +192,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [Calls that needed a lost host each held up a queue](bug-queue-of-calls-for-a-lost-host.md).
 - [After an outage, a light worker waited for seconds behind a flood](bug-light-worker-behind-a-flood.md).
 - [After a failover, light workers still waited behind a flood](bug-light-worker-behind-the-budgets-queue.md).
-- [After an outage, a flood's backlog gets past admission](bug-backlog-gets-past-admission.md). **Open.**
+- [After an outage, a flood's backlog gets past admission](bug-backlog-gets-past-admission.md). **Open** for takes and later reads.
 - [On starved cores, large commits crawled through shared memory](bug-large-commits-on-starved-cores.md).
 - [On starved cores, calls stand still for seconds](bug-standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**

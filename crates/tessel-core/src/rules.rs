@@ -89,6 +89,10 @@ rules! {
     OnlyUnsentAreHandedBack,
     /// A request for a commit's outcome that is handed back says nothing of that outcome.
     StuckIsNoOutcome,
+    /// A request for a commit's outcome waits for admission, unless the gateway has a round for that commit.
+    ResolvesAwaitAdmission,
+    /// An unsent commit that has waited for a lost host waits for admission again.
+    HeldCommitsAwaitAdmission,
     /// A leader deposed with a yes in its log answers "unknown", never "no".
     DeposedSaysUnknown,
     /// A commit or prepare born below the watermark is refused.

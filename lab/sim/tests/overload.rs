@@ -4,10 +4,12 @@
 //! cluster's capacity with a closed loop, and then offers more.
 
 use std::ops::Range;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use tessel_core::Time;
 use tessel_core::reclaim::Pace;
+use tessel_core::rules::Rule;
 use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
@@ -331,7 +333,19 @@ fn known_issue_a_light_worker_is_served_promptly_beside_a_flood_on_starved_cores
 /// One worker keeps 4,000 wide calls open through an outage of every host, and suffers `at_the_end`
 /// as the hosts come back. A light worker then wakes another's parks, one after another. Neither of
 /// the two shares a connection or a variable with the flood.
-fn assert_prompt_after_a_flooded_outage(outage: Duration, at_the_end: Option<Fault>) {
+fn assert_prompt_after_a_flooded_outage(
+    outage: Duration,
+    at_the_end: impl IntoIterator<Item = Fault>,
+) {
+    assert_prompt_after_an_outage_with(|_, _| None, outage, at_the_end);
+}
+
+/// The same, but each of the flood's tasks begins its calls with its `first_step`, if it has one.
+fn assert_prompt_after_an_outage_with(
+    mut first_step: impl FnMut(&mut World, u64) -> Option<Step>,
+    outage: Duration,
+    at_the_end: impl IntoIterator<Item = Fault>,
+) {
     let (flooder, ringer, parker) = (0, 1, 2);
     let (hosts, lost) = ([1, 2, 3].map(HostId), [2, 3].map(NodeId));
     let mut world = World::ready_on(Hardware::plain(3, 3), 0).unwrap();
@@ -343,9 +357,10 @@ fn assert_prompt_after_a_flooded_outage(outage: Duration, at_the_end: Option<Fau
 
     world.set_costs(Costs { input: us(80), send: us(80), packet: us(0) });
     world.keep_in_place(flooder);
-    for first in (0..4000).map(|task| task % 1990) {
+    for (task, first) in (0..4000).map(|task| (task, task % 1990)) {
         let cells = arrays.iter().flat_map(|array| (first..first + 10).map(|nth| array.at(nth)));
-        world.repeat(flooder, Vec::from_iter(cells.map(|cell| Add(cell, 1))), 60 * SECOND);
+        let steps = first_step(&mut world, task).into_iter().chain(cells.map(|cell| Add(cell, 1)));
+        world.repeat(flooder, Vec::from_iter(steps), 60 * SECOND);
     }
     world.run_for(2 * SECOND);
     lost.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
@@ -380,18 +395,66 @@ fn a_floods_backlog_delays_no_one_after_a_short_outage() {
     assert_prompt_after_a_flooded_outage(3 * SECOND, None);
 }
 
-/// The worker resolves every commit that waited at the gateway, and then reruns each with locks.
-/// Neither step waits for admission.
+/// The worker resolves every commit that waited at the gateway, and then reruns each.
 #[test]
-#[should_panic(expected = "behind the backlog")]
-fn known_issue_a_floods_backlog_delays_no_one_after_it_reconnects() {
+fn a_floods_backlog_delays_no_one_after_it_reconnects() {
     assert_prompt_after_a_flooded_outage(3 * SECOND, Some(Fault::Disconnect(0)));
 }
 
-/// Commits for an unreachable host are admitted so that they can fail. If the host comes back first,
-/// they are all sent at once.
+/// The flood's node restarts too, so every worker there reconnects to a gateway that knows no leader.
+#[test]
+fn a_floods_backlog_delays_no_one_after_its_node_restarts() {
+    let node = NodeId(1);
+    let restart = [Fault::Kill(node), Fault::Restart(node, Comeback::Intact)];
+    assert_prompt_after_a_flooded_outage(3 * SECOND, restart);
+}
+
+/// The hosts come back during the last chance of the commits that wait for them.
+#[test]
+fn a_floods_backlog_delays_no_one_after_a_long_outage() {
+    assert_prompt_after_a_flooded_outage(8 * SECOND, None);
+}
+
+/// Such commits cannot wait for admission before they start, so they wait for the outage in the coordinator.
+#[test]
+fn a_backlog_of_commits_that_store_references_delays_no_one() {
+    let link = |_: &mut World, task| Some(Link(VarId::root(HostId(1)).at(100 + task), HostId(1)));
+    for outage in [3 * SECOND, 8 * SECOND] {
+        assert_prompt_after_an_outage_with(link, outage, None);
+    }
+}
+
+/// Checks that the flood in `story` delays others once `rule` is switched off.
+fn assert_needed(rule: Rule, story: fn()) {
+    let panic = rule.broken_in(|| catch_unwind(story)).expect_err("the rule made no difference");
+    let said = panic.downcast_ref::<String>();
+    assert!(said.is_some_and(|it| it.contains("behind the backlog")), "{said:?}");
+}
+
+#[test]
+fn resolves_await_admission() {
+    assert_needed(
+        Rule::ResolvesAwaitAdmission,
+        a_floods_backlog_delays_no_one_after_its_node_restarts,
+    );
+}
+
+#[test]
+fn held_commits_await_admission() {
+    assert_needed(
+        Rule::HeldCommitsAwaitAdmission,
+        a_backlog_of_commits_that_store_references_delays_no_one,
+    );
+}
+
+/// A request for an item never waits for admission, and nor does the commit that follows it.
 #[test]
 #[should_panic(expected = "behind the backlog")]
-fn known_issue_a_floods_backlog_delays_no_one_after_a_long_outage() {
-    assert_prompt_after_a_flooded_outage(8 * SECOND, None);
+fn known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one() {
+    let mut bag = None;
+    let look = |world: &mut World, _| {
+        let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];
+        Some(OrElse(vec![Pop(Items::Bag(*bag.get_or_insert_with(create)))], Vec::new()))
+    };
+    assert_prompt_after_an_outage_with(look, 3 * SECOND, None);
 }

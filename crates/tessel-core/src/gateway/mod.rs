@@ -132,14 +132,15 @@ impl Gateway {
             }
         }
         match message.request {
-            request @ (Request::Query { .. } | Request::Commit { .. }) => {
-                self.submit(caller, request, bytes, now)
-            }
-            Request::Resolve { id, hosts } => {
-                sessions.open(caller, Open::Resolve(id));
+            Request::Resolve { id, hosts }
+                if self.coordinator.has_round(id) || !Rule::ResolvesAwaitAdmission.kept() =>
+            {
                 self.scheduler.admission.on_resolve(caller, &hosts, now);
-                self.coordinator.resolve(Some(caller), id, hosts, transport, now);
-                self.drain_coordinator(now);
+                self.resolve(caller, id, hosts, now);
+            }
+            request
+            @ (Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. }) => {
+                self.submit(caller, request, bytes, now)
             }
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
@@ -417,11 +418,25 @@ impl Gateway {
             Request::Query { priority, attempt, queries } => {
                 self.query(caller, (priority, attempt), queries, now)
             }
+            // The commit has waited again, and the coordinator has kept its parts.
+            Request::Commit { id, .. }
+                if matches!(self.sessions.get(caller), Some(Open::Commit { .. })) =>
+            {
+                self.coordinator.try_prepare(id, &mut self.transport, now);
+                self.drain_coordinator(now);
+            }
             Request::Commit { id, priority, parts } => {
                 self.commit(Commit { caller, id, call: priority, parts }, now)
             }
-            _ => unreachable!("only queries and commits are scheduled"),
+            Request::Resolve { id, hosts } => self.resolve(caller, id, hosts, now),
+            _ => unreachable!("only requests for hosts are scheduled"),
         }
+    }
+
+    fn resolve(&mut self, caller: Caller, id: TxId, hosts: Vec<HostId>, now: Time) {
+        self.sessions.open(caller, Open::Resolve(id));
+        self.coordinator.resolve(Some(caller), id, hosts, &mut self.transport, now);
+        self.drain_coordinator(now);
     }
 
     fn query(
@@ -619,6 +634,10 @@ impl Gateway {
         while let Some(event) = self.coordinator.next_event(&mut self.transport, now) {
             match event {
                 coordinator::Event::Outcome(outcome) => self.on_outcome(outcome, now),
+                coordinator::Event::Held { caller, id, call, hosts, lost } => {
+                    self.revoke_locks(call);
+                    self.scheduler.admission.wait_again(caller, id, call, &hosts, lost, now);
+                }
             }
         }
     }
@@ -749,6 +768,9 @@ impl Gateway {
     fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
         self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
+        for (caller, host) in self.scheduler.admission.take_failed() {
+            self.hand_back(caller, Response::Unreachable(host), now);
+        }
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
         {

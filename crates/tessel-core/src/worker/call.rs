@@ -71,6 +71,8 @@ pub struct Call {
     prefetch: Prefetch,
     /// Whether the last attempt's body retried.
     retried: bool,
+    /// Whether a connection ended while the last attempt's commit was pending.
+    was_interrupted: bool,
     /// The prefetched answers that came with the wakeup.
     handed: Option<(Asks, Vec<Answer>)>,
     /// The pending commit is kept here, so that it outlives a `finish` future that is dropped.
@@ -134,6 +136,7 @@ impl Worker {
             handed: None,
             prefetch: Prefetch::default(),
             retried: false,
+            was_interrupted: false,
             commit: None,
             doubt: None,
         }
@@ -250,7 +253,9 @@ impl Call {
 
     fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_in_batch: bool) {
         self.reason = Reason::Conflict;
-        if may_pop_in_batch && self.locks().try_pop_again() {
+        if (mem::take(&mut self.was_interrupted) && self.locks().try_again_after_interruption())
+            || (may_pop_in_batch && self.locks().try_pop_again())
+        {
             self.prefetch = Prefetch::default();
             return;
         }
@@ -342,10 +347,12 @@ impl Call {
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
         let hosts = Vec::from_iter(parts.keys().copied());
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
+        let connections_lost = self.worker.session().connections_lost;
         let pending =
             self.worker.submit(Request::Commit { id, priority, parts }, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);
         let mut response = self.commit.insert(pending).await;
+        self.was_interrupted = self.worker.session().connections_lost != connections_lost;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             return Ok(Finish::InDoubt(doubt));
         }

@@ -21,6 +21,8 @@ const SOLE_CHANGES_FROM: u32 = 12;
 const ALONE_FROM: u32 = 7;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
+/// How many times a call may start afresh because its connection ended under its commit.
+const MAX_INTERRUPTIONS: u32 = 2;
 
 /// The lock state of one call, passed from each of its attempts to the next.
 pub struct Locks {
@@ -36,6 +38,7 @@ pub struct Locks {
     /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
     saw_the_end: bool,
     pops_lost: u32,
+    interruptions: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
     /// The keys that the body has read in this attempt, in order, if it takes locks.
@@ -44,7 +47,7 @@ pub struct Locks {
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, pops_lost, held, reads) = Default::default();
+        let (changed, pops_lost, interruptions, held, reads) = Default::default();
         Self {
             priority,
             attempt: 1,
@@ -53,6 +56,7 @@ impl Locks {
             changed,
             saw_the_end: false,
             pops_lost,
+            interruptions,
             held,
             reads,
         }
@@ -73,6 +77,14 @@ impl Locks {
     pub fn try_pop_again(&mut self) -> bool {
         self.pops_lost += 1;
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
+    }
+
+    /// Whether a call whose connection ended under its commit may run as a first attempt once more. It
+    /// has probably met no conflict, and requests for locks would take a whole backlog past admission.
+    /// But a conflict looks the same, and a connection may keep breaking, so it gets only a few tries.
+    pub fn try_again_after_interruption(&mut self) -> bool {
+        self.interruptions += 1;
+        self.attempt == 1 && self.interruptions <= MAX_INTERRUPTIONS
     }
 
     /// Notes that the body has turned to `key`.

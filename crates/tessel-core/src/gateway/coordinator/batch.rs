@@ -113,7 +113,7 @@ impl Coordinator {
         let proposal =
             |(part, members)| Proposal { id, priority, hosts: hosts.clone(), part, members };
         let proposals = batch.parts.into_values().map(proposal).collect();
-        let phase = Phase::Unsent { proposals, since: now };
+        let phase = Phase::Unsent { proposals };
         self.rounds
             .insert(id, Round::new(hosts.into(), phase, Origin::Batch { priority, members }));
         self.try_prepare(id, transport, now);

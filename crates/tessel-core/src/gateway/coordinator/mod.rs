@@ -75,6 +75,15 @@ pub enum Outcome {
 #[derive(Clone, Debug)]
 pub enum Event {
     Outcome(Outcome),
+    /// A participant of this unsent commit is lost, so thousands may come to wait for it. The commit
+    /// stays unsent until the gateway has admitted it again and calls [`Coordinator::try_prepare`].
+    Held {
+        caller: Caller,
+        id: TxId,
+        call: Priority,
+        hosts: Arc<[HostId]>,
+        lost: HostId,
+    },
 }
 
 /// Counts of the commits that workers sent to this gateway, for an operator.
@@ -89,7 +98,7 @@ pub struct Stats {
 #[derive(Clone, Debug, Default)]
 pub struct Coordinator {
     rounds: FxHashMap<TxId, Round>,
-    /// The rounds in [`Phase::Unsent`], and when they were last checked.
+    /// The rounds in [`Phase::Unsent`] that are not [held](Event::Held), and when they were last checked.
     unsent: Vec<TxId>,
     unsent_checked: Time,
     /// The rounds that recover a transaction for a participant. Some may have ended.
@@ -148,8 +157,7 @@ impl Coordinator {
         let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
         let refs = storing.flat_map(|(_, part)| part.used()).collect();
         let proposals = parts.into_iter().map(proposal).collect();
-        let round =
-            Round::of_call(caller, call, hosts, Phase::Unsent { proposals, since: now }, now);
+        let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals }, now);
         let earlier = self.rounds.insert(id, Round { refs, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
         self.try_prepare(id, transport, now);
@@ -240,9 +248,9 @@ impl Coordinator {
 
     /// Sends an unsent round's prepares, unless a participant seems to be down. Prepares sent then
     /// would leave intents on the other participants until the missing one came back.
-    fn try_prepare(&mut self, id: TxId, transport: &mut Transport, now: Time) {
+    pub fn try_prepare(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
-        let Phase::Unsent { proposals, since } = &mut round.phase else { return };
+        let Phase::Unsent { proposals } = &mut round.phase else { return };
         let down: Vec<_> =
             round.hosts.iter().filter(|&&host| !transport.is_sound(host, now)).collect();
         if down.is_empty() {
@@ -254,10 +262,12 @@ impl Coordinator {
             round.phase = Phase::voting(&round.hosts);
             return;
         }
-        match down.into_iter().find(|&&host| transport.is_unreachable(host, now)) {
-            Some(&host) if now - *since > timing::LAST_CHANCE => {
-                self.fail(id, None, Response::Unreachable(host), transport, now)
-            }
+        let lost = down.into_iter().copied().find(|&host| transport.is_lost(host, now));
+        let lost = lost.filter(|_| Rule::HeldCommitsAwaitAdmission.kept());
+        match (lost, &round.origin, &round.callers[..]) {
+            (Some(lost), &Origin::Call { priority: call, .. }, &[caller]) => self
+                .events
+                .push_back(Event::Held { caller, id, call, hosts: round.hosts.clone(), lost }),
             _ => self.unsent.push(id),
         }
     }

@@ -40,7 +40,7 @@ pub enum Origin {
 #[derive(Clone, Debug)]
 pub enum Phase {
     /// A participant seems to be down. No prepare has been sent, so the commit can safely fail.
-    Unsent { proposals: Vec<Proposal>, since: Time },
+    Unsent { proposals: Vec<Proposal> },
     /// The transaction is a member of a batch, whose outcome is not known yet.
     InBatch,
     /// `missing` participants have yet to vote. `timestamp` is the highest proposed so far.

@@ -32,14 +32,15 @@ use super::transport::Transport;
 use crate::io::ConnId;
 use crate::{Clock, Time};
 
-/// What becomes of a query or a commit that a worker has sent.
+/// What becomes of a query, a commit or a request to resolve one.
 #[derive(Debug)]
 pub enum Submitted {
     /// The request may start now.
     Start(Request),
     /// The request waits for admission.
     Queued,
-    /// The request waits for a [respite] to end. Its call's locks must be revoked meanwhile.
+    /// The request waits for a [respite] to end, or for a lost host. Its call's locks must be revoked
+    /// meanwhile.
     Resting(Priority),
 }
 
@@ -60,7 +61,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Decides when a query or a commit of `bytes` may start.
+    /// Decides when a request of `bytes` may start.
     pub fn submit(
         &mut self,
         caller: Caller,
@@ -75,14 +76,24 @@ impl Scheduler {
                 Submitted::Resting(priority)
             }
             None => {
-                let (Request::Query { priority, .. } | Request::Commit { priority, .. }) = &request
-                else {
-                    unreachable!("only queries and commits are scheduled");
+                let has_locks = match &request {
+                    Request::Query { priority, .. } | Request::Commit { priority, .. } => {
+                        self.calls.contains_key(priority)
+                    }
+                    _ => false,
                 };
-                let has_locks = self.calls.contains_key(priority);
+                // A large commit may wait although its call has locks.
+                let waiting = match &request {
+                    Request::Commit { priority, parts, .. }
+                        if has_locks && parts.iter().any(|it| transport.is_lost(it.0, now)) =>
+                    {
+                        Submitted::Resting(*priority)
+                    }
+                    _ => Submitted::Queued,
+                };
                 let admitted =
                     self.admission.submit(caller, request, bytes, has_locks, transport, now);
-                admitted.map_or(Submitted::Queued, Submitted::Start)
+                admitted.map_or(waiting, Submitted::Start)
             }
         }
     }

@@ -27,7 +27,7 @@ use crate::{Time, placement};
 /// The state of a request that has not been answered yet.
 #[derive(Clone, Copy, Debug)]
 pub enum Open {
-    /// A query or a commit that the scheduler has not started yet.
+    /// A request that the scheduler has not started yet.
     Queued,
     Query {
         priority: Priority,

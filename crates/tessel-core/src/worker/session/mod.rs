@@ -69,6 +69,8 @@ pub struct Session {
     is_identified: bool,
     /// When the last welcomed connection ended.
     lost: Time,
+    /// How many welcomed connections have ended.
+    pub connections_lost: u64,
     health: Health,
 
     credits: Credits,
@@ -111,6 +113,7 @@ impl Session {
             link: Link::Down,
             is_identified: false,
             lost: now,
+            connections_lost: 0,
             credits: Credits::new(),
             open: BTreeMap::new(),
             last_id: NO_ID,
@@ -301,6 +304,7 @@ impl Session {
             return;
         }
         (self.lost, self.parks, self.awaited) = (now, 0, 0);
+        self.connections_lost += 1;
         self.notices.clear();
         self.unsent.clear();
         (self.deferred, self.room) = Default::default();

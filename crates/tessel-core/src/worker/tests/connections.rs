@@ -53,6 +53,21 @@ pub fn a_commit_that_left_is_resolved_and_never_sent_again() {
 }
 
 #[test]
+fn a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twice() {
+    let (mut s, mut id) = committing();
+    for rerun in 1..=3 {
+        s.reconnect();
+        assert_eq!(s.request(), resolve(id));
+        s.respond(Response::Refused(Refusal::Conflict));
+        match s.request() {
+            Request::Commit { id: next, .. } if rerun < 3 => id = next,
+            Request::Query { attempt: 2, .. } if rerun == 3 => {}
+            other => panic!("rerun {rerun} began with {other:?}"),
+        }
+    }
+}
+
+#[test]
 fn queries_and_parks_are_repeated() {
     let mut s = start!(wait);
     let query = s.request();

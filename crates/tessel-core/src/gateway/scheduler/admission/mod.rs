@@ -21,6 +21,13 @@
 //!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent
 //!   there.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
+//! - A request that waits here for a host stays until that host is back, and then takes its turn like
+//!   a new one. If the host stays unreachable, the request fails without ever starting.
+//! - A commit that has started, but is unsent because a host is lost, comes back to wait in the same
+//!   way. Its call has given up its locks, and the coordinator still protects its references.
+//! - A request to resolve a commit waits too, since a worker that reconnects may have thousands. It
+//!   needs only the budget and a leader for one of its hosts, whose answer may settle it. No other call
+//!   depends on it, because a host that has an undecided commit asks for its recovery by itself.
 //! - Only so many of a connection's requests stay [stuck] here during an outage.
 
 mod credits;
@@ -92,6 +99,19 @@ struct Waiting {
     request: Request,
     bytes: usize,
     large: Option<Large>,
+    /// When it was first seen to wait for a host that is unreachable.
+    last_chance_from: Option<Time>,
+}
+
+impl Waiting {
+    fn is_resolve(&self) -> bool {
+        matches!(self.request, Request::Resolve { .. })
+    }
+
+    /// A request to resolve a commit never fails, since that commit may have been applied.
+    fn may_fail(&self) -> bool {
+        !self.is_resolve()
+    }
 }
 
 /// The size of a large commit, and the host that gets most of it.
@@ -170,6 +190,8 @@ pub struct Admission {
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
     stuck: StuckRequests,
+    /// The waiting requests whose last chance has just ended, each with its unreachable host.
+    failed: Vec<(Caller, HostId)>,
     /// The keys for which a request for locks has recently ended, and when. Their wait queues are
     /// moving.
     moved_at: FxHashMap<Key, Time>,
@@ -180,7 +202,7 @@ impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
         let (arrivals, entries, accounts, stuck, moved_at, swept_at) = Default::default();
-        let (admissions, served) = Default::default();
+        let (admissions, served, failed) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -194,6 +216,7 @@ impl Default for Admission {
             entries,
             accounts,
             stuck,
+            failed,
             moved_at,
             swept_at,
         }
@@ -216,9 +239,10 @@ impl Admission {
             Request::Commit { parts, .. } if large.is_some() => {
                 parts.iter().all(|(_, part)| has_no_refs(part))
             }
+            Request::Resolve { .. } => true,
             _ => !has_locks && is_new(&request),
         };
-        let new = Waiting { caller, request, bytes, large };
+        let new = Waiting { caller, request, bytes, large, last_chance_from: None };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
         match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
@@ -255,7 +279,32 @@ impl Admission {
         }
     }
 
-    /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
+    /// Has a commit that has started, and has been sent to no host, wait for the `lost` one of its
+    /// `hosts`, and then for its turn. It is admitted with empty parts, since the coordinator
+    /// keeps the real ones.
+    pub fn wait_again(
+        &mut self,
+        caller: Caller,
+        id: TxId,
+        priority: Priority,
+        hosts: &[HostId],
+        lost: HostId,
+        now: Time,
+    ) {
+        let Some(Entry { state: State::Started(started), .. }) = self.entries.get(&caller) else {
+            return;
+        };
+        let (bytes, large) = (started.bytes, started.large);
+        self.on_closed(caller, now);
+        let parts = hosts.iter().map(|&host| (host, Part::default())).collect();
+        let request = Request::Commit { id, priority, parts };
+        self.arrivals += 1;
+        let waiting = Waiting { caller, request, bytes, large, last_chance_from: None };
+        self.enqueue(Gate::Leader(lost), self.arrivals, waiting);
+    }
+
+    /// Notes that a worker has asked for the outcome of a commit that has a round here already. That
+    /// sends nothing, and may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
         let hosts = hosts.iter().map(|&host| (host, None)).collect();
         let started = Started { at: now, hosts, ..Started::default() };
@@ -298,9 +347,19 @@ impl Admission {
                 let lost = hosts.iter().find(|&&(host, _)| transport.is_unreachable(host, now));
                 lost.map_or(Response::Stuck, |&(host, _)| Response::Unreachable(host))
             }
+            &State::Waiting(gate @ Gate::Leader(host), place)
+                if transport.is_unreachable(host, now) && self.queues[&gate][&place].may_fail() =>
+            {
+                Response::Unreachable(host)
+            }
             State::Waiting(..) => Response::Stuck,
         };
         Some((caller, response))
+    }
+
+    /// Takes the requests that must now fail, each with its unreachable host. None has been sent.
+    pub fn take_failed(&mut self) -> Vec<(Caller, HostId)> {
+        std::mem::take(&mut self.failed)
     }
 
     /// Notes that a request has been answered or cancelled.
@@ -371,6 +430,7 @@ impl Admission {
             return;
         }
         self.swept_at = now;
+        self.rejoin_resolves(transport, now);
         let gateways = transport.map.members.len().max(1);
         self.budget.set_sessions(self.accounts.active());
         self.budget.set_least((MIN_FOR_A_CLUSTER / gateways as f64).max(BUDGET.least));
@@ -429,6 +489,21 @@ impl Admission {
             self.record(caller, State::Started(started), usage);
         }
         self.uncount_large(2 * timeout, transport, now);
+        self.end_last_chances(transport, now);
+    }
+
+    /// Finds the requests that have waited for an unreachable host for [`timing::LAST_CHANCE`]. If they
+    /// were started so that they could fail, and the host came back first, it would get them all at once.
+    fn end_last_chances(&mut self, transport: &Transport, now: Time) {
+        let queues = self.queues.range_mut(Gate::Leader(HostId(0))..);
+        for it in queues.flat_map(|(_, queue)| queue.values_mut()).filter(|it| it.may_fail()) {
+            if let Some(host) =
+                hosts_of(&it.request).find(|&host| transport.is_unreachable(host, now))
+                && now - *it.last_chance_from.get_or_insert(now) >= timing::LAST_CHANCE
+            {
+                self.failed.push((it.caller, host));
+            }
+        }
     }
 
     /// Stops counting the large commits that their hosts have voted on, once they have been out for
@@ -452,11 +527,28 @@ impl Admission {
     /// Moves the requests whose host has a leader again to the back of their sessions' queues. With
     /// their old places they would all go before any other session's.
     fn rejoin_after_outage(&mut self, transport: &mut Transport, now: Time) {
-        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
+        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now));
         let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
         for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
             self.stuck.remove(waiting.caller);
             self.enqueue(Gate::Budget, arrival, waiting);
+        }
+    }
+
+    /// Does the same for the requests to resolve a commit, if any other of their hosts has a leader again.
+    fn rejoin_resolves(&mut self, transport: &mut Transport, now: Time) {
+        let mut ready = Vec::new();
+        for (&gate, queue) in self.queues.range(Gate::Leader(HostId(0))..) {
+            for (&place, it) in queue.iter().filter(|(_, it)| it.is_resolve()) {
+                if hosts_of(&it.request).any(|host| transport.is_sound(host, now)) {
+                    ready.push((gate, place));
+                }
+            }
+        }
+        for (gate, place) in ready {
+            let waiting = self.dequeue(gate, place);
+            self.stuck.remove(waiting.caller);
+            self.enqueue(Gate::Budget, place.1, waiting);
         }
     }
 
@@ -466,12 +558,19 @@ impl Admission {
 
     /// What keeps a request from starting, apart from the budget.
     fn obstacle(&mut self, it: &Waiting, transport: &mut Transport, now: Time) -> Option<Gate> {
+        if let Request::Resolve { hosts, .. } = &it.request {
+            let can_ask = hosts.iter().any(|&host| transport.is_sound(host, now));
+            return hosts.first().filter(|_| !can_ask).map(|&host| Gate::Leader(host));
+        }
+        // An unreachable host comes first, since the request is to fail whatever its other hosts do.
+        if let Some(host) = hosts_of(&it.request).find(|&host| transport.is_unreachable(host, now))
+        {
+            return Some(Gate::Leader(host));
+        }
         let mut full = None;
         for host in hosts_of(&it.request) {
             match transport.sound_leader(host, now) {
                 Some(node) => full = full.or((!self.node(node).has_room()).then_some(node)),
-                // The request proceeds, so that it fails with `Unreachable`.
-                None if transport.is_unreachable(host, now) => return None,
                 None => return Some(Gate::Leader(host)),
             }
         }
@@ -555,15 +654,19 @@ impl Admission {
     }
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
-        let Waiting { caller, request, bytes, large } = waiting;
+        // A request to resolve a commit keeps its other hosts busy even if one is unreachable. It does
+        // not wait for their windows, and so must not fill them.
+        let is_resolve = waiting.is_resolve();
+        let Waiting { caller, request, bytes, large, .. } = waiting;
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
+            _ if is_resolve => Use::Active,
             true => Use::Stuck,
             false if !locks.is_empty() => Use::Blocked,
             false => Use::Active,
         };
         let is_counted = usage == Use::Active;
-        let with_node = |host| (host, transport.leader(host).filter(|_| is_counted));
+        let with_node = |host| (host, transport.leader(host).filter(|_| is_counted && !is_resolve));
         let hosts: SmallVec<_> = hosts_of(&request).map(with_node).collect();
         let cost = if is_counted { hosts.len() } else { 0 };
         self.budget.add(cost);
@@ -613,12 +716,14 @@ fn may_hand_back_commit(caller: Caller, bytes: usize, accounts: &Accounts) -> bo
 }
 
 fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
-    let (queries, parts): (&[_], &[_]) = match request {
-        Request::Query { queries, .. } => (queries, &[]),
-        Request::Commit { parts, .. } => (&[], parts),
-        _ => (&[], &[]),
+    let (queries, parts, hosts): (&[_], &[_], &[_]) = match request {
+        Request::Query { queries, .. } => (queries, &[], &[]),
+        Request::Commit { parts, .. } => (&[], parts, &[]),
+        Request::Resolve { hosts, .. } => (&[], &[], hosts),
+        _ => (&[], &[], &[]),
     };
-    queries.iter().map(|(host, _)| *host).chain(parts.iter().map(|(host, _)| *host))
+    let named = queries.iter().map(|(host, _)| host).chain(parts.iter().map(|(host, _)| host));
+    named.chain(hosts).copied()
 }
 
 /// The keys that a request asks to lock. The request may wait at these for as long as older calls

@@ -436,3 +436,132 @@ fn a_long_queue_does_not_delay_word_that_its_host_is_unreachable() {
     let responses = answers.map(|(_, message)| message.response);
     assert_eq!(responses.filter(|it| *it == Response::Unreachable(B)).count(), 7000);
 }
+
+impl Rig {
+    fn resolve(&mut self, hosts: &[HostId]) {
+        self.last += 1;
+        let id = TxId::new(Timestamp(self.last), Secret(FLOOD.0).session(), hosts.iter().copied());
+        self.send(FLOOD, Request::Resolve { id, hosts: hosts.to_vec() });
+    }
+
+    /// Polls, and returns how many status queries have left for `host`.
+    fn status_queries(&mut self, host: HostId) -> usize {
+        let mut out = Vec::new();
+        self.gateway.poll(&mut Detector::default(), self.now);
+        self.gateway.take_outgoing(self.now, &mut out);
+        out.retain(|it| matches!(&it.message, PeerMessage::ToHost(it) if it.host == host && matches!(it.request, host::Request::QueryAndFence(_))));
+        out.len()
+    }
+}
+
+#[test]
+fn requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back() {
+    let mut rig = Rig::new();
+    for host in [A, B] {
+        rig.gateway.transport.leader(host);
+        rig.gateway.handle_broken_link(NodeId(host.0), true, rig.now);
+    }
+    (0..1000).for_each(|_| rig.resolve(&[A, B]));
+    for _ in 0..200 {
+        rig.now = rig.now + 50 * MS;
+        rig.sent();
+    }
+    assert!(rig.gateway.take_responses().all(|(_, it)| it.id == RequestId::default()));
+    rig.now = rig.now + timing::MIN_TIMEOUT;
+    rig.reply(B, RequestId::default(), Reply::Serving);
+    assert_eq!(rig.status_queries(B), BUDGET.initial as usize / 2);
+}
+
+impl Rig {
+    /// A gateway that has been looking for a leader of `B` for `time`.
+    fn without_b(time: Duration) -> Self {
+        let mut rig = Self::new();
+        rig.gateway.transport.leader(B);
+        rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
+        while rig.now < Time(0) + time {
+            rig.gateway.transport.is_sound(B, rig.now);
+            rig.wait(50 * MS);
+        }
+        rig
+    }
+
+    /// Lets `time` pass, and returns the commits that have left.
+    fn wait(&mut self, time: Duration) -> Vec<ToHost> {
+        let (until, mut sent) = (self.now + time, Vec::new());
+        while self.now < until {
+            self.now = self.now + 50 * MS;
+            sent.extend(self.sent());
+        }
+        sent
+    }
+
+    /// Sends a commit that has read at `B`, and so starts without waiting for admission.
+    fn commit_after_reading(&mut self) -> (RequestId, TxId) {
+        self.last += 1;
+        let key = VarId::root(B).head();
+        let conditions = vec![ReadCondition::Version(key, Default::default())];
+        let part = Part { conditions, writes: vec![Write::Add(key, 1)], ..Part::default() };
+        let id = TxId::new(Timestamp(self.last), Secret(FLOOD.0).session(), [B]);
+        let parts = vec![(B, part)];
+        (self.send(FLOOD, Request::Commit { id, priority: Priority::default(), parts }), id)
+    }
+}
+
+#[test]
+fn a_held_commit_is_sent_whole_and_once_when_its_host_is_back() {
+    let mut rig = Rig::without_b(2 * timing::LOST_AFTER);
+    rig.commit_after_reading();
+    assert!(rig.wait(timing::LOST_AFTER).is_empty());
+    rig.reply(B, RequestId::default(), Reply::Serving);
+    let sent = rig.wait(timing::LOST_AFTER);
+    let [ToHost { request: host::Request::Commit(proposal), .. }] = &sent[..] else {
+        panic!("{sent:?}")
+    };
+    assert_eq!((proposal.part.conditions.len(), proposal.part.writes.len()), (1, 1));
+}
+
+#[test]
+fn a_held_commit_that_ends_in_any_other_way_is_never_sent_and_leaves_nothing_behind() {
+    let endings: [fn(&mut Rig, RequestId, TxId); 4] = [
+        |rig, _, _| _ = rig.wait(timing::UNREACHABLE_AFTER),
+        |rig, _, _| rig.gateway.handle_left(FLOOD, rig.now),
+        |rig, id, _| {
+            rig.gateway.handle_worker(FLOOD, FromWorker { id, request: Request::Cancel }, rig.now)
+        },
+        |rig, _, id| _ = rig.send(LIGHT, Request::Resolve { id, hosts: vec![B] }),
+    ];
+    for end in endings {
+        let mut rig = Rig::without_b(2 * timing::LOST_AFTER);
+        let (request, id) = rig.commit_after_reading();
+        assert!(rig.gateway.scheduler.admission.queues.contains_key(&Gate::Leader(B)));
+        end(&mut rig, request, id);
+        assert!(rig.gateway.is_quiet() && rig.gateway.scheduler.admission.entries.is_empty());
+        rig.reply(B, RequestId::default(), Reply::Serving);
+        assert!(rig.wait(timing::LOST_AFTER).is_empty());
+    }
+}
+
+/// Otherwise each such call in a wait queue would keep the lock for its own last chance.
+#[test]
+fn a_large_commit_gives_up_its_locks_before_it_waits_for_a_lost_host() {
+    for outage in [2 * timing::UNREACHABLE_AFTER, 2 * timing::LOST_AFTER] {
+        let mut rig = Rig::without_b(outage);
+        rig.read(FLOOD, Lock::Exclusive);
+        let session = Secret(FLOOD.0).session();
+        let priority = Priority { drawn: Timestamp(rig.last), session };
+        rig.last += 1;
+        let part = |host| {
+            let writes = (0..500).map(|at| Write::Add(VarId::root(host).at(at), 1)).collect();
+            (host, Part { writes, ..Part::default() })
+        };
+        let id = TxId::new(Timestamp(rig.last), session, [A, B]);
+        rig.send(FLOOD, Request::Commit { id, priority, parts: vec![part(A), part(B)] });
+        let mut out = Vec::new();
+        rig.gateway.take_outgoing(rig.now, &mut out);
+        let is_leave = |it: &ToHost| it.host == A && matches!(it.request, host::Request::Leave(_));
+        assert!(
+            out.iter().any(|it| matches!(&it.message, PeerMessage::ToHost(it) if is_leave(it))),
+            "after {outage:?}, the call keeps its lock"
+        );
+    }
+}
