@@ -50,7 +50,8 @@ the second way: after an outage of 8 s, the slowest call fell from 3.2 s to 0.5 
 - A request for an unreachable host has its last chance in admission's own queue, and fails from there.
 - A `Resolve` waits for the budget, in its session's turn. It needs a leader for only one of its hosts, since one
   answer can settle it, and it never fails. No other call depends on it, because a host asks for the recovery of an
-  undecided commit by itself. It does not wait if the gateway already has a round for that commit.
+  undecided commit by itself. It does not wait if the gateway already has a round for that commit, or if the
+  gateway's map has none of its hosts. The queues are bounded by each connection's limit on open requests.
 - A first attempt whose connection ended under its commit reruns as a first attempt, without locks (`worker/locks.rs`).
   A call does so only twice, so neither a real conflict nor a connection that keeps breaking can keep it from its locks.
 - There was a third way. A commit that stores references or relies on reads starts at once, and waited for the outage in the
@@ -72,7 +73,11 @@ On real nodes, seeds 5119 and 5127 then held, each with a slowest wakeup of 0.12
 **The cost.** A worker with a backlog learns the outcomes of its commits in turn, and so later. A `Resolve` may also start a
 heartbeat late, if its first host is not the first to come back. A call may lose two more attempts before it takes locks. A commit
 that has waited for a lost host waits behind its session's backlog without locks, and so is more likely to conflict. If the
-host stays away, that commit fails up to a second later than it did, since its last chance begins only once the host is unreachable.
+host stays away, that commit fails about 6 s into the outage and not 5 s, since its last chance begins only once the host is unreachable.
+
+**Hosts that the map lacks.** At first a `Resolve` for such hosts waited in a queue too. That leaked nothing, but it failed
+`hosts_that_do_not_exist_leave_nothing_behind`, which expects the request to open a round. Such a request now does so, as it did
+before the fix. So a backlog of them still gets past admission at a node that has not yet heard of any of their hosts.
 
 **Still open.** A query that is not a call's first plain read never waits for admission, and nor does the commit that follows it.
 That includes every request for an item, and the query with which a call waits after its commit was handed back. A gateway keeps
@@ -82,6 +87,7 @@ for a lock uses none of the budget, so admission would not pace it, and if it di
 
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
 `a_backlog_of_commits_that_store_references_delays_no_one`. `known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one` is
-expected to fail. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back` and
+expected to fail. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back`,
+`queued_requests_to_resolve_are_bounded_and_leave_with_their_worker` and
 `a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twice`, with the two whose names begin with `a_held_commit`, and
 `a_large_commit_gives_up_its_locks_before_it_waits_for_a_lost_host`. The rules are `ResolvesAwaitAdmission` and `HeldCommitsAwaitAdmission`.

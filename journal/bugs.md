@@ -19,7 +19,8 @@ Together the fixes cost about 5% of the rate of commits. These are the medians a
 | `7f1ac9f` | 78,846 (78,061 to 79,701) | 8.6 (8.4 to 8.8) |
 
 The earlier fixes, up to `161ed3c`, cost nothing measurable: 83,490 against 81,816 in the same comparison. Which of the later ones
-cost the time was not traced. `058fd54` was compared on a machine that had other work, and the difference was lost in the noise: 67,295
+cost the time was not traced. `058fd54`, which also has most of [the fix for a backlog after an outage](bug-backlog-gets-past-admission.md),
+was compared on a machine that had other work, and the difference was lost in the noise: 67,295
 (64,151 to 72,684) against 62,321 (61,630 to 74,615), with a p99 of 10.4 ms against 12.1.
 
 ### Replicas and moving nodes

@@ -132,8 +132,11 @@ impl Gateway {
             }
         }
         match message.request {
+            // A request sends nothing now if its commit has a round, or if the map has none of its hosts.
             Request::Resolve { id, hosts }
-                if self.coordinator.has_round(id) || !Rule::ResolvesAwaitAdmission.kept() =>
+                if self.coordinator.has_round(id)
+                    || !hosts.iter().any(|host| transport.map.hosts.contains_key(host))
+                    || !Rule::ResolvesAwaitAdmission.kept() =>
             {
                 self.scheduler.admission.on_resolve(caller, &hosts, now);
                 self.resolve(caller, id, hosts, now);

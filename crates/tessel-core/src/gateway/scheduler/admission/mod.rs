@@ -303,8 +303,8 @@ impl Admission {
         self.enqueue(Gate::Leader(lost), self.arrivals, waiting);
     }
 
-    /// Notes that a worker has asked for the outcome of a commit that has a round here already. That
-    /// sends nothing, and may take as long as an outage.
+    /// Notes that a worker has asked for the outcome of a commit that has a round here already, or whose
+    /// hosts are all missing from the map. That sends nothing, and may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {
         let hosts = hosts.iter().map(|&host| (host, None)).collect();
         let started = Started { at: now, hosts, ..Started::default() };

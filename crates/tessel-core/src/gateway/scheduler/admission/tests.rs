@@ -472,6 +472,36 @@ fn requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host
     assert_eq!(rig.status_queries(B), BUDGET.initial as usize / 2);
 }
 
+#[test]
+fn queued_requests_to_resolve_are_bounded_and_leave_with_their_worker() {
+    let endings: [fn(&mut Rig); 2] = [
+        |rig| rig.gateway.handle_left(FLOOD, rig.now),
+        |rig| {
+            for id in (1..=rig.last).map(RequestId) {
+                let cancel = FromWorker { id, request: Request::Cancel };
+                rig.gateway.handle_worker(FLOOD, cancel, rig.now);
+            }
+        },
+    ];
+    for end in endings {
+        let mut rig = Rig::without_b(2 * timing::LOST_AFTER);
+        (0..limits::OPEN_REQUESTS + 10).for_each(|_| rig.resolve(&[B]));
+        let queue = &rig.gateway.scheduler.admission.queues[&Gate::Leader(B)];
+        assert_eq!(queue.len(), limits::OPEN_REQUESTS);
+        rig.wait(timing::LOST_AFTER);
+        assert!(rig.gateway.scheduler.admission.stuck.has_any(FLOOD));
+
+        end(&mut rig);
+        let admission = &rig.gateway.scheduler.admission;
+        assert!(admission.queues.is_empty() && admission.entries.is_empty());
+        assert!(!admission.stuck.has_any(FLOOD));
+        let status = rig.gateway.status();
+        assert_eq!((status.queued, status.in_flight, status.rounds), (0, 0, 0));
+        rig.reply(B, RequestId::default(), Reply::Serving);
+        assert_eq!(rig.status_queries(B), 0);
+    }
+}
+
 impl Rig {
     /// A gateway that has been looking for a leader of `B` for `time`.
     fn without_b(time: Duration) -> Self {
