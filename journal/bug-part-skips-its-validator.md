@@ -25,13 +25,38 @@ readings agreed. Pydantic cannot read an enum's name, so for a part with an enum
 refused if its serializer added a nonce or the time, if another program had written `Z` for `+00:00`, or if it was older than
 its serializer. That refusal is gone. The fix also left a field with `SkipValidation` as a dict, and used up an `Iterable`.
 
-**What is open.** Both of these were so before the fix.
+**What the second fix broke.** To spare an `Iterable`, it tested no field of a model that declared one, even as `None`. So a
+price beside it was misread again. It still used up an iterator that a nested model held, or that a validator made. Now only
+a field that holds an iterator is left untested, or all of them if the whole model has a serializer.
 
-- If pydantic cannot take a field's stored form, the first reading stands even if it is wrong. So a dataclass with a price in
-  cents and an enum is still read with 100 times the price. Nothing tells it from the harmless cases above.
-- If the first reading is invalid, as 150 is for a price of at most 100, the value is refused and the stored form is not tried.
+**The third fix.** About 4,000 combinations of a serializer, a container and a model were written and read, under pydantic 2.11.0
+and 2.14.3. Pydantic alone gave each of them back. Under 2.14.3, 550 were misread and 591 could not be read. Now none is
+misread, 154 cannot be read, and 117 are refused as they are written, where 46 were. Each that was read rightly still is.
+
+- Pydantic cannot take a stored form that has an enum's name, so a dataclass with a price in cents and an enum was read
+  with 100 times the price. There is now a third form, in which records are still dicts, and only what pydantic cannot read is
+  revived (`_opened`). Pydantic may then choose another member of a union, so a reading with other classes must fit exactly.
+- If the first reading was invalid, as 150 is for a price of at most 100, no other form was tried. Now both are.
+- A dataclass does not check its types, so an integer that was stored as text was read as text, and was stored the same
+  again. A part that is not of its declared type now counts against a reading (`_mistyped`). The same test refuses a
+  pydantic dataclass in which 2.11 lets an extra replace a field that has an alias.
+- A strict model took no stored form. Serializers were overlooked in a named tuple, and so were those of `Base64Bytes` and
+  `Json`, whose values were encoded once more by each write.
+- No form helps if a serializer stores one member of an enum as the name of another. But the writer has the true value. So a
+  typed write reads the model back. It is refused if pydantic alone gives a field back and Tessel does not, unless the
+  serializer adds a nonce. A serializer that nothing undoes is therefore no obstacle.
+
+**Cost of that.** To check and encode a small model with a serializer takes about 190 µs and not 105, and runs its validators.
+A chain of 50 models that each serialize themselves took 160 ms to write and not 8, and 100 ms to read and not 53. With a nonce in
+each, it took 320 ms and not 10, and 290 ms and not 87. A dataclass's field that is stored with a nonce cannot be confirmed. It is
+refused when read, where it used to be left in its stored form.
+
+**What is open.** The last of those values is still misread if it was written with no type, or by another program, or with a nonce
+in the same field. Only the writer could tell it from a harmless difference, and a writer with no type does not know what the
+reader will ask for. To refuse every such difference on reading was the first fix, which refused correct programs.
 
 A `model_serializer` is tested only for fields that have a validator or hold a dataclass. That is harmless, since nothing
 would convert the stored form of any other field.
 
-**Tests.** `python/tests/test_pydantic_serializers.py`. Those for what is open are expected to fail.
+**Tests.** `python/tests/test_pydantic_serializers.py`. The one for what is open is expected to fail.
+`test_an_extra_does_not_replace_a_field_of_a_dataclass` fails without its fix only under pydantic 2.11.

@@ -8,14 +8,16 @@ storing it again.
 from __future__ import annotations
 
 import functools
-from collections import abc
+from collections import abc, namedtuple
 
 from . import _native
 from ._aliases import fields_of, parts_of
 from ._typing import Any
 
-#: The ways in which a value that is stored again can differ, from the worst to the mildest.
-CHANGED, LOST, HARMLESS = range(3)
+#: How many flaws of each kind a reading has, from the worst kind to the mildest. A mistyped part is
+#: not of its declared type. The others are ways in which the value differs if it is stored again.
+Flaws = namedtuple("Flaws", ["changed", "mistyped", "lost", "harmless"])
+CHANGED, MISTYPED, LOST, HARMLESS = range(4)
 _CONVERTERS = ("function-before", "function-wrap", "function-plain")
 
 
@@ -38,10 +40,8 @@ def serialized_fields(kind: Any) -> list[str]:
         seen.add((id(node), owner))
         if owner and node.get("type") == "model":
             continue
-        if node.get("type") == "generator":
-            return []  # To store an `Iterable` again would use it up.
         definitions |= {it["ref"]: it for it in node.get("definitions", ())}
-        if _is_own_serializer(node.get("serialization", {})):
+        if _changes_form(node.get("serialization", {})) or node.get("type") == "json":
             serialized.add(owner)
         if node.get("type") in _CONVERTERS or node.get("custom_init"):
             validated.add(owner)
@@ -49,6 +49,8 @@ def serialized_fields(kind: Any) -> list[str]:
             with_dataclass.add(owner)
         owner = "root" if node.get("root_model") else owner
         pending += [(it, owner or name) for name, it in fields_of(node).items()]
+        if node.get("type") == "named-tuple":  # Its fields are stored in order, and not by name.
+            pending.append((node["fields"], owner))
         pending += [(it, owner) for it in parts_of(node, definitions)]
     if None in validated:
         validated.update(kind.model_fields)
@@ -57,15 +59,17 @@ def serialized_fields(kind: Any) -> list[str]:
     return [name for name in kind.model_fields if name in serialized]
 
 
-def _is_own_serializer(schema: dict[str, Any]) -> bool:
-    """Pydantic has some for types such as `Sequence`, and those for JSON alone are not used."""
+def _changes_form(schema: dict[str, Any]) -> bool:
+    """Whether a serializer may do so. Of pydantic's own, only those such as `Base64Bytes`'s do."""
     module = getattr(schema.get("function"), "__module__", None) or ""
     is_used = "function" in schema and not schema.get("when_used", "").startswith("json")
-    return is_used and module.partition(".")[0] != "pydantic"
+    return is_used and (module == "pydantic.types" or module.partition(".")[0] != "pydantic")
 
 
-def differences(model: Any, stored: dict[str, Any]) -> dict[str, list[int]]:
+def differences(model: Any, stored: dict[str, Any]) -> dict[str, Flaws]:
     """How many differences of each kind these fields would have if `model` were written."""
+    if not stored:
+        return {}
     is_root = model.__pydantic_root_model__
     only = None if is_root or model.__pydantic_decorators__.model_serializers else set(stored)
     try:
@@ -76,7 +80,7 @@ def differences(model: Any, stored: dict[str, Any]) -> dict[str, list[int]]:
         if len(stored) > 1:
             return {name: differences(model, {name: it})[name] for name, it in stored.items()}
         found = {name: [CHANGED] for name in stored}
-    return {name: list(map(it.count, (CHANGED, LOST, HARMLESS))) for name, it in found.items()}
+    return {name: Flaws(*map(it.count, range(len(Flaws._fields)))) for name, it in found.items()}
 
 
 def _compare_at(key: Any, stored: dict[Any, Any], again: dict[Any, Any]) -> abc.Iterable[int]:

@@ -101,7 +101,7 @@ class Trial:
         self._notes.update({type(it): type(it) for it in but if _is_marked(it)})
 
 
-def check_models(value: Any, *, is_serialized: bool = False) -> None:
+def check_models(value: Any, *, is_serialized: bool = False, seen: Any = None) -> None:
     """Fails if `value` has a marked model, or one of a class that the attempt has marked.
 
     It also fails for a dataclass with unknown fields, unless the program's own serializer stores
@@ -127,13 +127,18 @@ def check_models(value: Any, *, is_serialized: bool = False) -> None:
         parts = value
     elif hasattr(value, "__pydantic_root_model__"):
         kind: Any = type(value)
+        seen = seen or set()
+        if (id(value), is_serialized) in seen:
+            return  # An excluded field may lead back to the model's parent.
+        seen.add((id(value), is_serialized))
         for name, part in vars(value).items():
-            check_models(part, is_serialized=is_serialized or name in serialized_fields(kind))
+            has_serializer = is_serialized or name in serialized_fields(kind)
+            check_models(part, is_serialized=has_serializer, seen=seen)
         return
     else:
         parts = (getattr(value, name, None) for name in getattr(value, "__dataclass_fields__", ()))
     for part in parts:
-        check_models(part, is_serialized=is_serialized)
+        check_models(part, is_serialized=is_serialized, seen=seen)
 
 
 def _without_unknown(value: Any) -> Any:

@@ -17,7 +17,7 @@ from ._aliases import Aliased, aliased_fields
 from ._codecs import Codec, codec_for, mark_of_codec
 from ._errors import BadValue, WrongType
 from ._handle import Handle
-from ._serializers import CHANGED, LOST, differences, serialized_fields
+from ._serializers import Flaws, differences, serialized_fields
 from ._typing import Any
 from ._unknown import Trial, check_models, class_of, layout_of, mark_model, note_model, with_unknown
 
@@ -34,6 +34,8 @@ _UNCHECKED = (bool, int, float, str, bytes, dict, object, type(None))
 _NO_FIT = float("inf")
 _AMBIGUOUS = "as a stored value does not name its class"
 _NOT_UNDONE = "as a serializer stored it"
+#: Makes pydantic's input for a field, from the stored value and the field's type.
+_Form = abc.Callable[[Any, Any], Any]
 
 
 def _remembered(function: abc.Callable[..., Any]) -> abc.Callable[..., Any]:
@@ -127,7 +129,7 @@ def revive(value: Any, hint: Any) -> Any:
 
 
 def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
-    """Returns `value`, unless reading it as `hint` would give another class, or need a guess.
+    """Returns `value`, unless reading it as `hint` would give another value, or need a guess.
 
     A variable's first value may be of another class than `of=` names, since that call asks for it.
     """
@@ -140,6 +142,7 @@ def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
         kind = _split(hint)[0]
         if not (is_first and _is_record(kind) and _origin(kind) is not _origin(class_of(value))):
             _check_classes(value, hint)
+            _check_serializers(value)
     except WrongType as error:
         raise BadValue(f"the value could not be read back: {error}") from None
     return value
@@ -195,7 +198,12 @@ def _parts_of(value: Any, kind: Any, parts: tuple[Any, ...]) -> abc.Iterable[tup
     """Each field, key or item of a value that is yet to be stored, with the type to read it as."""
     if _is_dataclass(kind) or _is_model(kind):
         get: Any = dict.get if isinstance(value, dict) else getattr
-        return [(get(value, name, None), hint) for name, hint in _hints(kind, parts).items()]
+        # A field that a model excludes is not stored, and may lead back to the model's parent.
+        return [
+            (get(value, name, None), hint)
+            for name, hint in _hints(kind, parts).items()
+            if not (_is_model(kind) and _fields(kind)[name].exclude)
+        ]
     if issubclass(kind, dict) and isinstance(value, dict):
         hints = _entry_hints(kind, parts)
         return [it for entry in value.items() for it in zip(entry, hints(entry[0]), strict=True)]
@@ -394,9 +402,11 @@ def _construct(kind: Any, found: dict[str, Any], by_alias: bool | None = None) -
     return made
 
 
-def _validate_model(kind: Any, value: Any, by_alias: bool | None) -> Any:
+def _validate_model(
+    kind: Any, value: Any, by_alias: bool | None, strict: bool | None = None
+) -> Any:
     given = dict(value) if type(value) is dict else value  # A validator may edit its input.
-    return kind.model_validate(given, by_alias=by_alias, by_name=True)
+    return kind.model_validate(given, strict=strict, by_alias=by_alias, by_name=True)
 
 
 def _validated(kind: Any, stored: Any, value: Any, make: abc.Callable[..., Any]) -> Any:
@@ -457,6 +467,9 @@ def _is_kept(name: str, stored: Any, value: Any, made: Any) -> bool:
         if _is_model(type(it)) and vars(it).keys() & (it.model_extra or {}):
             # A field's value was taken for an extra, and would be stored in its place.
             return False
+        if getattr(type(it), "__pydantic_config__", {}).get("extra") == "allow":
+            if _mistyped(it, type(it)):  # In a dataclass, such an extra replaces the field's value.
+                return False
     with contextlib.suppress(Exception):  # A serializer may fail in any way on a wrong value.
         return _by_field(_native.as_stored(made), made)[name] == _by_field(stored, made)[name]
     return False
@@ -521,43 +534,179 @@ def _revive_model(value: Any, kind: Any) -> Any:
 def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
     """Makes a model that has serializers of its own. `given` is `value` with its parts revived.
 
-    If a revived field would not be stored the same again, pydantic is given its stored form
-    instead, and the reading that comes closer is kept. A difference alone proves nothing, since a
-    serializer may add the time or a nonce, and another program may have written the value.
+    If a revived field would not be stored the same again, or is not of its declared type, pydantic
+    is given it in other forms, and the closest reading is kept. A difference alone proves nothing,
+    since a serializer may add the time or a nonce, and another program may have written the value.
     """
-    stored, fields = _given(kind, value), _given(kind, given)
-    revived = [it for it in serialized_fields(kind) if fields.get(it) is not stored.get(it)]
-    forms = {it: _native.as_stored(stored[it]) for it in revived}  # A validator may edit its input.
-
-    def make(names: list[str]) -> Any:
-        parts = fields | {name: _native.as_stored(forms[name]) for name in names}
-        parts = parts if _is_record(kind) else parts["root"]
-        return _validated(kind, value, parts, _validate_model)
-
-    model = _validated(kind, value, given, _validate_model)
-    if not forms or not isinstance(model, kind):
+    readings = _Readings(kind, value, given)
+    model, chosen = readings.first()
+    if not isinstance(model, kind):
         return model
-    chosen, is_partial = list[str](), False
-    for name, found in differences(model, forms).items():
-        if not any(found):
-            continue
-        held, other, closer = vars(model).get(name), model, found
-        with contextlib.suppress(Exception):  # A validator need not expect the stored form.
-            other = make([*chosen, name])
-            # A stored form that nothing has converted would always be stored the same again.
-            if vars(other)[name] not in (held, forms[name]):
-                closer = differences(other, {name: forms[name]})[name]
-        if closer < found and not closer[CHANGED] and _is_revived(vars(other)[name]):
-            model, found, chosen = other, closer, [*chosen, name]
-        elif closer[CHANGED] < found[CHANGED]:
+    is_partial = False
+    revived = [it for it in readings.stored if it in chosen or readings.is_revived(it)]
+    for name, found in readings.flaws(model, _testable(model, revived)).items():
+        held, fewest = vars(model).get(name), found.changed
+        for form in _FORMS:
+            if not any(found):
+                break
+            with contextlib.suppress(Exception):  # A validator need not expect this form.
+                # The value is known to be valid, and a strict model takes neither form.
+                other = readings.make(chosen | {name: form}, strict=False)
+                # A form that nothing has converted would always be stored the same again.
+                if vars(other)[name] in (held, readings.part(name, form)):
+                    continue
+                closer = readings.flaws(other, [name])[name]
+                fewest = min(fewest, closer.changed)
+                if closer < found and readings.is_right(other, name, closer):
+                    model, found, chosen = other, closer, chosen | {name: form}
+        if fewest < found.changed:
             raise _not_undone(kind, name)
-        if found[LOST] and (name in chosen or any(map(layout_of, _within(held)))):
+        if found.lost and (name in chosen or any(map(layout_of, _within(held)))):
             is_partial = True
     if chosen:
         trial.discard(but=_within(model))
     if is_partial:
         mark_model(model)
     return model
+
+
+class _Readings:
+    """The ways to make a model of one stored value. Each gives some fields in one of `_FORMS`."""
+
+    def __init__(self, kind: Any, value: Any, given: Any) -> None:
+        self._kind, self._value, self._given = kind, value, given
+        self._fields, self._hints = _given(kind, given), _hints(kind)
+        self._parts = parts = _given(kind, value)
+        #: A copy of each field that has a serializer, since a validator may edit its input.
+        self.stored = {
+            it: _native.as_stored(parts[it]) for it in serialized_fields(kind) if it in parts
+        }
+
+    def is_revived(self, name: str) -> bool:
+        return self._fields[name] is not self._parts[name]
+
+    def first(self) -> tuple[Any, dict[str, _Form]]:
+        """The reading with all parts revived, or a right one if that is invalid, and its forms."""
+        try:
+            return _validated(self._kind, self._value, self._given, _validate_model), {}
+        except WrongType:
+            names = list(self.stored)
+            for form in _FORMS:
+                with contextlib.suppress(Exception):  # A validator need not expect this form.
+                    model = self.make(chosen := dict.fromkeys(names, form))
+                    found = self.flaws(model, _testable(model, names))
+                    if all(it in found and self.is_right(model, it, found[it]) for it in names):
+                        return model, chosen
+            raise
+
+    def part(self, name: str, form: _Form) -> Any:
+        return form(_native.as_stored(self.stored[name]), self._hints[name])
+
+    def make(self, chosen: dict[str, _Form], strict: bool | None = None) -> Any:
+        parts = self._fields | {name: self.part(name, form) for name, form in chosen.items()}
+        given = parts if _is_record(self._kind) else parts["root"]
+        validate = functools.partial(_validate_model, strict=strict)
+        return _validated(self._kind, self._value, given, validate)
+
+    def flaws(self, model: Any, names: list[str]) -> dict[str, Flaws]:
+        return {
+            name: it._replace(mistyped=_mistyped(vars(model).get(name), self._hints[name]))
+            for name, it in differences(model, {it: self.stored[it] for it in names}).items()
+        }
+
+    def is_right(self, model: Any, name: str, found: Flaws) -> bool:
+        """Whether a field that was given in another form can be trusted, despite its flaws."""
+        held, revived = vars(model)[name], self._fields[name]
+        # Pydantic may choose another member of a union, which then has other fields.
+        if (found.lost or found.harmless) and _records_in(revived) - _records_in(held):
+            return False
+        is_typed = found.mistyped <= _mistyped(revived, self._hints[name])
+        return not found.changed and is_typed and _is_revived(held)
+
+
+def _records_in(value: Any) -> Counter[Any]:
+    return Counter(filter(_is_record, map(class_of, _within(value))))
+
+
+def _testable(model: Any, names: list[str]) -> list[str]:
+    """Those of a model's fields that can be stored again without using up an iterator."""
+    if model.__pydantic_decorators__.model_serializers:
+        return [] if _holds_iterator(model) else names
+    return [it for it in names if not _holds_iterator(vars(model).get(it))]
+
+
+def _opened(value: Any, hint: Any) -> Any:
+    """A stored value, with only the parts revived that pydantic cannot read, such as its enums.
+
+    Its records are still dicts, so pydantic runs the validators of their fields.
+    """
+    kind, parts = _split(hint)
+    with contextlib.suppress(WrongType):  # A serializer has given it another form.
+        if kind is types.UnionType:
+            members = [it for it in parts if it is not type(None)]
+            return _opened(value, (_best_fits(value, members) if members[1:] else members)[0])
+        if not isinstance(kind, type) or codec_for(kind):
+            return value if isinstance(kind, type) and mark_of_codec(kind) else revive(value, hint)
+        if _is_record(kind):
+            hints = _hints(kind, parts)
+            return {name: _opened(it, hints.get(name)) for name, it in _expect(value, dict).items()}
+        if _is_model(kind):
+            return _opened(value, _hints(kind)["root"])
+        if issubclass(kind, dict):
+            opened = [_opened(*it) for it in _parts_of(_expect(value, dict), kind, parts)]
+            return dict(zip(opened[::2], opened[1::2], strict=True))
+        if issubclass(kind, _COLLECTIONS):
+            items = _item_hints(len(_expect(value, list)), kind, parts)
+            return list(map(_opened, value, items)) if len(items) == len(value) else value
+        return revive(value, hint)
+    return value
+
+
+#: The forms in which pydantic may be given a field, other than with all of its parts revived.
+_FORMS: tuple[_Form, ...] = (lambda stored, _: stored, _opened)
+
+
+def _mistyped(value: Any, hint: Any, within: tuple[int, ...] = ()) -> int:
+    """How many parts of `value` are not of their declared types, which a dataclass allows."""
+    kind, parts = _split(hint)
+    if kind is types.UnionType:
+        return min(_mistyped(value, it, within) for it in parts)
+    if not isinstance(kind, type) or kind is _loaded("typing", "Any") or id(value) in within:
+        return 0
+    declared = dict if _is_typed_dict(kind) else _origin(kind)
+    fits = declared in type(value).__mro__ or _is_made_from(kind, value)
+    with contextlib.suppress(WrongType):  # Its annotations may name a class that is out of reach.
+        if fits:
+            return sum(_mistyped(*it, (*within, id(value))) for it in _parts_of(value, kind, parts))
+    return not fits
+
+
+def _check_serializers(value: Any) -> None:
+    """Fails if a model in `value` would be read as another value, because of a serializer."""
+    for model in (it for it in _within(value, into_models=False) if _is_model(type(it))):
+        kinds = set(map(type, _within(model, only_stored=True)))
+        if any(map(serialized_fields, filter(_is_model, kinds))) and not codec_for(type(model)):
+            trial, misread = Trial(), []
+            with contextlib.suppress(Exception):  # Reading will say so, and another type may do.
+                misread = _misread_fields(model)
+            trial.discard()
+            if misread:
+                raise _not_undone(type(model), misread[0])
+
+
+def _misread_fields(model: Any) -> list[str]:
+    """The fields that pydantic alone would give back, and that reading would silently change."""
+    kind, stored = class_of(model), _native.as_stored(model)
+    read = _revive_model(_native.as_stored(stored), kind)
+    forms = {name: it for name, it in _given(kind, stored).items() if name in _fields(kind)}
+    changed = [name for name, it in differences(read, forms).items() if it.changed or it.lost]
+    # A serializer that adds a nonce or the time changes even the value that was written.
+    changed = [it for it in changed if not any(differences(model, {it: forms[it]})[it])]
+    if not changed:
+        return []
+    dumped = model.model_dump(by_alias=False, round_trip=True, warnings=False)
+    meant = _validate_model(kind, dumped, None, strict=False)
+    return [it for it in changed if vars(meant)[it] == vars(model)[it] != vars(read)[it]]
 
 
 def _not_undone(kind: Any, name: str) -> WrongType:
@@ -654,9 +803,9 @@ def _pairs(stored: Any, made: Any, within: tuple[int, ...] = ()) -> abc.Iterator
         yield from _pairs(*part, (*within, id(made)))
 
 
-def _holds_iterator(model: Any) -> bool:
+def _holds_iterator(value: Any) -> bool:
     """Its declared types cannot tell, since a field such as one of the type `Any` may hold one."""
-    kinds = set(map(type, _within(model, only_stored=True)))
+    kinds = set(map(type, _within(value, only_stored=True)))
     return any(issubclass(kind, abc.Iterator) for kind in kinds)
 
 
@@ -666,7 +815,7 @@ def _within(
     """`value` and all that it holds. A record holds a dict of its fields.
 
     Without `into_models`, it looks only into those models that pydantic validates again. With
-    `only_stored`, it passes over the fields that a model excludes.
+    `only_stored`, it passes over what a record does not store.
     """
     pending, seen = [value], {}
     while pending:
@@ -680,18 +829,20 @@ def _within(
             pending += it
         elif into_models or not _is_model(type(it)) or _is_validated_again(it):
             if (fields := _attributes(it)) is not it:
-                if only_stored and (excluded := _excluded(type(it))):
-                    fields = {name: fields[name] for name in fields.keys() - excluded}
+                if only_stored and (unstored := _unstored(type(it))):
+                    fields = {name: fields[name] for name in fields.keys() - unstored}
                 pending.append(fields)
 
 
 @_remembered
-def _excluded(kind: Any) -> set[str]:
-    """The fields that a model does not store. A serializer of the whole model may store any."""
-    has_fields = _is_model(kind) and _is_record(kind)
-    if not has_fields or kind.__pydantic_decorators__.model_serializers:
+def _unstored(kind: Any) -> set[str]:
+    """A pydantic record's excluded fields and cached properties. Its serializer may store any."""
+    fields = _pydantic_fields(kind)
+    if not fields or not _is_record(kind) or kind.__pydantic_decorators__.model_serializers:
         return set()
-    return {name for name, field in _fields(kind).items() if field.exclude}
+    members = (it for base in kind.__mro__ for it in vars(base).items())
+    cached = {name for name, it in members if isinstance(it, functools.cached_property)}
+    return cached - fields.keys() | {name for name, field in fields.items() if field.exclude}
 
 
 def _is_validated_again(model: Any) -> bool:

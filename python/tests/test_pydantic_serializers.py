@@ -1,18 +1,22 @@
 """A field that a pydantic model's own serializer stores is read as it was written, or refused."""
 
+import contextlib
 import enum
+import functools
 import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from decimal import Decimal
-from typing import Annotated, Any
+from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 
 import pydantic
 import pytest
 from pydantic import BeforeValidator, PlainSerializer, WrapSerializer, create_model
 
 import tessel
+
+T = TypeVar("T")
 
 
 class Speed(enum.Enum):
@@ -104,11 +108,8 @@ def test_so_does_a_part_of_a_model_that_serializes_itself(t):
 
 
 @pytest.mark.parametrize("key", ["size", "hundredths"])
-@pytest.mark.parametrize(
-    "make",
-    [Part, pytest.param(dict, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception))],
-)
-def test_a_part_that_neither_form_gives_back_is_refused(t, key, make):
+@pytest.mark.parametrize("make", [Part, dict])
+def test_so_does_a_part_whose_validator_passes_on_its_enum(t, key, make):
     # The stored form has the enum's name, which neither pydantic nor this validator converts.
     hint = converted(
         Part,
@@ -119,11 +120,10 @@ def test_a_part_that_neither_form_gives_back_is_refused(t, key, make):
     box = create_model("Box", held=hint)
     written = box(held=Part(4, Speed.RUSH))
     for it in (written, create_model("Outer", box=box)(box=written)):
-        with pytest.raises(tessel.WrongType, match="register_codec"):
-            read_as(t, it, type(it))
+        assert read_as(t, it, type(it)) == it
 
 
-def test_so_is_one_that_a_validator_makes_with_the_name_of_an_enum(t):
+def test_a_part_that_a_validator_makes_with_the_name_of_an_enum_is_refused(t):
     hint = converted(Part, lambda it: [it.size, it.speed], list, lambda it: Part(*it))
     box = create_model("Box", held=hint)
     with pytest.raises(tessel.WrongType, match="register_codec"):
@@ -221,6 +221,19 @@ def test_reading_does_not_use_up_an_iterable(t):
     assert list(read_as(t, {"sizes": [1, 2]}, Lazy).sizes) == [1, 2]
 
 
+def test_nor_one_that_a_part_holds_or_that_a_validator_makes(t):
+    outer = create_model("Outer", __base__=Versioned, part=Lazy)
+    assert list(read_as(t, {"part": {"sizes": [1, 2]}}, outer).part.sizes) == [1, 2]
+    hint = Annotated[list[int], pydantic.AfterValidator(iter), PlainSerializer(list)]
+    assert list(read_as(t, {"sizes": [1, 2]}, create_model("Box", sizes=hint)).sizes) == [1, 2]
+
+
+def test_an_iterable_does_not_keep_another_field_from_its_validator(t):
+    box = create_model("Box", price=Cents, sizes=(Iterable[int] | None, None))
+    for sizes in (None, [1, 2]):
+        assert read_as(t, {"price": 150, "sizes": sizes}, box).price == Decimal("1.50")
+
+
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_an_iterable_is_refused_and_not_stored_as_empty(t, is_nested):
     value = lazy = Lazy(sizes=[1, 2])
@@ -260,20 +273,149 @@ def test_an_iterable_that_is_absent_is_no_obstacle(t):
     assert read_as(t, box(), box) == box()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_serialized_value_beside_an_enum_reaches_its_validator(t):
-    @dataclass
-    class Line:
-        price: Cents
+def test_nor_is_an_iterator_that_is_cached_or_that_a_dataclass_excludes(t):
+    @pydantic.dataclasses.dataclass
+    class Job:
+        log: Any = pydantic.Field(None, exclude=True)
+
+    class Box(pydantic.BaseModel):
+        job: Job
+
+        @functools.cached_property
+        def ids(self):
+            return itertools.count()
+
+    written = Box(job=Job(iter([1])))
+    next(written.ids)
+    assert read_as(t, written, Box).job == Job()
+
+
+class Tree(pydantic.BaseModel):
+    children: list["Tree"] = []
+    parent: "Tree | None" = pydantic.Field(None, exclude=True)
+
+
+def test_an_excluded_field_may_lead_back_to_a_parent(t):
+    read_as(t, {"note": "new"}, Part)  # From now on, each write looks for unknown fields.
+    root = Tree()
+    root.children.append(Tree(parent=root))
+    assert read_as(t, root, Tree) == Tree(children=[Tree()])
+
+
+@dataclass
+class Line(Generic[T]):
+    held: T
+    speed: Speed = Speed.RUSH
+    wait: timedelta = timedelta(seconds=90)
+
+
+def named_tuple_of(hint, value):
+    class Pair(NamedTuple):
+        held: hint
         speed: Speed
 
-    box = create_model("Box", line=Line)
-    written = box(line=Line(Decimal("1.50"), Speed.RUSH))
+    return Pair, Pair(value, Speed.RUSH)
+
+
+#: Each gives the type and the value of a field that holds a given part beside an enum.
+BESIDE_AN_ENUM = {
+    "dataclass": lambda hint, it: (Line[hint], Line(it)),
+    "set": lambda hint, it: (set[tuple[hint, Speed]] | None, {(it, speed) for speed in Speed}),
+    "tuple": lambda hint, it: (tuple[hint, Speed], (it, Speed.RUSH)),
+    "named tuple": named_tuple_of,
+    "value": lambda hint, it: (dict[Speed, hint], {Speed.RUSH: it}),
+    "key": lambda hint, it: (dict[hint, Speed], {it: Speed.RUSH}),
+}
+
+
+@pytest.mark.parametrize("place", BESIDE_AN_ENUM)
+@pytest.mark.parametrize(
+    ("hint", "value"),
+    [
+        (Cents, Decimal("1.50")),
+        (Annotated[Cents, pydantic.Field(le=100)], Decimal("1.50")),
+        (DayFirst, date(2031, 2, 3)),
+        (Annotated[int, PlainSerializer(str)], 1),
+        (Annotated[timedelta, PlainSerializer(timedelta.total_seconds)], timedelta(seconds=5)),
+    ],
+)
+def test_a_serialized_value_beside_an_enum_reaches_its_validator(t, hint, value, place):
+    hint, value = BESIDE_AN_ENUM[place](hint, value)
+    written = create_model("Box", held=hint)(held=value)
+    var = t.var(written)
+    assert t.atomically(var.modify, lambda it: it) == written
+    assert t.atomically(var.read) == written
+
+
+def test_so_does_one_in_a_strict_model(t):
+    box = create_model("Box", __config__={"strict": True}, line=Line[Cents])
+    written = box(line=Line(Decimal("1.50")))
     assert read_as(t, written, box) == written
 
 
-@pytest.mark.xfail(strict=True, raises=tessel.WrongType)
-def test_known_issue_a_serialized_value_is_read_though_its_stored_form_is_out_of_range(t):
+@pytest.mark.parametrize(
+    ("hint", "value"), [(pydantic.Base64Bytes, b"hi"), (pydantic.Json[list[int]], [1])]
+)
+def test_so_does_one_that_pydantic_itself_encodes(t, hint, value):
+    box = create_model("Box", line=Line[hint])
+    assert read_as(t, box(line=Line(value)), box).line.held == value
+
+
+def test_a_serialized_value_is_read_though_its_stored_form_is_out_of_range(t):
     box = create_model("Box", price=Annotated[Cents, pydantic.Field(le=100)])
     written = box(price=Decimal("1.50"))
     assert read_as(t, written, box) == written
+    with pytest.raises(tessel.WrongType, match="less than or equal to 100"):
+        read_as(t, {"price": 10_001}, box)
+
+
+def test_another_form_does_not_change_the_member_of_a_union(t):
+    @dataclass
+    class Ship:
+        id: int
+
+    @dataclass
+    class Cancel:
+        id: int
+        reason: str = ""
+
+    order = Annotated[Cancel | Ship, pydantic.Field(union_mode="left_to_right")]
+    box = create_model("Box", held=tuple[Cents, Speed, order])
+    with pytest.raises(tessel.WrongType, match="register_codec"):
+        read_as(t, {"held": [150, "RUSH", {"id": 1}]}, box)
+
+
+class Side(enum.Enum):
+    LEFT = "RIGHT"
+    RIGHT = "LEFT"
+
+
+Crossed = Annotated[Side, PlainSerializer(lambda it: it.value)]
+
+
+@pytest.mark.parametrize("place", ["dataclass", "set", "key"])
+def test_a_value_that_no_form_gives_back_is_refused_as_it_is_written(t, place):
+    hint, value = BESIDE_AN_ENUM[place](Crossed, Side.LEFT)
+    box = create_model("Box", held=hint)
+    for it in (box(held=value), create_model("Outer", box=box)(box=box(held=value))):
+        with pytest.raises(tessel.BadValue, match="register_codec"):
+            t.var(it)
+
+
+def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
+    nonces = itertools.count()
+    sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
+    login = create_model("Login", token=sealed, anything=Any)
+    cents = Annotated[Decimal, PlainSerializer(lambda it: int(it * 100))]
+    box = create_model("Box", price=cents, login=login)
+    var = t.var(box(price=Decimal("1.50"), login=login(token="secret", anything=(1, 2))))
+    assert t.atomically(var.of().read)["price"] == 150
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
+    box, var = create_model("Box", line=Line[Crossed]), t.var(None)
+    written = box(line=Line(Side.LEFT))
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        t.atomically(var.of().write, written)
+        assert t.atomically(var.of(box).read) == written

@@ -175,3 +175,9 @@ def test_so_is_a_part_of_another_record(kind, holder):
     shapes = list(itertools.product(parts_of(kind), places))
     for part, place in random.Random(f"{kind} {holder}").sample(shapes, 60):
         check(part, holder, place)
+
+
+def test_an_extra_does_not_replace_a_field_of_a_dataclass():
+    """Pydantic 2.11 gave the stored "1" for 1 here, which is stored the same again."""
+    result, detail = outcome(("dataclass", "second choice", "open", "text"), ("model", "init"))
+    assert result != "wrong", detail
