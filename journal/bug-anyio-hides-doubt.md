@@ -24,9 +24,10 @@ context, if no one else had cancelled the task. They ask their `_uncancel` metho
 
 The cancel scopes of anyio 3 swallow any `CancelledError` in `__exit__` itself. A `with` statement looks
 that up before the call begins, so it is too late to wrap it. `tessel.aio` therefore refuses a
-transaction once anyio 3 has been used.
+transaction once anyio 3 has been used. It looks as the call begins, and again before each commit, since a
+call may have been parked since before that first use.
 
-**Open.** A call that began before that first use is not refused. With anyio 3.6 and 3.7, `fail_after` around
+**Open.** A call whose commit was sent before that first use cannot be refused. With anyio 3.6 and 3.7, `fail_after` around
 an `await` of its task raised a plain `TimeoutError`, though the call committed. Raising a plain `InDoubt`
 was tried and does not help: the scope cancels the waiting task again, which replaces the error. To refuse
 as soon as anyio 3 is imported would close most of the gap, but would stop programs that never use it.

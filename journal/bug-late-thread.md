@@ -22,7 +22,11 @@ is waiting on the empty queue again. It does not wait for an item that its own t
 last two rules, a consumer that never calls `task_done` got correct bodies refused, and so did a body's own
 queue. [Some other ways](bug-loans-missed.md) of giving `tx` were missed at first.
 
-**Cost.** Those two methods, `Thread.__init__`, `Queue.put` and `Queue.get` are wrapped. A body whose thread,
+A thread or a pool's job that was given `tx` may hand it on, and the attempt waits for that work too. It also waits for the
+`_async` methods of `multiprocessing`'s `ThreadPool`. That pool's `imap` takes its items later, in a thread of the pool, and
+is not watched. Nor is what its jobs, a callback or a queue's consumer hand on.
+
+**Cost.** Those two methods, `Thread.__init__`, `Queue.put`, `Queue.get` and those `_async` methods are wrapped. A body whose thread,
 timer or queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer
 keeps it if it polls with `get_nowait`, leaves its last item in a variable, and does not call `task_done`.
 
@@ -55,7 +59,7 @@ can reach that object. After the commit, the thread either takes through `tx` or
 The second program is correct, and must commit (`keep_tx` in the conformance suite). Up to the commit
 the two have the same references and the same threads. To wait does not help, since the thread may
 be waiting for the commit. So no rule can fix that case in any language. A `SimpleQueue`, or gevent's `Queue`, is such an object,
-since its methods are C code that cannot be wrapped. `multiprocessing`'s `ThreadPool` uses one. The rule
+since its methods are C code that cannot be wrapped. The rule
 for `queue.Queue` would be wrong for an `asyncio.Queue`, whose consumer may rightly use `tx` for a body
 that awaits it, and then keep `tx` in a variable.
 

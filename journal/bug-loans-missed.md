@@ -21,6 +21,7 @@ quick look at what was handed over finds a `tx`, or over 100 objects.
 
 **What is open.** A callback that is added to an asyncio future which is older than the body, and is not a
 task. The method is C code that cannot be wrapped, and only a search of the whole heap would find the future.
+Such a search took 25 ms for a million objects, and would be needed in every attempt whose `tx` outlives its body.
 
 **Cost.** That import takes about 1 MB and 8 ms more. Inside a body, to log through a `QueueHandler` takes
 28 µs, up from 11.

@@ -31,7 +31,10 @@ frame's globals, and failed if another thread ended a coroutine while it was bei
   `service.take()` leaves the same references as a correct one that runs while another task has
   stored `service.flush()`. Only running the coroutine would tell whether it uses `tx`.
 - One task stores it while another task's branch is open, and that branch is then abandoned. A
-  coroutine does not record which task made it. To excuse none would refuse correct branches.
+  coroutine does not record which task made it. To excuse none would refuse correct branches. A trial
+  made the marks around each step of the branch's own coroutine, and excused only what those steps made. That found the
+  mistake. But it refused a correct branch that gathers a helper, which stores a coroutine for the branch to await, and
+  that then retries. An older task may do such work for a branch too, and nothing shows on whose behalf a task acts.
 
 **Cost.** There is a search in each attempt whose `tx` outlives its body, and in each collection while a
 body runs. It takes about 30 ns for each young object. With the collector off, objects that the program had

@@ -79,7 +79,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
-- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused, unless it is first used during the call. **Open.**
+- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused, unless it is first used during the commit. **Open.**
 - [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in part, except in Go. **Open.**
 - [The wait for late work slowed, cancelled and hung correct bodies](bug-wait-harms-correct-bodies.md).

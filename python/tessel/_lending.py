@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 import warnings
+import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -22,7 +23,7 @@ from itertools import filterfalse, pairwise
 from types import CellType, CodeType, FrameType, FunctionType, MethodType, ModuleType, TracebackType
 
 from ._attempt import Attempt
-from ._running import in_body, running
+from ._running import running
 from ._typing import Any
 
 #: How long an attempt waits for the threads and timers that have its `tx`.
@@ -40,6 +41,9 @@ _IS_FUNCTION, _IS_COROUTINE = 0x1, 0x80
 _CALL_PARTS = (FunctionType, CellType, MethodType, functools.partial, tuple)
 #: These lead to the whole program, or have a `tx` only as a record of what was running.
 _OPAQUE = (type, ModuleType, Context, BaseException, TracebackType)
+
+#: By the id of each `Thread` that is running work which was given a `tx`, the attempt that gave it.
+_borrowers: weakref.WeakValueDictionary[int, Attempt] = weakref.WeakValueDictionary()
 
 
 def holder_of(
@@ -156,10 +160,28 @@ def _watch_coroutines() -> None:
     setattr(warnings, name, report_and_warn)
 
 
-def _lender(*roots: Any) -> Attempt | None:
-    """The running attempt, if `roots` have its `tx`. Only the wrappers below call this."""
+def _served() -> Attempt | None:
+    """The open attempt whose body is running, or that gave its `tx` to this thread's work."""
     tx = running.get()
-    if tx is None or tx._ended or not _may_have_a_tx(roots):
+    if (tx is None or tx._ended) and _borrowers:
+        tx = _borrowers.get(id(threading.current_thread()))
+    return None if tx is None or tx._ended else tx
+
+
+def _borrow(tx: Attempt, work: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """Runs a pool's job that was given `tx`, so that the attempt waits for what it hands on too."""
+    thread = id(threading.current_thread())
+    _borrowers[thread] = tx
+    try:
+        return work(*args, **kwargs)
+    finally:
+        _borrowers.pop(thread, None)
+
+
+def _lender(*roots: Any) -> Attempt | None:
+    """The attempt that is being served, if `roots` have its `tx`. Only the wrappers call this."""
+    tx = _served()
+    if tx is None or not _may_have_a_tx(roots):
         return None
     locals = _locals_of_body(sys._getframe(1).f_back)
     if sys.version_info < (3, 11) and type(roots[0]) is tuple:
@@ -195,13 +217,16 @@ def _watch_threads() -> None:
     @functools.wraps(make)
     def init(thread: Any, /, *args: Any, **kwargs: Any) -> None:
         make(thread, *args, **kwargs)
-        if in_body():
+        if _served():
             vars(thread)["_tessel_is_from_body"] = True
 
     @functools.wraps(original)
     def start(thread: threading.Thread) -> None:
         # A thread that was made earlier is a shared object, which has not been given `tx`.
         tx = _lender(thread) if "_tessel_is_from_body" in vars(thread) else None
+        if tx:
+            _borrowers[id(thread)] = tx
+        _watch_multiprocessing()
         original(thread)
         if tx:
             tx._threads.append(lambda: not thread.is_alive())
@@ -285,7 +310,7 @@ def _watch_pools() -> None:
     @functools.wraps(original)
     def submit(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
         tx = _lender(args, kwargs)
-        future = original(pool, *args, **kwargs)
+        future = original(pool, *((_borrow, tx) if tx else ()), *args, **kwargs)
         if tx:
             tx._threads.append(future.done)
         return future
@@ -293,8 +318,32 @@ def _watch_pools() -> None:
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign]
 
 
+def _watch_multiprocessing() -> None:
+    """Its `ThreadPool` takes 2 MB to load, so it is wrapped only once a program has loaded it.
+
+    A pool starts threads as it is made, and that calls this again.
+    """
+    kind = getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None)
+    for name in ("apply_async", "map_async", "starmap_async"):
+        if kind and name not in vars(kind):
+            setattr(kind, name, _wrap_async(getattr(kind, name)))
+
+
+def _wrap_async(original: Any) -> Any:
+    @functools.wraps(original)
+    def run_async(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+        tx = _lender(args, kwargs)
+        result = original(pool, *args, **kwargs)
+        if tx:
+            tx._threads.append(result.ready)
+        return result
+
+    return run_async
+
+
 _watch_coroutines()
 _watch_threads()
 _watch_queues()
 _watch_futures()
 _watch_pools()
+_watch_multiprocessing()

@@ -361,6 +361,7 @@ async def _run(
                 await asyncio.sleep(seconds)
             _count_kept(tx, result, body, args, kwargs)
         tx._scopes.require_finished()
+        refuse_anyio_3()  # Its first use may have come since the call began.
         return result, None
     except Exception as error:
         if is_from_signal(error):

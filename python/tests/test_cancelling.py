@@ -334,6 +334,25 @@ async def test_a_call_is_refused_under_anyio_3(t, monkeypatch, cluster):
     assert await t.atomically(count.get) == 0
 
 
+@asynchronous
+async def test_so_is_one_that_began_before_anyio_3_was_first_used(t, monkeypatch, cluster):
+    count, has_begun = await t.counter(0), asyncio.Event()
+
+    async def take(tx):
+        has_begun.set()
+        await count.take(tx)
+
+    task = asyncio.create_task(t.atomically(take))
+    await has_begun.wait()
+    with monkeypatch.context() as patch, pytest.raises(tessel.Misuse, match="upgrade to anyio 4"):
+        backend = SimpleNamespace(ExceptionGroup=BaseException)
+        patch.setitem(sys.modules, "anyio._backends._asyncio", backend)
+        with tessel.connect(cluster.address) as blocking:
+            await asyncio.to_thread(blocking.atomically, count.add)
+        await task
+    assert await t.atomically(count.get) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
 async def test_known_issue_a_late_first_use_of_anyio_3_hides_no_doubt(t, monkeypatch, cluster):

@@ -469,24 +469,60 @@ def test_the_package_loads_where_queues_cannot_be_wrapped():
     assert output_of("import queue; queue.Queue = queue.SimpleQueue; import tessel") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-@pytest.mark.parametrize("way", ["another thread", "a pool of multiprocessing"])
-def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t, way):
-    late, returned = t.counter(0), threading.Event()
+@pytest.mark.parametrize("first", ["closure", "thread"])
+@pytest.mark.parametrize("second", ["closure", "thread"])
+def test_a_tx_that_one_thread_hands_to_another_applies_nothing(t, first, second):
+    late = t.counter(0)
+
+    def hand_on(tx):
+        LOANS[second](pool, tx, late)
 
     def body(tx):
-        def add():
-            returned.wait()
-            add_slowly(tx, late)
-
-        if way == "another thread":
-            threads.submit(lambda: threads.submit(add)).result()
+        if first == "closure":
+            pool.submit(lambda: hand_on(tx))
         else:
-            pool.apply_async(add)
+            threading.Thread(target=hand_on, args=(tx,)).start()
 
-    with ThreadPoolExecutor(2) as threads, ThreadPool(1) as pool, pytest.raises(tessel.Misuse):
+    with ThreadPoolExecutor(2) as pool, pytest.raises(tessel.Misuse, match="thread"):
+        t.atomically(body)
+
+
+def test_a_thread_that_has_a_tx_may_start_work_that_has_none(t):
+    count, returned = t.counter(0), threading.Event()
+
+    def body(tx):
+        pool.submit(lambda _: pool.submit(returned.wait), tx).result()
+        count.add(tx)
+
+    with ThreadPoolExecutor(2) as pool:
         try:
             t.atomically(body)
+        finally:
+            returned.set()
+    assert t.atomically(count.get) == 1
+
+
+@pytest.mark.parametrize(
+    "lend",
+    [
+        lambda pool, tx, it: pool.apply_async(add_slowly, (tx, it)),
+        lambda pool, tx, it: pool.map_async(lambda it: add_slowly(tx, it), [it]),
+        lambda pool, tx, it: pool.starmap_async(add_slowly, [(tx, it)]),
+    ],
+)
+def test_a_tx_that_is_given_to_a_pool_of_multiprocessing_applies_nothing(t, lend):
+    late = t.counter(0)
+    with ThreadPool(1) as pool, pytest.raises(tessel.Misuse, match="thread"):
+        t.atomically(lambda tx: lend(pool, tx, late))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t):
+    late, returned, jobs = t.counter(0), threading.Event(), queue.SimpleQueue()
+    with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
+        pool.submit(lambda: returned.wait() and add_slowly(jobs.get(), late))
+        try:
+            t.atomically(jobs.put)
         finally:
             returned.set()
 
