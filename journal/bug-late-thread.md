@@ -26,9 +26,15 @@ A thread or a pool's job that was given `tx` may hand it on, and the attempt wai
 `_async` methods of `multiprocessing`'s `ThreadPool`. That pool's `imap` takes its items later, in a thread of the pool, and
 is not watched. Nor is what its jobs, a callback or a queue's consumer hand on.
 
+That change at first broke three correct programs, and `python/tests/test_lending.py` now has a test for each. A thread that C code
+had started got a `RecursionError` if it logged while a `tx` was lent, because `threading.current_thread` makes a `Thread` for it.
+A body was refused if it gave `map_async` a generator that read through `tx`, though that runs in the body's own thread. And no
+thread could start while a test had replaced `ThreadPool` with a fake.
+
 **Cost.** Those two methods, `Thread.__init__`, `Queue.put`, `Queue.get` and those `_async` methods are wrapped. A body whose thread,
 timer or queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer
 keeps it if it polls with `get_nowait`, leaves its last item in a variable, and does not call `task_done`.
+So does a job that was given `tx` and is dropped because its `ThreadPool` is terminated.
 
 **Fix, in TypeScript and Java.** These cannot see what work was given `tx`, so they never refuse a body
 for leaving work. They only keep its attempt open, for up to 100 ms or a quarter of the call's remaining

@@ -46,7 +46,12 @@ misread, 154 cannot be read, and 117 are refused as they are written, where 46 w
   typed write reads the model back. It is refused if pydantic alone gives a field back and Tessel does not, unless the
   serializer adds a nonce. A serializer that nothing undoes is therefore no obstacle.
 
-**Cost of that.** To check and encode a small model with a serializer takes about 190 µs and not 105, and runs its validators.
+**What the third fix broke.** It read back every model with a serializer, even one that only stores a date as text. So a write ran
+the model's validators and `model_post_init`, and an order of 200 items took 25 ms to write and not 9. Now it takes 15.
+A model is read back only if a field with a serializer still has an enum or a codec's class in it once it is serialized
+(`_is_mixed`). In 3,510 more combinations, that refuses the same writes.
+
+**Cost of that.** To check and encode a small model that is read back takes about 190 µs and not 105, and runs its validators.
 A chain of 50 models that each serialize themselves took 160 ms to write and not 8, and 100 ms to read and not 53. With a nonce in
 each, it took 320 ms and not 10, and 290 ms and not 87. A dataclass's field that is stored with a nonce cannot be confirmed. It is
 refused when read, where it used to be left in its stored form.

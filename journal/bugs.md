@@ -91,6 +91,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [An invalid pydantic dataclass raised pydantic's error](bug-invalid-dataclass-is-not-a-wrong-type.md).
 - [A part of a pydantic model skips the validator that undoes its serializer](bug-part-skips-its-validator.md). **Partly open.**
 - [A pydantic `Iterable` was stored as empty](bug-iterable-stored-as-empty.md).
+- [A dataclass with pydantic's `JsonValue` was refused](bug-json-value-refused.md).
 - [A pydantic model with a link to its parent could not be written](bug-excluded-parent-recursion.md).
 - [A pydantic model dropped the unknown fields of a dataclass](bug-model-drops-fields-of-a-dataclass.md).
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).

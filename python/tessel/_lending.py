@@ -164,7 +164,8 @@ def _served() -> Attempt | None:
     """The open attempt whose body is running, or that gave its `tx` to this thread's work."""
     tx = running.get()
     if (tx is None or tx._ended) and _borrowers:
-        tx = _borrowers.get(id(threading.current_thread()))
+        # In a thread that C code started, `current_thread` would make a `Thread`, which calls this.
+        tx = _borrowers.get(id(vars(threading)["_active"].get(threading.get_ident())))
     return None if tx is None or tx._ended else tx
 
 
@@ -325,13 +326,18 @@ def _watch_multiprocessing() -> None:
     """
     kind = getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None)
     for name in ("apply_async", "map_async", "starmap_async"):
-        if kind and name not in vars(kind):
-            setattr(kind, name, _wrap_async(getattr(kind, name)))
+        if hasattr(kind, name) and name not in vars(kind):  # A test may have put a fake there.
+            setattr(kind, name, _wrap_async(getattr(kind, name), is_map="map" in name))
 
 
-def _wrap_async(original: Any) -> Any:
+def _wrap_async(original: Any, is_map: bool) -> Any:
+    def listed(it: Any) -> Any:
+        """A map runs an iterator before it returns, so only the items can give it a `tx`."""
+        return list(it) if is_map and isinstance(it, Iterator) else it
+
     @functools.wraps(original)
     def run_async(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
+        args, kwargs = tuple(map(listed, args)), {key: listed(it) for key, it in kwargs.items()}
         tx = _lender(args, kwargs)
         result = original(pool, *args, **kwargs)
         if tx:

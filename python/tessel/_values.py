@@ -312,6 +312,8 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return _split(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
     if type(kind).__name__ == "TypeAliasType":
+        if kind is _loaded("pydantic.types", "JsonValue"):  # It names itself, in quotes.
+            return types.UnionType, (dict, list, str, bool, int, float, type(None))
         return _split(_bind(kind.__value__, dict(zip(kind.__type_params__, parts, strict=False))))
     if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):
         return _split(parts[0])
@@ -683,15 +685,29 @@ def _mistyped(value: Any, hint: Any, within: tuple[int, ...] = ()) -> int:
 
 def _check_serializers(value: Any) -> None:
     """Fails if a model in `value` would be read as another value, because of a serializer."""
+    if "pydantic" not in sys.modules:
+        return
     for model in (it for it in _within(value, into_models=False) if _is_model(type(it))):
-        kinds = set(map(type, _within(model, only_stored=True)))
-        if any(map(serialized_fields, filter(_is_model, kinds))) and not codec_for(type(model)):
-            trial, misread = Trial(), []
-            with contextlib.suppress(Exception):  # Reading will say so, and another type may do.
+        trial, misread = Trial(), []
+        with contextlib.suppress(Exception):  # Reading will say so, and another type may do.
+            if not codec_for(type(model)) and any(map(_is_mixed, _within(model, only_stored=True))):
                 misread = _misread_fields(model)
-            trial.discard()
-            if misread:
-                raise _not_undone(type(model), misread[0])
+        trial.discard()
+        if misread:
+            raise _not_undone(type(model), misread[0])
+
+
+def _is_mixed(value: Any) -> bool:
+    """Whether it is a model that leaves an enum or a codec's class in a field with a serializer.
+
+    Any other such field is stored just as pydantic gave it, and reading can give that back. So the
+    model need not be read back, which is slow and runs its validators.
+    """
+    if not _is_model(kind := class_of(value)) or not (names := serialized_fields(kind)):
+        return False
+    fields = _given(kind, simplify(value))
+    kinds = set(map(type, _within([fields.get(name) for name in names])))
+    return any(_is_enum(it) or codec_for(it) for it in kinds)
 
 
 def _misread_fields(model: Any) -> list[str]:

@@ -1,5 +1,6 @@
 """An attempt does not commit while unfinished work has its `tx`, and waits for no other work."""
 
+import _thread
 import asyncio
 import contextlib
 import functools
@@ -508,12 +509,49 @@ def test_a_thread_that_has_a_tx_may_start_work_that_has_none(t):
         lambda pool, tx, it: pool.apply_async(add_slowly, (tx, it)),
         lambda pool, tx, it: pool.map_async(lambda it: add_slowly(tx, it), [it]),
         lambda pool, tx, it: pool.starmap_async(add_slowly, [(tx, it)]),
+        lambda pool, tx, it: pool.starmap_async(add_slowly, ((tx, it) for _ in range(2))),
     ],
 )
 def test_a_tx_that_is_given_to_a_pool_of_multiprocessing_applies_nothing(t, lend):
     late = t.counter(0)
     with ThreadPool(1) as pool, pytest.raises(tessel.Misuse, match="thread"):
         t.atomically(lambda tx: lend(pool, tx, late))
+
+
+def test_such_a_pool_is_not_given_the_tx_of_a_generator_that_it_maps(t):
+    var, returned = t.var(1), threading.Event()
+
+    def body(tx):
+        return pool.map_async(lambda it: returned.wait() and it, (it.read(tx) for it in [var]))
+
+    with ThreadPool(1) as pool:
+        try:
+            result = t.atomically(body)
+        finally:
+            returned.set()
+        assert result.get() == [1]
+
+
+def test_a_thread_starts_while_that_pool_is_replaced_by_a_fake(monkeypatch):
+    monkeypatch.setattr("multiprocessing.pool.ThreadPool", type("Fake", (), {}))
+    threading.Thread().start()
+
+
+def test_a_thread_that_python_does_not_know_can_log_while_a_tx_is_lent(t):
+    names = queue.SimpleQueue()
+
+    def log():
+        try:
+            names.put(logging.makeLogRecord({}).threadName)
+        except RecursionError:
+            names.put(None)
+
+    def job(_):
+        _thread.start_new_thread(log, ())
+        return names.get()
+
+    with ThreadPoolExecutor() as pool:
+        assert t.atomically(lambda tx: pool.submit(job, tx).result())
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)

@@ -402,6 +402,29 @@ def test_a_value_that_no_form_gives_back_is_refused_as_it_is_written(t, place):
             t.var(it)
 
 
+def test_a_write_runs_no_validator_if_the_serializers_give_plain_values(t):
+    made = []
+
+    class Order(pydantic.BaseModel):
+        price: Cents
+        speed: Speed
+
+        def model_post_init(self, _):
+            made.append(self)
+
+    order = Order(price=Decimal("1.50"), speed=Speed.RUSH)
+    t.atomically(t.var(order).write, order)
+    assert len(made) == 1
+
+
+@pytest.mark.parametrize("value", [{"sizes": [1, None]}, [{}], "text", 1, 1.5, True])
+def test_a_dataclass_may_hold_a_json_value(t, value):
+    line = Line[pydantic.JsonValue]
+    box = create_model("Box", line=line)
+    for written, kind in ((Line(value), line), (box(line=Line(value)), box)):
+        assert repr(t.atomically(t.var(written, of=kind).read)) == repr(written)
+
+
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
     nonces = itertools.count()
     sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
