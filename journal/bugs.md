@@ -81,7 +81,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [Cancelling an after-commit action hid the commit](bug-cancelled-action.md).
 - [asyncio's timeouts hid a commit](bug-asyncio-timeouts.md).
 - [A cancelled `gather` hides the doubt of a call in it](bug-gather-hides-doubt.md).
-- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused, unless it is first used during the call. **Open.**
+- [anyio hid the doubt of a call that it had cancelled](bug-anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused, unless it is first used during the commit. **Open.**
 - [Another package could undo the hiding of a stopped helper's rejection](bug-emit-replaced.md).
 - [A body commits without the work of a thread that it did not wait for](bug-late-thread.md). Fixed in part, except in Go. **Open.**
 - [The wait for late work slowed, cancelled and hung correct bodies](bug-wait-harms-correct-bodies.md).
@@ -93,6 +93,8 @@ was compared on a machine that had other work, and the difference was lost in th
 - [An invalid pydantic dataclass raised pydantic's error](bug-invalid-dataclass-is-not-a-wrong-type.md).
 - [A part of a pydantic model skips the validator that undoes its serializer](bug-part-skips-its-validator.md). **Partly open.**
 - [A pydantic `Iterable` was stored as empty](bug-iterable-stored-as-empty.md).
+- [A dataclass with pydantic's `JsonValue` was refused](bug-json-value-refused.md).
+- [A pydantic model with a link to its parent could not be written](bug-excluded-parent-recursion.md).
 - [A pydantic model dropped the unknown fields of a dataclass](bug-model-drops-fields-of-a-dataclass.md).
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).
 - [A task of an earlier attempt left its action in a later one](bug-action-of-an-earlier-attempt.md).
