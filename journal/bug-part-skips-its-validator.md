@@ -60,8 +60,11 @@ refused when read, where it used to be left in its stored form.
 in the same field. Only the writer could tell it from a harmless difference, and a writer with no type does not know what the
 reader will ask for. To refuse every such difference on reading was the first fix, which refused correct programs.
 
+A dataclass that has a serialized field beside a strict one, such as a strict `date`, is refused when read. That loses nothing.
+It was found late, and no fix has been tried.
+
 A `model_serializer` is tested only for fields that have a validator or hold a dataclass. That is harmless, since nothing
 would convert the stored form of any other field.
 
-**Tests.** `python/tests/test_pydantic_serializers.py`. The one for what is open is expected to fail.
+**Tests.** `python/tests/test_pydantic_serializers.py`. The two for what is open are expected to fail.
 `test_an_extra_does_not_replace_a_field_of_a_dataclass` fails without its fix only under pydantic 2.11.

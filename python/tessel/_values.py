@@ -312,14 +312,27 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return _split(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
     if type(kind).__name__ == "TypeAliasType":
-        if kind is _loaded("pydantic.types", "JsonValue"):  # It names itself, in quotes.
-            return types.UnionType, (dict, list, str, bool, int, float, type(None))
-        return _split(_bind(kind.__value__, dict(zip(kind.__type_params__, parts, strict=False))))
+        try:
+            meaning = _meaning(kind)
+        except (NameError, SyntaxError, TypeError):
+            meaning = kind.__value__  # Reading a part whose type is only a name will say so.
+        return _split(_bind(meaning, dict(zip(kind.__type_params__, parts, strict=False))))
     if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):
         return _split(parts[0])
     if isinstance(hint, types.UnionType) or kind is _loaded("typing", "Union"):
         return types.UnionType, parts
     return (_CONCRETE.get(kind, kind) if isinstance(kind, type) else kind), parts
+
+
+@functools.lru_cache(maxsize=1024)
+def _meaning(alias: Any) -> Any:
+    """What a type alias stands for. It may name itself, or a class of its module, in quotes."""
+    import typing
+
+    holder = types.SimpleNamespace(__annotations__={"value": alias.__value__})
+    module = getattr(sys.modules.get(alias.__module__), "__dict__", {})
+    names = {it.__name__: it for it in (alias, *alias.__type_params__)}
+    return typing.get_type_hints(holder, module, names)["value"]
 
 
 def _bind(hint: Any, arguments: dict[Any, Any]) -> Any:

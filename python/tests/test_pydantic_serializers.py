@@ -8,11 +8,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta
 from decimal import Decimal
+from pathlib import Path
 from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 
 import pydantic
 import pytest
 from pydantic import BeforeValidator, PlainSerializer, WrapSerializer, create_model
+from typing_extensions import TypeAliasType
 
 import tessel
 
@@ -425,6 +427,16 @@ def test_a_dataclass_may_hold_a_json_value(t, value):
         assert repr(t.atomically(t.var(written, of=kind).read)) == repr(written)
 
 
+@pytest.mark.parametrize(
+    "meaning",
+    ["list[Tree] | Part | None", list["Tree"] | Part | None],  # noqa: F821
+)
+def test_a_type_alias_may_name_itself_in_quotes(t, meaning):
+    line = Line[TypeAliasType("Tree", meaning)]
+    for written in (Line(None), Line([[Part(1.5, Speed.RUSH), []], None])):
+        assert t.atomically(t.var(written, of=line).read) == written
+
+
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
     nonces = itertools.count()
     sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
@@ -442,3 +454,15 @@ def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_unt
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
         t.atomically(var.of().write, written)
         assert t.atomically(var.of(box).read) == written
+
+
+@pytest.mark.xfail(strict=True, raises=tessel.WrongType)
+def test_known_issue_a_serialized_field_may_stand_beside_a_strict_one(t):
+    @dataclass
+    class Filed:
+        path: Annotated[Path, PlainSerializer(str)]
+        day: Annotated[date, pydantic.Strict()]
+
+    box = create_model("Box", filed=Filed)
+    written = box(filed={"path": "/a", "day": date.min})
+    assert t.atomically(t.var(written).read) == written
