@@ -200,7 +200,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open** after a failover.
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
-- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
+- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md).
 
 ### Wakeups
 

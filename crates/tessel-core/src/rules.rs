@@ -106,6 +106,11 @@ rules! {
     /// A leader stops proposing when its own disk is far behind what is committed.
     LeaderStaysNearOwnDisk,
 
+    // Taking turns.
+
+    /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
+    FrontHolderGoesFirst,
+
     // Batches.
 
     /// A batch shows nothing until its hosts' answers share a timestamp.

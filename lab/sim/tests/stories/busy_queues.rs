@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessel_core::rules::Rule;
 use tessel_sim::{Costs, Hardware, us};
 
 use super::*;
@@ -76,9 +77,43 @@ fn a_call_at_full_queues_commits_or_parks_within_a_few_attempts() {
 }
 
 #[test]
-#[should_panic(expected = "attempts to commit or park")]
-fn known_issue_a_call_at_queues_on_two_hosts_commits_or_parks_within_a_few_attempts() {
+fn a_call_at_queues_on_two_hosts_commits_or_parks_within_a_few_attempts() {
     let (world, hosts) = (busy_world(8, 600 + PRODUCERS), [1, 2, 3, 4, 5].map(HostId));
     let most = most_attempts_in_a_row(world, 600, (&hosts, 256), (us(500), ms(4000)));
     assert!(most <= 8, "a call took {most} attempts to commit or park");
+}
+
+/// An older consumer comes to a queue whose front a younger one holds. The younger one then does
+/// `rest`. Returns how many attempts the younger one took, and how long the older one took.
+fn meet_at_the_front(rest: impl Fn(Items) -> Vec<Step>) -> (usize, Duration) {
+    let mut world = World::ready(3, 1, 0).unwrap();
+    let create = Create(HostId(1), Shape::Queue { capacity: None });
+    let queue = Items::Queue(world.create(0, [create]).unwrap()[0]);
+    world.complete(0, vec![Put(queue); 4]).unwrap();
+    // A pop that is its call's first read is offered to batches, and does not wait.
+    let older = world.call(0, [Read(C), Sleep(ms(10)), Pop(queue)]);
+    world.run_for(ms(1));
+    let younger = world.call(0, [vec![Pop(queue), Sleep(ms(20))], rest(queue)].concat());
+    world.run_for(ms(2000));
+    let (older, younger) = (the_call(&world, older), the_call(&world, younger));
+    world.judge(Fences::MustGo).unwrap();
+    (younger.attempts.len(), older.ended() - older.began)
+}
+
+#[test]
+fn front_holder_goes_first() {
+    let rests: [fn(Items) -> Vec<Step>; 4] =
+        [|_| vec![], |queue| vec![Pop(queue)], |queue| vec![Put(queue)], |_| vec![Set(B)]];
+    for rest in rests {
+        let (attempts, wait) = meet_at_the_front(rest);
+        assert!(attempts == 1 && wait < ms(50), "{attempts} attempts, and a wait of {wait:?}");
+        let (attempts, _) = Rule::FrontHolderGoesFirst.broken_in(|| meet_at_the_front(rest));
+        assert!(attempts > 1, "the rule made no difference");
+    }
+}
+
+#[test]
+fn a_slow_holder_of_the_front_still_loses_it_to_an_older_consumer() {
+    let (attempts, wait) = meet_at_the_front(|_| vec![Sleep(ms(300))]);
+    assert!(attempts == 2 && wait < ms(150), "{attempts} attempts, and a wait of {wait:?}");
 }

@@ -2,7 +2,8 @@
 //!
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
 //! may wait for them. A prepare is refused instead, because the older transaction may be waiting
-//! for its intents on another host.
+//! for its intents on another host. The holder of a queue's front does not give way to the consumers
+//! that await it.
 
 use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Priority};

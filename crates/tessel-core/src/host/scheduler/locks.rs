@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Key, Priority, SessionId, Timestamp};
 
 use crate::host::request::{Asker, Wait};
+use crate::rules::Rule;
 
 const YOUNGEST: Priority = Priority { drawn: Timestamp(u64::MAX), session: SessionId(u64::MAX) };
 
@@ -81,10 +82,16 @@ impl Locks {
     }
 
     /// Whether an older priority holds, or is queued for, a lock that conflicts.
+    ///
+    /// An older consumer [waits a moment](super::items::Patience) for the holder of a queue's front
+    /// to commit. So that holder's pops pass the wait queue, or each would be waiting for the other.
     pub fn has_older(&self, key: Key, access: Access, priority: Priority) -> bool {
-        self.keys.get(&key).is_some_and(|entry| {
-            entry.holders.has_older(access, priority) || entry.queue.has_older(access, priority)
-        })
+        let Some(KeyEntry { holders, queue, .. }) = self.keys.get(&key) else { return false };
+        let has_front = access.contains(Access::POP)
+            && holders.0.contains(&(Access::POP, priority, Asker::default()))
+            && Rule::FrontHolderGoesFirst.kept();
+        let yielding = if has_front { access - Access::POP } else { access };
+        holders.has_older(access, priority) || queue.has_older(yielding, priority)
     }
 
     /// The accesses of the older queued requests that conflict with this one.
