@@ -204,7 +204,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open** after a failover.
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
-- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md). **Open.**
+- [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md).
 
 ### Wakeups
 
