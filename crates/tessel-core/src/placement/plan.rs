@@ -116,6 +116,7 @@ impl<'a> Planner<'a> {
         if replicas.len() < REPLICAS {
             self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len());
+            self.grow_anyway(host, &mut replicas);
         }
         self.spread(host, &mut replicas);
         if self.had_better_stay(host, &replicas) {
@@ -173,6 +174,19 @@ impl<'a> Planner<'a> {
         replicas.extend(lost.into_iter().chain(crowded));
     }
 
+    /// Gives a host that has only one replica three running ones, if there are three active nodes.
+    /// A shared machine is better than waiting for another machine to come back into service.
+    fn grow_anyway(&self, host: HostId, replicas: &mut Vec<NodeId>) {
+        if self.map.hosts[&host].len() < REPLICAS && self.load.len() >= REPLICAS {
+            replicas.retain(|&node| is_there(self.map, node));
+            while replicas.len() < REPLICAS
+                && let Some(node) = self.least_crowded(replicas)
+            {
+                replicas.push(node);
+            }
+        }
+    }
+
     /// The drained nodes that could hold a replica which has no other machine to go to.
     fn spares(&self) -> impl Iterator<Item = NodeId> {
         let map = self.map;
@@ -228,10 +242,15 @@ impl<'a> Planner<'a> {
 
     /// The best node on which to add a replica to `replicas`.
     fn best_beside(&self, replicas: &[NodeId]) -> Option<NodeId> {
+        let is_apart = |node: &NodeId| crowding(self.map, *node, replicas).0 == 0;
+        self.least_crowded(replicas).filter(|node| is_apart(node) || self.machines < REPLICAS)
+    }
+
+    /// Like `best_beside`, but the node may share a machine with one of `replicas`.
+    fn least_crowded(&self, replicas: &[NodeId]) -> Option<NodeId> {
         let others = self.load.iter().filter(|(node, _)| !replicas.contains(node));
         let costs = others.map(|(&node, &load)| (crowding(self.map, node, replicas), load, node));
-        let ((on_machine, _), _, node) = costs.min()?;
-        (on_machine == 0 || self.machines < REPLICAS).then_some(node)
+        costs.min().map(|(_, _, node)| node)
     }
 
     fn shift(&mut self, host: HostId, from: &[NodeId], to: &[NodeId]) {

@@ -260,6 +260,34 @@ fn a_host_with_one_replica_does_not_wait_for_a_drained_node() {
     assert_eq!(map.hosts[&HostId(1)], [1, 2, 4].map(NodeId));
 }
 
+/// Node 2 is the only node of its machine, and is drained before the third and fourth nodes join.
+#[test]
+fn hosts_grow_on_two_machines_while_the_third_is_drained() {
+    let mut map = cluster("a b");
+    map.standings.insert(NodeId(2), Standing::Drained);
+    for member in members("c c") {
+        settle(&mut map);
+        join(&mut map, member);
+    }
+    settle(&mut map);
+    assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+}
+
+/// Host 1 is growing from one replica when node 2 is lost. A third machine joins before node 2 is
+/// found absent.
+#[test]
+fn a_host_with_one_replica_does_not_wait_for_a_lost_machine() {
+    let mut map = cluster("a b");
+    for member in members("a c") {
+        join(&mut map, member);
+        plan(&mut map);
+    }
+    map.absent.insert(NodeId(2));
+    map.epoch += 1;
+    plan(&mut map);
+    assert_eq!(map.wanted(HostId(1)), [1, 4, 3].map(NodeId));
+}
+
 /// A node joins while the only node of one machine is drained. The cluster had two machines, or three.
 #[test]
 fn a_drained_node_is_better_than_a_shared_machine() {
