@@ -128,6 +128,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [A command could take a notice for its answer](bug-command-takes-a-notice-for-its-answer.md): only the library skipped those.
 - [A command could wait for ever to send to a paused node](bug-command-sends-for-ever.md): only its reads had a time limit.
 - [A command took a signal for a node's silence](bug-command-takes-a-signal-for-silence.md): it did not repeat an interrupted read.
+- [Signals could make a command wait for ever](bug-signals-put-off-a-time-limit.md): each began its time limit again.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.
@@ -165,6 +166,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
 - [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
 - [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** while the third is down.
+- [A host kept its one replica among three active nodes](bug-host-keeps-one-replica.md), while a third machine was out of service.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

@@ -245,27 +245,57 @@ mod tests {
         assert_eq!(line.response().unwrap_err().to_string(), "a bad frame");
     }
 
-    #[test]
+    /// Sends a harmless signal to a thread, a moment from now.
     #[expect(unsafe_code)]
-    fn a_signal_is_not_taken_for_silence() {
+    fn interrupt<T>(waiter: &thread::JoinHandle<T>) {
         extern "C" fn ignore(_: libc::c_int) {}
 
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (mut node, timeout) = (listener.accept().unwrap().0, Duration::from_secs(90));
-        socket.set_read_timeout(Some(timeout)).unwrap();
-        let mut line = Line { stream: Stream::new(socket, None), input: Vec::new(), timeout };
-        let waiter = thread::spawn(move || line.response());
-        for _ in 0..50 {
-            thread::sleep(Duration::from_millis(1));
-            // SAFETY: The handler does nothing, and the thread has not been joined.
-            unsafe {
-                libc::signal(libc::SIGURG, ignore as *const () as libc::sighandler_t);
-                libc::pthread_kill(waiter.as_pthread_t(), libc::SIGURG);
-            }
+        thread::sleep(Duration::from_millis(1));
+        // SAFETY: The handler does nothing, and the thread has not been joined.
+        unsafe {
+            libc::signal(libc::SIGURG, ignore as *const () as libc::sighandler_t);
+            libc::pthread_kill(waiter.as_pthread_t(), libc::SIGURG);
         }
+    }
+
+    /// A line with a time limit, and the node's end of it.
+    fn line_to_node(timeout: Duration) -> (Line, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = &listener.local_addr().unwrap().to_string();
+        let probe = Probe { address, cluster: ClusterId(1), node: NodeId(1), timeout };
+        let stream = Stream::new(probe.connect().unwrap(), None);
+        (Line { stream, input: Vec::new(), timeout }, listener.accept().unwrap().0)
+    }
+
+    #[test]
+    fn a_signal_is_not_taken_for_silence() {
+        let (mut line, mut node) = line_to_node(Duration::from_secs(90));
+        let waiter = thread::spawn(move || line.response());
+        (0..50).for_each(|_| interrupt(&waiter));
         node.write_all(&framed(vec![(1, Response::Pong)])).unwrap();
         assert_eq!(waiter.join().unwrap().unwrap(), Response::Pong);
+    }
+
+    /// The node neither reads nor answers, and the signals come more often than the limit allows.
+    #[test]
+    fn signals_do_not_put_off_the_time_limit() {
+        let read: fn(&mut Line) -> io::Result<()> = |line| line.response().map(drop);
+        let write = |line: &mut Line| line.send(Request::Condemn("a".repeat(1 << 20)));
+        for wait in [read, write] {
+            let (timeout, began) = (Duration::from_secs(1), Instant::now());
+            let (mut line, _node) = line_to_node(timeout);
+            let waiter = thread::spawn(move || {
+                std::iter::repeat_with(|| wait(&mut line)).find_map(Result::err)
+            });
+            while !waiter.is_finished() {
+                assert!(began.elapsed() < 60 * timeout, "it is still waiting");
+                interrupt(&waiter);
+            }
+            assert_eq!(
+                in_plain_words(waiter.join().unwrap().unwrap()),
+                "it did not answer in time"
+            );
+        }
     }
 
     #[test]
