@@ -104,6 +104,25 @@ fn a_drained_node_with_nowhere_to_send_its_replicas_only_stops_leading() {
     assert!(map.hosts.values().all(|replicas| replicas[1..].contains(&NodeId(1))));
 }
 
+/// Node 4 is the only node of its machine. `docs/operating.md` warns of this.
+#[test]
+fn one_of_two_machines_has_every_replica_while_the_other_is_out_of_service() {
+    for is_absent in [false, true] {
+        let (mut map, node) = (cluster("a a a b"), NodeId(4));
+        if is_absent {
+            map.absent.insert(node);
+        } else {
+            map.standings.insert(node, Standing::Drained);
+        }
+        settle(&mut map);
+        assert_eq!(map.replicas_on(node).count(), 0);
+        map.absent.clear();
+        map.standings.clear();
+        settle(&mut map);
+        assert_eq!(map.replicas_on(node).count(), map.hosts.len());
+    }
+}
+
 #[test]
 fn a_leaver_stays_until_there_is_room_and_its_number_is_never_used_again() {
     let mut map = cluster("a b c");
