@@ -104,6 +104,25 @@ fn a_drained_node_with_nowhere_to_send_its_replicas_only_stops_leading() {
     assert!(map.hosts.values().all(|replicas| replicas[1..].contains(&NodeId(1))));
 }
 
+/// Node 4 is the only node of its machine. `docs/operating.md` warns of this.
+#[test]
+fn one_of_two_machines_has_every_replica_while_the_other_is_out_of_service() {
+    for is_absent in [false, true] {
+        let (mut map, node) = (cluster("a a a b"), NodeId(4));
+        if is_absent {
+            map.absent.insert(node);
+        } else {
+            map.standings.insert(node, Standing::Drained);
+        }
+        settle(&mut map);
+        assert_eq!(map.replicas_on(node).count(), 0);
+        map.absent.clear();
+        map.standings.clear();
+        settle(&mut map);
+        assert_eq!(map.replicas_on(node).count(), map.hosts.len());
+    }
+}
+
 #[test]
 fn a_leaver_stays_until_there_is_room_and_its_number_is_never_used_again() {
     let mut map = cluster("a b c");
@@ -258,6 +277,34 @@ fn a_host_with_one_replica_does_not_wait_for_a_drained_node() {
     map.absent.clear();
     settle(&mut map);
     assert_eq!(map.hosts[&HostId(1)], [1, 2, 4].map(NodeId));
+}
+
+/// Node 2 is the only node of its machine, and is drained before the third and fourth nodes join.
+#[test]
+fn hosts_grow_on_two_machines_while_the_third_is_drained() {
+    let mut map = cluster("a b");
+    map.standings.insert(NodeId(2), Standing::Drained);
+    for member in members("c c") {
+        settle(&mut map);
+        join(&mut map, member);
+    }
+    settle(&mut map);
+    assert!(is_spread(&map, |member| &member.machine), "{:?}", map.hosts);
+}
+
+/// Host 1 is growing from one replica when node 2 is lost. A third machine joins before node 2 is
+/// found absent.
+#[test]
+fn a_host_with_one_replica_does_not_wait_for_a_lost_machine() {
+    let mut map = cluster("a b");
+    for member in members("a c") {
+        join(&mut map, member);
+        plan(&mut map);
+    }
+    map.absent.insert(NodeId(2));
+    map.epoch += 1;
+    plan(&mut map);
+    assert_eq!(map.wanted(HostId(1)), [1, 4, 3].map(NodeId));
 }
 
 /// A node joins while the only node of one machine is drained. The cluster had two machines, or three.
