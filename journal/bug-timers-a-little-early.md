@@ -12,19 +12,28 @@ And of 26,332 timers on three real nodes, at a load average of over 100 and with
 **The fix.** A leader notes when each delay that it starts will end by its monotonic clock (`host/timers.rs`). A delay
 that is over only by the wall clock waits for that time, if it is at most a second away.
 
+A new leader cannot know when an inherited delay started, but it knows that this was before it took over. So it holds
+such a delay back until it has led for the whole delay, or until a second after the due time, whichever comes first. That
+needs nothing from the old leader, so it also covers restarts and snapshots.
+
 **The cost.** A leader keeps one more small entry for each running delay. A delay that ends after its machine was
-suspended can be up to a second late. No format has changed.
+suspended can be up to a second late. So can any delay that is running when its host's leader changes, even if every
+clock is right, and a timer that was due up to a second after it may then fire first. No format has changed.
 
-**Open.** Two cases remain.
+**Open.** A delay still ends early if a clock takes over a second off it. The leader sees the same readings in two
+histories, of which one needs the timer to fire and the other needs it to wait. So no rule is right in both.
 
-- *A step that takes over a second off a delay.* A frozen virtual machine that resumes shows the same readings: its wall
-  clock leaps, and its monotonic clock has stood still. The timer is overdue in one case and early in the other, so no
-  rule is right in both. The leader believes the wall clock, or a reminder would be late by every suspension.
-- *A new leader whose wall clock is ahead.* Monotonic clocks cannot be compared between processes. After a restart, the
-  start in the timer's cell is all that a leader has, so an outage of 3 ms more looks just like a clock that is 3 ms
-  ahead. A follower that stayed up could note when it applied each delay. That was not built, since it would put the same
-  index on every replica, and still miss restarts and snapshots.
+- *A step of the leader's clock.* A frozen virtual machine that resumes looks the same: its wall clock leaps, and its
+  monotonic clock has stood still. The leader believes the wall clock, or a reminder would be late by every suspension.
+- *A new leader whose clock is ahead.* After a restart, the start in the timer's cell is all that a leader has, so a clock
+  that is an hour ahead looks just like an outage of an hour. A follower that stayed up cannot tell from the log
+  either, since it may have been frozen for that hour. Nodes could measure each other's clocks, but that would only correct
+  a steady error between nodes that stay up, as NTP does already. It was not built.
 
-**The tests.** `a_delay_lasts_its_whole_time_though_the_wall_clock_steps_ahead` fails without the fix. Two tests beside it
-show that a delay is not late after a suspension, and not lost if the clock is then set back.
-`known_issue_a_delay_lasts_its_whole_time_though_the_next_leaders_clock_is_ahead` is expected to fail.
+To wait in both histories, an inherited delay would have to start again in full. A reminder for tomorrow would then be a
+day late after a restart, and would never come on a host whose leader changes daily.
+
+**The tests.** `a_delay_lasts_its_whole_time_though_the_wall_clock_steps_ahead` and
+`a_delay_lasts_its_whole_time_though_the_next_leaders_clock_is_ahead` each fail without their half of the fix. The tests
+beside them show that a delay is not late after a suspension, not lost if the clock is then set back, and at most a
+second late after any number of failovers. Two `known_issue_` tests there, one for each open case, are expected to fail.

@@ -225,7 +225,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md). **Open** after a failover.
 - [A wakeup waits behind a large answer on its worker's connection](bug-wakeup-behind-a-large-answer.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
-- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Small steps of a leader's clock are fixed, and large ones and failovers are not. **Open.**
+- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Fixed for a clock that is up to a second ahead, even across a failover, and not for more. **Open.**
 
 ### Reclaiming
 

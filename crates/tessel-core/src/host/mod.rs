@@ -97,7 +97,7 @@ impl Leader {
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
-        let timers = Timers::new(step.state());
+        let timers = Timers::new(step.state(), step.now);
         let watches = Watches::new(participant.view(step).intents, step);
         Self { participant, scheduler, watches, timers, messages: 0 }
     }

@@ -13,6 +13,9 @@
 //! ahead. That holds it back for at most [`timing::WALL_CLOCK_TOLERANCE`], since a larger step looks
 //! just like the end of a suspension, during which the monotonic clock stood still.
 //!
+//! A delay that an earlier leader started may have been started by a wall clock that is behind this
+//! one. It is held back for as long, but only until this leader has led for the whole delay.
+//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
@@ -45,7 +48,10 @@ pub struct Timers {
     search: Option<Deadline>,
     /// The latest that the wall clock has shown since that search began.
     latest: WallTime,
-    /// When each running delay that this leader started ends, by the monotonic clock.
+    /// When this leader took over. Every delay that it inherited had started by then.
+    took_over: Time,
+    /// When each running delay ends, by the monotonic clock. An inherited delay is entered only once
+    /// the wall clock shows that it is due.
     ends: BTreeMap<VarId, Time>,
     /// The delays that are over only by the wall clock, with their `ends`.
     early: BTreeSet<(Time, VarId)>,
@@ -90,9 +96,9 @@ pub struct Slice {
 }
 
 impl Timers {
-    pub fn new(state: &State) -> Self {
+    pub fn new(state: &State, now: Time) -> Self {
         let first = state.timers().first().filter(|_| Rule::TimersAreInherited.kept());
-        Self { cursor: first, search: first, ..Self::default() }
+        Self { cursor: first, search: first, took_over: now, ..Self::default() }
     }
 
     /// Notes what the wall clock shows, in case it has been set back.
@@ -282,17 +288,20 @@ impl Timers {
         state: &State,
     ) {
         let armed = state.timers().get(timer).filter(|armed| armed.needs_firing(clock.read(now)));
-        let Some(Armed { time, target, .. }) = armed.filter(|_| !self.due.contains_key(&timer))
+        let Some(Armed { time, started, target }) =
+            armed.filter(|_| !self.due.contains_key(&timer))
         else {
             return;
         };
-        if let Some(&end) = self.ends.get(&timer)
-            && time <= clock.read(now)
-            && now < end
-            && end - now <= timing::WALL_CLOCK_TOLERANCE
-        {
-            self.early.insert((end, timer));
-            return;
+        if started != WallTime(0) && time <= clock.read(now) {
+            let end = *self.ends.entry(timer).or_insert_with(|| {
+                let whole = WallClock { reading: started, at: self.took_over }.reaches(time);
+                whole.min(clock.reaches(time + timing::WALL_CLOCK_TOLERANCE))
+            });
+            if now < end && end - now <= timing::WALL_CLOCK_TOLERANCE {
+                self.early.insert((end, timer));
+                return;
+            }
         }
         let deadline = Deadline { time, timer };
         self.last_id += 1;
