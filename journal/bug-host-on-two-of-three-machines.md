@@ -1,6 +1,6 @@
 # A host used only two of the cluster's three machines
 
-This bug is fixed if the third machine is drained, and **open** if it is down.
+This bug is fixed, except for a cluster that gains its third machine during an outage, for which it is **open**.
 
 **How it showed.** It was found by giving the planner random orders and outages. A host's replicas should be on three machines whenever the cluster has three. In two
 cases one machine had two of them, so a commit could be acknowledged with both of its disks on that machine.
@@ -20,11 +20,19 @@ example when a node joins. If the drained node is then switched off, the host ru
 At first a host that was still growing from one replica took the drained node too. If that node had been switched off but was not yet absent, the host stayed on one
 replica until the node returned. Such a host now grows first, and spreads afterwards.
 
-**What is open.** A new replica must hear from every replica of its host, so no host can be founded with, or move beside, a replica on a machine that is down. While
-only two machines run, the choice is between three replicas on those two and a host that waits. Refusing the join would not do either: `tessel remove` refuses to
-leave too few nodes, so an operator may need that join to get rid of the lost machine. A joiner's host is also on two machines for the moment that it takes to
-spread to a drained node.
+**The fix for a machine that is down.** A new replica must hear from every replica of its host, so no host can be founded with a replica on such a machine. So the
+join is refused, if the cluster keeps replicas on three machines and fewer are running (`lacks_a_machine` in `placement/enrolment.rs`). That was first ruled out, for
+fear that an operator would need the join to get rid of the lost machine. But `tessel remove --gone` needs no spare node, and the join is accepted after it. A
+machine counts only once it holds a replica for another node, or nodes that join together would be refused because of each other.
 
-**The tests.** `a_drained_node_is_better_than_a_shared_machine`, `a_host_with_one_replica_does_not_wait_for_a_drained_node` and
-`hosts_spread_to_three_machines_once_the_outage_ends`, in `placement/tests.rs`.
-`a_node_that_joins_during_an_outage_gets_a_host_on_three_machines` is expected to fail.
+**Its cost.** While only two machines run, no new node can join from either of them, and nor can a program that is a node with a new folder. So
+`tessel replace --gone` cannot be given such a node. Members can still restart, and workers can still connect.
+
+**What is open.** A cluster of two machines has two replicas of each host on one of them. If a third machine joins while one of the two is down, only two are running,
+so no placement on running machines is spread. The hosts could only stop, though they are as safe as they were. To refuse that join would leave them the same replicas,
+and keep out the machine that they need. A joiner's host is also on two machines for the moment that it takes to spread to a drained node.
+
+**The tests.** `a_drained_node_is_better_than_a_shared_machine`, `a_host_with_one_replica_does_not_wait_for_a_drained_node`,
+`hosts_spread_to_three_machines_once_the_outage_ends`, `a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine` and the test after it, in
+`placement/tests.rs`. With real processes, `a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up`.
+`known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage` is expected to fail.

@@ -164,7 +164,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [Calling off a move put two replicas on one machine](bug-called-off-move-crowds-a-machine.md).
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
 - [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
-- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** while the third is down.
+- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** if the third joins while another is down.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
 - [A joiner that lost its folder left a host that was never served](bug-joiner-lost-before-serving.md).

@@ -1,6 +1,7 @@
 //! Joins that are cut short, and joiners whose folders are lost.
 
 use std::fs;
+use std::time::Duration;
 
 use tessel::{HostId, NodeId, NodeOptions, Tessel};
 use tessel_core::placement;
@@ -137,4 +138,30 @@ fn a_host_that_has_had_data_is_not_refounded() {
         rig.tessel(&["refound", node, "--dir", text(&dir), "--accept-data-loss"])
             .fails_with("nothing was changed");
     }
+}
+
+#[test]
+fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(4).unwrap());
+    let addresses = Vec::from_iter(ports.iter().map(Claim::address));
+    let start = |index: usize, machine: &str, more: &[&str]| {
+        let (dir, listen) = (dir.path().join(index.to_string()), &addresses[index]);
+        let flags = ["node", "--dir", text(&dir), "--listen", listen, "--machine", machine];
+        tessel(&[&flags, more].concat())
+    };
+    let [_a, _b, c] = [(0, "a"), (1, "b"), (2, "c")].map(|(index, it)| start(index, it, &[]));
+    tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
+    drop(c);
+
+    let join = || start(3, "a", &["--join", &addresses[0]]);
+    join().fails_with("fewer than three of the cluster's machines are running");
+    eventually("node 3 is given up", || {
+        let remove = tessel(&["remove", "3", "--gone", "--address", &addresses[0]]);
+        remove.output().status.success().then_some(())
+    });
+    let _joiner = join();
+    eventually("node 4 has joined", || {
+        let map = tessel_node::fetch_map(&addresses[3], Duration::from_secs(1)).ok()?;
+        map.members.contains_key(&NodeId(4)).then_some(())
+    });
 }

@@ -13,9 +13,11 @@
 //! A restore lists its members under tokens that no folder has drawn, so only the restore itself
 //! can found their replicas.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::{ClusterMap, HostId, Member, NodeId};
 
-use super::{home_host, join_avoiding};
+use super::{REPLICAS, home_host, join_avoiding};
 
 /// What a folder with no data becomes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,15 +30,27 @@ pub struct Enrolment {
     pub founded: Vec<HostId>,
 }
 
-/// An emptied folder cannot take a member's place, because no other replica could rebuild it.
+/// Why a folder with no data is not enrolled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "it should hold node {node}'s data, and host {host} has no other replica; restore it from a \
-     backup, or join as a new node with an empty folder and another address"
-)]
-pub struct OnlyReplica {
-    node: NodeId,
-    host: HostId,
+pub enum Refusal {
+    /// An emptied folder cannot take a member's place, because no other replica could rebuild it.
+    #[error(
+        "it should hold node {node}'s data, and host {host} has no other replica; restore it from a \
+         backup, or join as a new node with an empty folder and another address"
+    )]
+    OnlyReplica {
+        /// The member whose place the folder would take.
+        node: NodeId,
+        /// A host that has its only replica on that member.
+        host: HostId,
+    },
+    /// A commit to the joiner's host could be on one machine's disks alone.
+    #[error(
+        "fewer than three of the cluster's machines are running, so a new host could not have its \
+         replicas on three; bring a machine back, join from another machine, or first give up the \
+         lost nodes with `tessel remove --gone`"
+    )]
+    TooFewMachines,
 }
 
 /// Enrols a folder that has `token` as the existing member `node`, without changing the map.
@@ -53,7 +67,7 @@ pub fn apply(
     me: &Member,
     fixed_address: bool,
     silent: &[NodeId],
-) -> Result<Enrolment, OnlyReplica> {
+) -> Result<Enrolment, Refusal> {
     let find = |test: &dyn Fn(NodeId, &Member) -> bool| {
         let mut members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
         members.rfind(|(node, member)| test(**node, member)).map(|(&node, _)| node)
@@ -64,9 +78,26 @@ pub fn apply(
     let node = match (applicant, returning) {
         (Some(node), _) => node,
         (None, Some(node)) => return return_blank(map, node),
+        (None, None) if lacks_a_machine(map, me, silent) => return Err(Refusal::TooFewMachines),
         (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
     };
     Ok(Enrolment { node, token: me.token, founded: vec![home_host(node)] })
+}
+
+/// Whether the cluster keeps its replicas on three machines, and an outage would leave fewer for a host
+/// of `joiner`. A node's own host does not count, because its node may still be joining.
+fn lacks_a_machine(map: &ClusterMap, joiner: &Member, silent: &[NodeId]) -> bool {
+    let is_permanent = |node: &NodeId| map.members.get(node).is_some_and(|it| it.permanent);
+    let stays = |node: &NodeId| is_permanent(node) && !map.is_leaving(*node);
+    let machine = |node: NodeId| &map.members[&node].machine;
+    let holders = map.hosts.iter().flat_map(|(&host, replicas)| {
+        replicas.iter().copied().filter(move |&node| home_host(node) != host)
+    });
+    let used = BTreeSet::from_iter(holders.filter(stays).map(machine));
+    let is_running = |node: &NodeId| !map.absent.contains(node) && !silent.contains(node);
+    let running = map.members.keys().copied().filter(stays).filter(is_running).map(machine);
+    let running = BTreeSet::from_iter(running.chain([&joiner.machine]));
+    used.len() >= REPLICAS && running.len() < REPLICAS
 }
 
 /// Whether the folder that has `token` has applied to join as `node`, and has not finished.
@@ -89,9 +120,9 @@ fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
     map.name_hosts.contains(&home_host(node))
 }
 
-fn return_blank(map: &ClusterMap, node: NodeId) -> Result<Enrolment, OnlyReplica> {
+fn return_blank(map: &ClusterMap, node: NodeId) -> Result<Enrolment, Refusal> {
     match map.hosts.iter().find(|(_, replicas)| **replicas == [node]) {
-        Some((&host, _)) => Err(OnlyReplica { node, host }),
+        Some((&host, _)) => Err(Refusal::OnlyReplica { node, host }),
         None => Ok(Enrolment { node, token: map.members[&node].token, founded: Vec::new() }),
     }
 }

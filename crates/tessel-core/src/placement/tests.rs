@@ -284,11 +284,46 @@ fn joined_during_an_outage(words: &str, joiner: &str) -> ClusterMap {
     map
 }
 
+/// Asks to join from `machine`, as a real node does. Returns whether that was refused.
+fn is_refused(map: &mut ClusterMap, machine: &str, silent: &[NodeId]) -> bool {
+    let (before, token) = (map.clone(), map.hosts.len() as u64);
+    let joiner = Member { token, ..members(machine).remove(0) };
+    let Err(refusal) = enrolment::apply(map, &joiner, false, silent) else { return false };
+    assert_eq!((refusal, &*map), (enrolment::Refusal::TooFewMachines, &before));
+    true
+}
+
+#[test]
+fn a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine() {
+    let mut map = cluster("a c b");
+    assert!(is_refused(&mut map, "a", &[NodeId(3)]));
+    map.absent.insert(NodeId(3));
+    assert!(is_refused(&mut map, "a", &[]));
+    for machine in ["b", "d"] {
+        let mut map = map.clone();
+        assert!(!is_refused(&mut map, machine, &[]));
+        assert!(is_spread(&map, |member| &member.machine));
+    }
+    map.standings.insert(NodeId(3), Standing::Gone);
+    assert!(!is_refused(&mut map, "a", &[]));
+}
+
+#[test]
+fn a_join_is_not_refused_for_a_machine_that_is_drained_or_still_joining() {
+    let mut map = cluster("a c b");
+    map.standings.insert(NodeId(3), Standing::Drained);
+    assert!(!is_refused(&mut map, "a", &[]));
+
+    let mut map = cluster("a a b");
+    assert!(!is_refused(&mut map, "c", &[]));
+    assert!(!is_refused(&mut map, "a", &[NodeId(4)]));
+}
+
 /// This is an open bug: `journal/bug-host-on-two-of-three-machines.md`.
 #[test]
 #[should_panic(expected = "a machine has two replicas of a host")]
-fn a_node_that_joins_during_an_outage_gets_a_host_on_three_machines() {
-    let map = joined_during_an_outage("a c b", "a");
+fn known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage() {
+    let map = joined_during_an_outage("a a b", "c");
     assert!(is_spread(&map, |member| &member.machine), "a machine has two replicas of a host");
 }
 
