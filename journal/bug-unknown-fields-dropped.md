@@ -33,20 +33,34 @@ just the fields which the attempt has read out of a larger record. That cannot b
 **What remains.** In Rust, Go and Java, a write by a transaction that has not read the record replaces it whole, even if an
 earlier one read it. Their records are plain values with no room for a mark, and a changed one is a new one. So a program
 that writes back what it read makes exactly the same calls as one that resets the variable on purpose, and no library can
-refuse only the first. These are the ways to refuse both:
+refuse only the first. Four ways to refuse both were built in the Go client, and run against a node. Each refused a write back
+to the same variable. Each also refused a correct program, and only one noticed a record that was put elsewhere.
 
-| way | why not |
-| --- | --- |
-| Read before every write of a record | Writes that never conflicted would, and a write could no longer replace a value of another type. A job that moves to a bag has nothing to read. |
-| Remember the type for as long as the connection lasts | One look at a newer job would stop an older producer from ever making one of its own. |
-| Remember the variable and the type | That grows with all that was ever read, goes stale, and misses a record that moves. |
-| Refuse the read | Older programs could not read during an upgrade, which they are promised. `deny_unknown_fields` does this for those who want it. |
+| way | a record that moves | the correct program that it refused |
+| --- | --- | --- |
+| Read before every write of a record | is missed | One that resets a variable which it has never read. Writes that never conflicted would, too. |
+| Remember the type for as long as the connection lasts | is refused | An older producer that has once looked at a newer job, and then makes one of its own. |
+| Remember the variable and the type | is missed | One that writes the variable after the unknown field has been removed from it. |
+| Remember the variable, and read it again before a write | is missed | One that looks at a variable, and later resets it on purpose. |
+
+The last two also grow with all that was ever read. Rust's `write` does not wait, so it could not read. To refuse the read
+would stop older programs during an upgrade, when they are promised that they can read. `deny_unknown_fields` does that for those who want it.
 
 Within a transaction, Rust misses a type whose hand-written `Deserialize` takes in the whole map and then discards some of it,
 since that looks like any reader of a map. An enum or a struct with flattened parts is known only by its stored fields. So it
 is missed if it has over 1,024, if it knows none of them, if it moves to another variable and also gains or loses an optional
 field, or if it is beside a newer type's record with the same fields. In a large value it may be missed if the write also
 removes records of over 32 other sets of fields.
+
+Three ways to close those gaps were built and run. Each refused the write that it was meant to, and broke a correct program.
+
+| way | why it failed |
+| --- | --- |
+| In `modify`, encode what was read, and refuse if a stored key is missing | It refused a decoder that renames an old field, and a plain struct that leaves out an `Option` which was stored as nil. |
+| The same, but only if decoding without that key gives the same encoding | It still refused the nil. The decoder that renames panicked, since it was given a map that no one had stored. |
+| Know a flattened record in any variable by the name of its Rust type | One type has many shapes if it flattens an enum. A body that read a newer `Placed` message could not make a `Shipped` one. |
+
+The first two could only ever cover `modify`, since `read` does not require `Serialize`, and `write` does not require `Deserialize`.
 
 **The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has Rust's
 expected failures; `clients/conformance/test_records.py`, which has that of Go and Java; and
