@@ -36,6 +36,16 @@ into a buffer of its own, and makes the float from that. No deserializer of ours
 wanted. To refuse every large integer there would refuse correct `u64` fields. So would decoding again with a float in
 the integer's place, for an untagged enum of an integer and a float. A type that is only read cannot be encoded again to compare.
 
+**A fix for that was built, and failed.** It decoded the value again for each integer that a 32-bit float cannot hold, with text
+in the integer's place, and read from `serde`'s complaint which type had been wanted. That refused the rounding in a tagged enum,
+and let a `u64` through. It was not kept, for three reasons.
+
+- A correct type that is made `from` a map of `Dynamic`, and unwraps an integer, panicked on the text. So a plain read of a
+  valid value panicked. No other stand-in would do, since an integer draws no complaint from a float.
+- A decoding stops at its first complaint, so each integer needs one of its own. A list of 1,000 tagged events, each with a time
+  in seconds, took 1.1 s to read and not 3 ms, in a build without optimisation. A limit on the decodings would miss the rest.
+- It still rounded in an untagged enum that tries a float before an integer, since both complain.
+
 **Tests.** "An integer is read as a float only if that is exact", under that name in each of the four
 languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is
 expected to fail. In `python/tests/test_codecs.py`, `test_nor_is_one_rounded_in_a_rarer_place` shows what
