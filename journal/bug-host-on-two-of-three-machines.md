@@ -1,6 +1,6 @@
 # A host used only two of the cluster's three machines
 
-This bug is fixed, except for a cluster that gains its third machine during an outage, for which it is **open**.
+This bug is fixed, except for an outage that comes before hosts have spread to three machines, for which it is **open**.
 
 **How it showed.** It was found by giving the planner random orders and outages. A host's replicas should be on three machines whenever the cluster has three. In two
 cases one machine had two of them, so a commit could be acknowledged with both of its disks on that machine.
@@ -30,7 +30,10 @@ machine counts only once it holds a replica for another node, or nodes that join
 
 **What is open.** A cluster of two machines has two replicas of each host on one of them. If a third machine joins while one of the two is down, only two are running,
 so no placement on running machines is spread. The hosts could only stop, though they are as safe as they were. To refuse that join would leave them the same replicas,
-and keep out the machine that they need. A joiner's host is also on two machines for the moment that it takes to spread to a drained node.
+and keep out the machine that they need. A host that [grows from one replica](bug-host-keeps-one-replica.md) during an outage is in the same position.
+
+A joiner's host is also on two machines until it has spread to a drained node. That takes a moment if the node is running. But a joiner does not call drained nodes,
+so one that has been switched off counts as running until it is found absent, after 45 s. A join in that time is accepted, and its host waits for the node to return.
 
 **The tests.** `a_drained_node_is_better_than_a_shared_machine`, `a_host_with_one_replica_does_not_wait_for_a_drained_node`,
 `hosts_spread_to_three_machines_once_the_outage_ends`, `a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine` and the test after it, in
