@@ -23,7 +23,7 @@ replica until the node returned. Such a host now grows first, and spreads afterw
 **The fix for a machine that is down.** A new replica must hear from every replica of its host, so no host can be founded with a replica on such a machine. So the
 join is refused, if the cluster keeps replicas on three machines and fewer are running (`lacks_a_machine` in `placement/enrolment.rs`). That was first ruled out, for
 fear that an operator would need the join to get rid of the lost machine. But `tessel remove --gone` needs no spare node, and the join is accepted after it. A
-machine counts only once it holds a replica for another node, or nodes that join together would be refused because of each other.
+machine counts only once it holds a replica for another node, and a joiner [waits before it gives up](bug-join-refused-in-a-healthy-cluster.md).
 
 **Its cost.** While only two machines run, no new node can join from either of them, and nor can a program that is a node with a new folder. So
 `tessel replace --gone` cannot be given such a node. Members can still restart, and workers can still connect.

@@ -166,6 +166,7 @@ cost the time was not traced. `058fd54`, which has [one more fix](bug-backlog-ge
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
 - [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
 - [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** if one is down before hosts have spread to all three.
+- [A join was refused in a healthy cluster](bug-join-refused-in-a-healthy-cluster.md), while another node was joining or restarting.
 - [A host kept its one replica among three active nodes](bug-host-keeps-one-replica.md), while a third machine was out of service.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).

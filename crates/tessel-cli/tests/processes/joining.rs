@@ -165,3 +165,46 @@ fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_
         map.members.contains_key(&NodeId(4)).then_some(())
     });
 }
+
+/// Starts three machines, and kills the third. Returns a way to start it again, and what a program on
+/// the first machine would join with.
+fn with_a_machine_down() -> (impl Fn() -> Process, NodeOptions) {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(3).unwrap());
+    let addresses = Vec::from_iter(ports.iter().map(Claim::address));
+    let options = NodeOptions::new(dir.path().join("joiner")).join(&addresses[0]).machine("0");
+    let start = move |index: usize| {
+        let (machine, listen) = (index.to_string(), ports[index].address());
+        let dir = dir.path().join(&machine);
+        tessel(&["node", "--dir", text(&dir), "--listen", &listen, "--machine", &machine])
+    };
+    let [first, second, _third] = [0, 1, 2].map(&start);
+    tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
+    let restart = move || {
+        let _kept_running = (&first, &second);
+        start(2)
+    };
+    (restart, options)
+}
+
+#[tokio::test]
+async fn a_join_waits_for_a_machine_that_is_restarting() {
+    let (restart, options) = with_a_machine_down();
+    let restart_soon = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        restart()
+    };
+    let (joined, _third) = tokio::join!(in_time(options.open()), restart_soon);
+    let map = joined.unwrap().map().await.unwrap();
+    assert_eq!(map.hosts[&HostId(4)][1..].iter().map(|node| node.0).sum::<u32>(), 2 + 3);
+}
+
+#[tokio::test]
+async fn a_program_is_told_why_its_join_is_refused_and_can_use_the_same_folder_later() {
+    let (restart, options) = with_a_machine_down();
+    let refusal = in_time(options.clone().open()).await.unwrap_err();
+    let is_clear = matches!(&refusal, tessel::Error::Open { reason, .. }
+        if reason.starts_with("fewer than three of the cluster's machines are running"));
+    assert!(is_clear, "{refusal}");
+    let _third = restart();
+    in_time(options.open()).await.unwrap();
+}

@@ -19,7 +19,9 @@ use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue,
 /// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. The wall
 /// clock of the host's leader decides when it has come, so a clock that is wrong or jumps moves
 /// that time. If it is set back, or the next leader's is behind, a delay at worst starts again. A
-/// timer whose target is full waits for room. An armed timer is kept even if no one refers to it.
+/// delay that is running when the leader changes may last up to a second longer, so a timer that was
+/// due just after it may fire first. A timer whose target is full waits for room. An armed timer is
+/// kept even if no one refers to it.
 ///
 /// ```
 /// use std::time::Duration;

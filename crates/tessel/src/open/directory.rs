@@ -9,10 +9,10 @@
 //! 2. The folder is enrolled, with its home host founded if the member is still an applicant.
 //! 3. [`record`] puts the true token in the map. Only then does the node start.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_core::placement;
-use tessel_core::placement::enrolment::{self, Enrolment};
+use tessel_core::placement::enrolment::{self, Enrolment, Refusal};
 use tessel_node::fetch_map;
 use tessel_wire::{ClusterMap, Member, NodeId, Value, frame};
 use tokio::task::spawn_blocking;
@@ -20,6 +20,10 @@ use tokio::task::spawn_blocking;
 use crate::{Abort, Attempt, Result, Tessel};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a join waits for a third machine. A node that is restarting, or is itself still
+/// joining, answers within this time.
+const MACHINE_PATIENCE: Duration = Duration::from_secs(20);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// Recognises a member that has lost its folder by the seed's own map, if the directory does not
 /// answer. The directory's restarted replicas may be waiting for this very member, so it must not
@@ -45,13 +49,21 @@ pub(super) async fn apply(
     me: &Member,
     fixed_address: bool,
 ) -> Result<(Enrolment, ClusterMap)> {
-    let (known, applicant) = (tessel.map().await?, me.clone());
-    let silent =
-        spawn_blocking(move || silent_followers(&known, &applicant)).await.unwrap_or_default();
-    let place = |map: &mut ClusterMap| {
-        enrolment::apply(map, me, fixed_address, &silent).map_err(|why| Abort::new(why.to_string()))
-    };
-    change(tessel, place).await
+    let deadline = Instant::now() + MACHINE_PATIENCE;
+    loop {
+        let (known, applicant) = (tessel.map().await?, me.clone());
+        let silent =
+            spawn_blocking(move || silent_followers(&known, &applicant)).await.unwrap_or_default();
+        let place = |map: &mut ClusterMap| {
+            enrolment::apply(map, me, fixed_address, &silent).map_err(Abort::new)
+        };
+        let placed = change(tessel, place).await;
+        let refusal = placed.as_ref().err().and_then(|error| error.downcast_ref());
+        if refusal != Some(&Refusal::TooFewMachines) || Instant::now() >= deadline {
+            return placed;
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
 }
 
 /// Returns the silent nodes among those that would hold a new host's followers, and calls others in

@@ -111,6 +111,9 @@ impl NodeOptions {
     /// Joins the cluster of these nodes instead of founding one. The new host gets two followers if
     /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
     ///
+    /// If the cluster keeps its replicas on three machines and fewer are running, counting this
+    /// one, the join waits 20 seconds for a third and then fails. The folder can be used again.
+    ///
     /// A founder's hosts get more replicas only once it is opened with other members listed here,
     /// and it must list some from then on. Those members would tell it if its folder dated from
     /// when it was alone.
