@@ -1,6 +1,6 @@
 # A join was refused in a healthy cluster
 
-**How it showed.** Eight nodes on two new machines joined a cluster of one machine, all at once. Nothing had failed, but one of them
+**How it showed.** Eight nodes on two new machines joined a cluster of one machine, all at once. Nothing had failed, but in one of nine runs a node
 exited with "fewer than three of the cluster's machines are running". So did a program that joined as a node while the only node of
 another machine was restarting. The error then advised `tessel remove --gone`, which cannot be undone.
 
