@@ -169,7 +169,8 @@ was compared on a machine that had other work, and the difference was lost in th
 - [Calling off a move put two replicas on one machine](bug-called-off-move-crowds-a-machine.md).
 - [A node that returned joined its stand-in on one machine](bug-returning-node-joins-its-stand-in.md).
 - [A node that returned was not ready until a lost one returned too](bug-returned-node-waits-for-a-lost-one.md).
-- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** while the third is down.
+- [A host used only two of the cluster's three machines](bug-host-on-two-of-three-machines.md). It is **open** if one is down before hosts have spread to all three.
+- [A join was refused in a healthy cluster](bug-join-refused-in-a-healthy-cluster.md), while another node was joining or restarting.
 - [A host kept its one replica among three active nodes](bug-host-keeps-one-replica.md), while a third machine was out of service.
 - [Two `remove --gone` at once stranded a host](bug-two-nodes-declared-gone-at-once.md).
 - [An emptied node with `--join` kept the cluster down](bug-emptied-node-with-join.md).
@@ -231,7 +232,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [Some wakeups still waited for a large entry](bug-wakeups-behind-a-large-entry.md). **Open** after a failover.
 - [A wakeup waits behind a large answer on its worker's connection](bug-wakeup-behind-a-large-answer.md). **Open.**
 - [Some wakes were late under overload](bug-late-wakes-under-overload.md). **Open.**
-- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Small steps of a leader's clock are fixed, and large ones and failovers are not. **Open.**
+- [Four timers fired 2 or 3 ms early](bug-timers-a-little-early.md). Fixed for a clock that is up to a second ahead, even across a failover, and not for more. **Open.**
 
 ### Reclaiming
 

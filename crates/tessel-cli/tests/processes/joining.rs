@@ -1,6 +1,7 @@
 //! Joins that are cut short, and joiners whose folders are lost.
 
 use std::fs;
+use std::time::Duration;
 
 use tessel::{HostId, NodeId, NodeOptions, Tessel};
 use tessel_core::placement;
@@ -137,4 +138,73 @@ fn a_host_that_has_had_data_is_not_refounded() {
         rig.tessel(&["refound", node, "--dir", text(&dir), "--accept-data-loss"])
             .fails_with("nothing was changed");
     }
+}
+
+#[test]
+fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(4).unwrap());
+    let addresses = Vec::from_iter(ports.iter().map(Claim::address));
+    let start = |index: usize, machine: &str, more: &[&str]| {
+        let (dir, listen) = (dir.path().join(index.to_string()), &addresses[index]);
+        let flags = ["node", "--dir", text(&dir), "--listen", listen, "--machine", machine];
+        tessel(&[&flags, more].concat())
+    };
+    let [_a, _b, c] = [(0, "a"), (1, "b"), (2, "c")].map(|(index, it)| start(index, it, &[]));
+    tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
+    drop(c);
+
+    let join = || start(3, "a", &["--join", &addresses[0]]);
+    join().fails_with("fewer than three of the cluster's machines are running");
+    eventually("node 3 is given up", || {
+        let remove = tessel(&["remove", "3", "--gone", "--address", &addresses[0]]);
+        remove.output().status.success().then_some(())
+    });
+    let _joiner = join();
+    eventually("node 4 has joined", || {
+        let map = tessel_node::fetch_map(&addresses[3], Duration::from_secs(1)).ok()?;
+        map.members.contains_key(&NodeId(4)).then_some(())
+    });
+}
+
+/// Starts three machines, and kills the third. Returns a way to start it again, and what a program on
+/// the first machine would join with.
+fn with_a_machine_down() -> (impl Fn() -> Process, NodeOptions) {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(3).unwrap());
+    let addresses = Vec::from_iter(ports.iter().map(Claim::address));
+    let options = NodeOptions::new(dir.path().join("joiner")).join(&addresses[0]).machine("0");
+    let start = move |index: usize| {
+        let (machine, listen) = (index.to_string(), ports[index].address());
+        let dir = dir.path().join(&machine);
+        tessel(&["node", "--dir", text(&dir), "--listen", &listen, "--machine", &machine])
+    };
+    let [first, second, _third] = [0, 1, 2].map(&start);
+    tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
+    let restart = move || {
+        let _kept_running = (&first, &second);
+        start(2)
+    };
+    (restart, options)
+}
+
+#[tokio::test]
+async fn a_join_waits_for_a_machine_that_is_restarting() {
+    let (restart, options) = with_a_machine_down();
+    let restart_soon = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        restart()
+    };
+    let (joined, _third) = tokio::join!(in_time(options.open()), restart_soon);
+    let map = joined.unwrap().map().await.unwrap();
+    assert_eq!(map.hosts[&HostId(4)][1..].iter().map(|node| node.0).sum::<u32>(), 2 + 3);
+}
+
+#[tokio::test]
+async fn a_program_is_told_why_its_join_is_refused_and_can_use_the_same_folder_later() {
+    let (restart, options) = with_a_machine_down();
+    let refusal = in_time(options.clone().open()).await.unwrap_err();
+    let is_clear = matches!(&refusal, tessel::Error::Open { reason, .. }
+        if reason.starts_with("fewer than three of the cluster's machines are running"));
+    assert!(is_clear, "{refusal}");
+    let _third = restart();
+    in_time(options.open()).await.unwrap();
 }
