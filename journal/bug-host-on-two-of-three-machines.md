@@ -32,10 +32,11 @@ machine counts only once it holds a replica for another node, and a joiner [wait
 so no placement on running machines is spread. The hosts could only stop, though they are as safe as they were. To refuse that join would leave them the same replicas,
 and keep out the machine that they need. A host that [grows from one replica](bug-host-keeps-one-replica.md) during an outage is in the same position.
 
-A joiner's host is also on two machines until it has spread to a drained node. That takes a moment if the node is running. But a joiner does not call drained nodes,
-so one that has been switched off counts as running until it is found absent, after 45 s. A join in that time is accepted, and its host waits for the node to return.
+A joiner's host is also on two machines until it has spread to a drained node. That takes a moment. A joiner calls each drained node that is not yet
+known to be absent, so that one which has been switched off does not count as running. Each that is silent can delay the join by 2 s.
 
 **The tests.** `a_drained_node_is_better_than_a_shared_machine`, `a_host_with_one_replica_does_not_wait_for_a_drained_node`,
 `hosts_spread_to_three_machines_once_the_outage_ends`, `a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine` and the test after it, in
-`placement/tests.rs`. With real processes, `a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up`.
+`placement/tests.rs`. With real processes, `a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_up` and
+`a_join_does_not_count_on_a_drained_machine_that_has_been_switched_off`.
 `known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage` is expected to fail.

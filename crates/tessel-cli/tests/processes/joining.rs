@@ -208,3 +208,26 @@ async fn a_program_is_told_why_its_join_is_refused_and_can_use_the_same_folder_l
     let _third = restart();
     in_time(options.open()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_join_does_not_count_on_a_drained_machine_that_has_been_switched_off() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(3).unwrap());
+    let addresses = Vec::from_iter(ports.iter().map(Claim::address));
+    let [_first, _second, third] = [0, 1, 2].map(|index: usize| {
+        let (machine, listen) = (index.to_string(), &addresses[index]);
+        let dir = dir.path().join(&machine);
+        tessel(&["node", "--dir", text(&dir), "--listen", listen, "--machine", &machine])
+    });
+    tessel(&["init", "--timeout", "60", &addresses[0], &addresses[1], &addresses[2]]).ok();
+    let drain = |map: &mut tessel_wire::ClusterMap| {
+        map.standings.insert(NodeId(3), tessel_wire::Standing::Drained);
+        Ok(())
+    };
+    let operator = in_time(Tessel::connect(&addresses[0])).await.unwrap();
+    in_time(operator.amend_map(drain)).await.unwrap();
+    drop(third);
+
+    let options = NodeOptions::new(dir.path().join("joiner")).join(&addresses[0]).machine("0");
+    let refusal = in_time(options.open()).await.unwrap_err().to_string();
+    assert!(refusal.contains("fewer than three of the cluster's machines"), "{refusal}");
+}

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tessel_core::placement;
 use tessel_core::placement::enrolment::{self, Enrolment, Refusal};
 use tessel_node::fetch_map;
-use tessel_wire::{ClusterMap, Member, NodeId, Value, frame};
+use tessel_wire::{ClusterMap, Member, NodeId, Standing, Value, frame};
 use tokio::task::spawn_blocking;
 
 use crate::{Abort, Attempt, Result, Tessel};
@@ -68,12 +68,17 @@ pub(super) async fn apply(
 
 /// Returns the silent nodes among those that would hold a new host's followers, and calls others in
 /// their place. A node often joins because another has just died, which the map does not show yet.
+///
+/// The drained nodes are called too, since the host would spread to one if it lacked a machine.
 fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
-    let mut silent = Vec::new();
+    let is_silent = |it: &&NodeId| fetch_map(&map.members[it].address, CALL_TIMEOUT).is_err();
+    let is_spare = |it: &&NodeId| {
+        map.standings.get(it) == Some(&Standing::Drained) && !map.absent.contains(it)
+    };
+    let mut silent = Vec::from_iter(map.members.keys().filter(is_spare).filter(is_silent).copied());
     loop {
         let mut trial = map.clone();
         let node = placement::join_avoiding(&mut trial, me.clone(), &silent);
-        let is_silent = |it: &&NodeId| fetch_map(&map.members[it].address, CALL_TIMEOUT).is_err();
         match trial.hosts[&placement::home_host(node)][1..].iter().find(is_silent) {
             Some(&follower) => silent.push(follower),
             None => return silent,
