@@ -8,5 +8,10 @@ a name". It had worked before [type aliases were followed](bug-python-ignores-a-
 **Fix.** The names in an alias are looked up in its module, as those in a class's annotations are. That also serves a
 program's own alias that names itself in quotes.
 
-**Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes`, in
+Python 3.10 does not look up a name in `list["Tree"]`, so there such an alias is still refused, and `JsonValue` is always read as
+a union of JSON's plain types. The first version of the lookup forgot that. It also searched for ever through an alias such as
+`Nest[T] = tuple[T, "Nest[list[T]]"] | None`, and raised `AttributeError` for a missing name with a dot, even if no value needed it.
+An alias that stands only for itself describes no value, and raises `RecursionError`.
+
+**Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the two after it, in
 `python/tests/test_pydantic_serializers.py`.

@@ -23,8 +23,8 @@ last two rules, a consumer that never calls `task_done` got correct bodies refus
 queue. [Some other ways](bug-loans-missed.md) of giving `tx` were missed at first.
 
 A thread or a pool's job that was given `tx` may hand it on, and the attempt waits for that work too. It also waits for the
-`_async` methods of `multiprocessing`'s `ThreadPool`. That pool's `imap` takes its items later, in a thread of the pool, and
-is not watched. Nor is what its jobs, a callback or a queue's consumer hand on.
+`_async` methods of `multiprocessing`'s `ThreadPool`. It waits for work that those jobs, a callback or a queue's consumer start
+with `tx` too. [The other ways that were tried](bug-loans-handed-on.md) harmed correct programs.
 
 That change at first broke three correct programs, and `python/tests/test_lending.py` now has a test for each. A thread that C code
 had started got a `RecursionError` if it logged while a `tx` was lent, because `threading.current_thread` makes a `Thread` for it.

@@ -61,10 +61,21 @@ in the same field. Only the writer could tell it from a harmless difference, and
 reader will ask for. To refuse every such difference on reading was the first fix, which refused correct programs.
 
 A dataclass that has a serialized field beside a strict one, such as a strict `date`, is refused when read. That loses nothing.
-It was found late, and no fix has been tried.
+A fix was tried: when no other form was valid, pydantic was given records as dicts with their dates and such revived. Of 594
+dataclasses with a strict field, that gave back 18 which had been refused, but misread 18 others which had been refused. A revived
+date skips a validator that expects text. So the fix was dropped.
+
+That trial showed two misreadings that occur without it. If a serializer drops a time zone
+and the validator restores it only in text, the revived time has no zone. It is stored the same again, so nothing counts against it.
+And once a dataclass's `Path` cannot be revived, its later fields are not looked at, so pydantic reads a `date | str` as text.
+
+A fix for each was built and dropped. To prefer the stored form whenever it fits as well restored the zone. But it made reads of such
+dataclasses up to twice as slow, and changed a value that had been read rightly, by running a validator that it had never passed
+through. To look at every field refused the union. But it also refused one with `union_mode="left_to_right"`, which is read rightly
+now, so that values already stored would be lost to their program.
 
 A `model_serializer` is tested only for fields that have a validator or hold a dataclass. That is harmless, since nothing
 would convert the stored form of any other field.
 
-**Tests.** `python/tests/test_pydantic_serializers.py`. The two for what is open are expected to fail.
+**Tests.** `python/tests/test_pydantic_serializers.py`. Those for what is open are expected to fail.
 `test_an_extra_does_not_replace_a_field_of_a_dataclass` fails without its fix only under pydantic 2.11.

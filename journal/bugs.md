@@ -102,6 +102,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [Java's `as` could let go of a variable before it held it again](bug-java-as-lets-go-early.md).
 - [Go and Java did not read some values as they were written](bug-go-and-java-change-values.md).
 - [Python missed threads and callbacks that were plainly given a `tx`](bug-loans-missed.md). Fixed except for older futures. **Open.**
+- [Python missed work that a callback, a consumer or a `ThreadPool`'s job started with `tx`](bug-loans-handed-on.md). Fixed except for queues and `imap`. **Open.**
 - [A blocking body committed without its async helper](bug-async-helper-in-blocking-body.md).
 - [Ctrl-C was lost during a garbage collection](bug-signal-lost-in-collection.md).
 - [After a signal, every call on a thread was refused as nested](bug-signal-before-body.md).

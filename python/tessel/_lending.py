@@ -46,6 +46,26 @@ _OPAQUE = (type, ModuleType, Context, BaseException, TracebackType)
 _borrowers: weakref.WeakValueDictionary[int, Attempt] = weakref.WeakValueDictionary()
 
 
+class _Relay(threading.local):
+    """The attempt whose `tx` a callback, a queue's consumer or a `ThreadPool`'s job has been given.
+
+    The attempt waits for work that these start with `tx`. It does not wait for an item that they or
+    that work put in a queue. That is often a finished job, which is taken only after the commit.
+    """
+
+    lender: Callable[[], Attempt | None] = type(None)
+
+    def run(self, lender: Any, work: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        before, self.lender = self.lender, lender
+        try:
+            return work(*args, **kwargs)
+        finally:
+            self.lender = before
+
+
+_relay = _Relay()
+
+
 def holder_of(
     tx: Attempt, roots: Iterable[object], is_its_own: bool, locals: Iterable[int] = ()
 ) -> Any:
@@ -160,12 +180,14 @@ def _watch_coroutines() -> None:
     setattr(warnings, name, report_and_warn)
 
 
-def _served() -> Attempt | None:
+def _served(may_relay: bool = True) -> Attempt | None:
     """The open attempt whose body is running, or that gave its `tx` to this thread's work."""
     tx = running.get()
     if (tx is None or tx._ended) and _borrowers:
         # In a thread that C code started, `current_thread` would make a `Thread`, which calls this.
         tx = _borrowers.get(id(vars(threading)["_active"].get(threading.get_ident())))
+    if (tx is None or tx._ended) and may_relay:
+        tx = _relay.lender()
     return None if tx is None or tx._ended else tx
 
 
@@ -179,9 +201,9 @@ def _borrow(tx: Attempt, work: Callable[..., Any], /, *args: Any, **kwargs: Any)
         _borrowers.pop(thread, None)
 
 
-def _lender(*roots: Any) -> Attempt | None:
+def _lender(*roots: Any, may_relay: bool = True) -> Attempt | None:
     """The attempt that is being served, if `roots` have its `tx`. Only the wrappers call this."""
-    tx = _served()
+    tx = _served(may_relay)
     if tx is None or not _may_have_a_tx(roots):
         return None
     locals = _locals_of_body(sys._getframe(1).f_back)
@@ -225,7 +247,7 @@ def _watch_threads() -> None:
     def start(thread: threading.Thread) -> None:
         # A thread that was made earlier is a shared object, which has not been given `tx`.
         tx = _lender(thread) if "_tessel_is_from_body" in vars(thread) else None
-        if tx:
+        if tx and _served(may_relay=False):
             _borrowers[id(thread)] = tx
         _watch_multiprocessing()
         original(thread)
@@ -239,6 +261,8 @@ def _watch_threads() -> None:
 class _QueuedLoan:
     """An item that has a `tx`, and was put in a queue."""
 
+    #: This gives the attempt that put the item there.
+    lender: Callable[[], Attempt | None] = type(None)
     #: The thread that took the item, and an event that is set once that waits for more.
     taker: tuple[int, threading.Event] | None = None
 
@@ -255,10 +279,11 @@ def _watch_queues() -> None:
 
     @functools.wraps(original_put)
     def put(jobs: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if not (tx := _lender(args, kwargs)):
+        if not (tx := _lender(args, kwargs, may_relay=False)):
             return original_put(jobs, *args, **kwargs)
         loans, _ = vars(jobs).setdefault("_tessel_loans", ({}, {}))
         loan = loans.setdefault(id(args[0] if args else kwargs["item"]), _QueuedLoan())
+        loan.lender = weakref.ref(tx)
         original_put(jobs, *args, **kwargs)
         tx._threads.append(lambda: loan.has_ended(tx, jobs))
 
@@ -273,6 +298,8 @@ def _watch_queues() -> None:
             (loans, takers), thread = jobs._tessel_loans, threading.get_ident()
             if loan := loans.pop(id(item), None):
                 loan.taker = thread, takers.setdefault(thread, threading.Event())
+                if (tx := loan.lender()) and tx._thread != thread:
+                    _relay.lender = loan.lender
         return item
 
     with suppress(TypeError):  # gevent puts an immutable class in its place.
@@ -286,11 +313,11 @@ def _watch_futures() -> None:
     def add_done_callback(future: Any, fn: Any) -> Any:
         if not (tx := _lender((fn,))):
             return original(future, fn)
-        has_run = threading.Event()
+        has_run, lender = threading.Event(), weakref.ref(tx)
 
         def run(future: Any) -> None:
             try:
-                fn(future)
+                _relay.run(lender, fn, future)
             finally:
                 has_run.set()
 
@@ -311,7 +338,8 @@ def _watch_pools() -> None:
     @functools.wraps(original)
     def submit(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
         tx = _lender(args, kwargs)
-        future = original(pool, *((_borrow, tx) if tx else ()), *args, **kwargs)
+        borrow = (_borrow, tx) if tx and _served(may_relay=False) else ()
+        future = original(pool, *borrow, *args, **kwargs)
         if tx:
             tx._threads.append(future.done)
         return future
@@ -333,15 +361,23 @@ def _watch_multiprocessing() -> None:
 def _wrap_async(original: Any, is_map: bool) -> Any:
     def listed(it: Any) -> Any:
         """A map runs an iterator before it returns, so only the items can give it a `tx`."""
-        return list(it) if is_map and isinstance(it, Iterator) else it
+        return tuple(it) if is_map and isinstance(it, Iterator) else it
 
     @functools.wraps(original)
     def run_async(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
         args, kwargs = tuple(map(listed, args)), {key: listed(it) for key, it in kwargs.items()}
         tx = _lender(args, kwargs)
-        result = original(pool, *args, **kwargs)
-        if tx:
-            tx._threads.append(result.ready)
+        if not tx:
+            return original(pool, *args, **kwargs)
+
+        def relayed(key: int | str, it: Any) -> Any:
+            # Each of the three methods takes its function and its callbacks in these places.
+            is_work = key in (0, 3, 4, "func", "callback", "error_callback") and callable(it)
+            return functools.partial(_relay.run, weakref.ref(tx), it) if is_work else it
+
+        args = tuple(relayed(*it) for it in enumerate(args))
+        result = original(pool, *args, **{key: relayed(key, it) for key, it in kwargs.items()})
+        tx._threads.append(result.ready)
         return result
 
     return run_async

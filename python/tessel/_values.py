@@ -287,6 +287,10 @@ def _has_choice(hint: Any, unions_only: bool = False) -> bool:
         if (hint := pending.pop()) in seen:
             continue
         seen.append(hint)
+        if type(alias := getattr(hint, "__origin__", None)).__name__ == "TypeAliasType":
+            # An alias that names itself with ever larger arguments has no end to search to.
+            if sum(getattr(it, "__origin__", None) is alias for it in seen) > 50:
+                return True
         kind, parts = _split(hint)
         if kind is types.UnionType and len(parts) - (type(None) in parts) > 1:
             return True
@@ -312,9 +316,11 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return _split(hint.__supertype__)
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
     if type(kind).__name__ == "TypeAliasType":
+        if kind is _loaded("pydantic.types", "JsonValue"):  # Python 3.10 cannot look up its names.
+            return types.UnionType, (dict, list, str, bool, int, float, type(None))
         try:
             meaning = _meaning(kind)
-        except (NameError, SyntaxError, TypeError):
+        except (AttributeError, NameError, SyntaxError, TypeError):
             meaning = kind.__value__  # Reading a part whose type is only a name will say so.
         return _split(_bind(meaning, dict(zip(kind.__type_params__, parts, strict=False))))
     if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):

@@ -518,6 +518,83 @@ def test_a_tx_that_is_given_to_a_pool_of_multiprocessing_applies_nothing(t, lend
         t.atomically(lambda tx: lend(pool, tx, late))
 
 
+def through_a_queue(pool, others, job):
+    jobs = queue.Queue()
+    others.apply_async(lambda: (jobs.get()(), jobs.task_done()))
+    jobs.put(job)
+
+
+def through_a_callback(pool, others, job):
+    has_callback = threading.Event()
+    pool.submit(has_callback.wait).add_done_callback(lambda _: job())
+    has_callback.set()
+
+
+RELAYS = [
+    through_a_queue,
+    through_a_callback,
+    lambda pool, others, job: others.apply_async(job),
+    lambda pool, others, job: others.starmap_async(func=job, iterable=[()]),
+    lambda pool, others, job: others.apply_async(int, callback=lambda _: job()),
+    lambda pool, others, job: others.map_async(int, "x", 1, None, lambda _: job()),
+]
+
+
+@pytest.mark.parametrize("relay", RELAYS)
+@pytest.mark.parametrize("loan", ["closure", "thread"])
+def test_a_tx_that_a_consumer_a_callback_or_such_a_job_hands_on_applies_nothing(t, relay, loan):
+    late = t.counter(0)
+    with ThreadPoolExecutor(2) as pool, ThreadPool(1) as others:
+        with pytest.raises(tessel.Misuse, match="thread"):
+            t.atomically(lambda tx: relay(pool, others, lambda: LOANS[loan](pool, tx, late)))
+
+
+@pytest.mark.parametrize("relay", RELAYS)
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_those_may_leave_a_finished_job_in_a_queue(t, relay, is_direct):
+    finished, is_finished = queue.Queue(), threading.Event()
+
+    def body(tx):
+        def finish():
+            finished.put((tx, "done"))
+            is_finished.set()
+
+        relay(pool, others, finish if is_direct else lambda: pool.submit(finish))
+        is_finished.wait()
+
+    with ThreadPoolExecutor(2) as pool, ThreadPool(1) as others:
+        t.atomically(body)
+    assert finished.get()[1] == "done"
+
+
+def hand_on_through_a_queue(pool, others, job):
+    jobs = queue.Queue()
+    pool.submit(lambda: jobs.get()())
+    others.apply(jobs.put, [job])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize(
+    "lend",
+    [
+        lambda pool, others, job: others.imap(lambda _: job(), [0]),
+        lambda pool, others, job: others.imap_unordered(lambda _: job(), [0]),
+        lambda pool, others, job: others.map(pool.submit, [job]),
+        lambda pool, others, job: others.apply(pool.submit, [lambda: pool.submit(job)]),
+        hand_on_through_a_queue,
+    ],
+)
+def test_known_issue_a_tx_that_is_mapped_or_handed_far_on_applies_nothing(t, lend):
+    late, returned = t.counter(0), threading.Event()
+    with ThreadPoolExecutor(2) as pool, ThreadPool(1) as others, pytest.raises(tessel.Misuse):
+        try:
+            t.atomically(
+                lambda tx: lend(pool, others, lambda: returned.wait() and add_slowly(tx, late))
+            )
+        finally:
+            returned.set()
+
+
 def test_such_a_pool_is_not_given_the_tx_of_a_generator_that_it_maps(t):
     var, returned = t.var(1), threading.Event()
 

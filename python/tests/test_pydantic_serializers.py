@@ -4,9 +4,10 @@ import contextlib
 import enum
 import functools
 import itertools
+import sys
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Any, Generic, NamedTuple, TypeVar
@@ -432,9 +433,22 @@ def test_a_dataclass_may_hold_a_json_value(t, value):
     ["list[Tree] | Part | None", list["Tree"] | Part | None],  # noqa: F821
 )
 def test_a_type_alias_may_name_itself_in_quotes(t, meaning):
+    if sys.version_info < (3, 11) and not isinstance(meaning, str):
+        pytest.skip("Python 3.10 does not look up a quoted argument of `list`")
     line = Line[TypeAliasType("Tree", meaning)]
     for written in (Line(None), Line([[Part(1.5, Speed.RUSH), []], None])):
         assert t.atomically(t.var(written, of=line).read) == written
+
+
+def test_a_type_alias_may_name_itself_with_other_arguments(t):
+    item = TypeVar("item")
+    meaning = "tuple[item, Nest[list[item]]] | None"
+    nest = TypeAliasType("Nest", meaning, type_params=(item,))
+    assert t.atomically(t.var((1, ([2], None)), of=nest[int]).read) == (1, ([2], None))
+
+
+def test_a_name_that_an_alias_cannot_find_is_no_obstacle_until_it_is_needed(t):
+    assert t.atomically(t.var([], of=TypeAliasType("Lost", list["sys.lost"])).read) == []
 
 
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
@@ -466,3 +480,29 @@ def test_known_issue_a_serialized_field_may_stand_beside_a_strict_one(t):
     box = create_model("Box", filed=Filed)
     written = box(filed={"path": "/a", "day": date.min})
     assert t.atomically(t.var(written).read) == written
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_serializer_that_drops_a_time_zone_is_undone_in_a_dataclass(t):
+    def naive(time):
+        return time.replace(tzinfo=None).isoformat()
+
+    def aware(text):
+        return datetime.fromisoformat(text).replace(tzinfo=timezone.utc)
+
+    box = create_model("Box", line=Line[converted(datetime, naive, str, aware)])
+    written = box(line=Line(aware("2020-01-02")))
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        assert t.atomically(t.var(written).read) == written
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_an_ambiguous_union_beside_a_serialized_field_is_not_misread(t):
+    @dataclass
+    class Filed:
+        path: Annotated[Path, PlainSerializer(str)]
+        day: date | str
+
+    written = create_model("Box", filed=Filed)(filed=Filed(Path("/a"), date.min))
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        assert t.atomically(t.var(written).read) == written
