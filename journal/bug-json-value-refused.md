@@ -9,7 +9,8 @@ a name". It had worked before [type aliases were followed](bug-python-ignores-a-
 program's own alias that names itself in quotes.
 
 Python 3.10 does not look up a name in `list["Tree"]`, so there such an alias is still refused, and `JsonValue` is always read as
-a union of JSON's plain types. The first version of the lookup forgot that. It also searched for ever through an alias such as
+a union that is spelt out in the code. That includes its lists' and dicts' contents (`test_the_parts_of_a_json_value_are_checked_too`).
+The first version of the lookup forgot Python 3.10. It also searched for ever through an alias such as
 `Nest[T] = tuple[T, "Nest[list[T]]"] | None`, and raised `AttributeError` for a missing name with a dot, even if no value needed it.
 An alias that stands only for itself describes no value, and raises `RecursionError`.
 

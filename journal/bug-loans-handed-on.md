@@ -12,6 +12,9 @@ searched either, and now they are.
 **Cost.** Such work holds up the commit even if it never uses `tx`, and after five seconds the body is refused, as it is for work
 that the body starts itself. An example is a consumer that captures its item in a callback of a future which outlives the call.
 
+At first, a consumer that left a `with ThreadPool()` block with jobs unfinished got a correct body refused, as the body itself already did.
+A terminated pool never makes their results ready. Now the wait also ends once such a pool's threads have ended.
+
 **What was tried and dropped.** Each of these was built, caught the mistake that it was meant for, and then harmed a correct program.
 
 - **To wait for what those threads put in a queue.** A consumer moved each finished job, with its `tx`, to a queue that was read after
@@ -31,4 +34,5 @@ that the body starts itself. An example is a consumer that captures its item in 
   its `tx` in a service took 66 ms and not under 1, and the event loop stood still meanwhile.
 
 **Tests.** In `python/tests/test_lending.py`, `test_a_tx_that_a_consumer_a_callback_or_such_a_job_hands_on_applies_nothing` and
-`test_those_may_leave_a_finished_job_in_a_queue`. Each dropped case is an expected failure there.
+`test_those_may_leave_a_finished_job_in_a_queue`. `test_the_jobs_that_a_terminated_pool_has_dropped_are_not_waited_for` and the test
+after it cover terminated pools. Each dropped case is an expected failure there, and so is a consumer that holds the items of two calls.

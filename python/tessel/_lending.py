@@ -377,10 +377,17 @@ def _wrap_async(original: Any, is_map: bool) -> Any:
 
         args = tuple(relayed(*it) for it in enumerate(args))
         result = original(pool, *args, **{key: relayed(key, it) for key, it in kwargs.items()})
-        tx._threads.append(result.ready)
+        tx._threads.append(lambda: result.ready() or _has_stopped(pool))
         return result
 
     return run_async
+
+
+def _has_stopped(pool: Any) -> bool:
+    """A `ThreadPool` that is terminated lets its running jobs end, but makes no result ready."""
+    if getattr(pool, "_state", None) != "TERMINATE":
+        return False
+    return not any(thread.is_alive() for thread in (*pool._pool, pool._result_handler))
 
 
 _watch_coroutines()

@@ -317,7 +317,8 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
     kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
     if type(kind).__name__ == "TypeAliasType":
         if kind is _loaded("pydantic.types", "JsonValue"):  # Python 3.10 cannot look up its names.
-            return types.UnionType, (dict, list, str, bool, int, float, type(None))
+            nested = types.GenericAlias(dict, (str, kind)), types.GenericAlias(list, kind)
+            return types.UnionType, (*nested, str, bool, int, float, type(None))
         try:
             meaning = _meaning(kind)
         except (AttributeError, NameError, SyntaxError, TypeError):

@@ -567,6 +567,56 @@ def test_those_may_leave_a_finished_job_in_a_queue(t, relay, is_direct):
     assert finished.get()[1] == "done"
 
 
+@pytest.mark.parametrize("relay", [through_a_queue, lambda pool, others, job: job()])
+def test_the_jobs_that_a_terminated_pool_has_dropped_are_not_waited_for(t, relay):
+    is_finished = threading.Event()
+
+    def body(tx):
+        def search():
+            with ThreadPool(1) as searchers:
+                for _ in range(5):
+                    searchers.apply_async(lambda: (time.sleep(0.05), tx))
+            is_finished.set()
+
+        relay(None, others, search)
+        is_finished.wait()
+
+    with ThreadPool(1) as others:
+        t.atomically(body)
+
+
+def test_a_job_that_outlives_its_terminated_pool_applies_nothing(t):
+    late, has_begun = t.counter(0), threading.Event()
+
+    def body(tx):
+        with ThreadPool(1) as pool:
+            pool.apply_async(lambda: (has_begun.set(), add_slowly(tx, late)))
+            has_begun.wait()
+
+    with pytest.raises(tessel.Misuse, match="thread"):
+        t.atomically(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_tx_that_a_consumer_hands_on_after_taking_another_applies_nothing(t):
+    late, jobs, returned = t.counter(0), queue.Queue(), threading.Event()
+
+    def consume():
+        first = jobs.get()
+        pool.submit(t.atomically, jobs.put)
+        jobs.get()
+        pool.submit(lambda: returned.wait() and add_slowly(first, late))
+        jobs.task_done()
+        jobs.task_done()
+
+    with ThreadPoolExecutor(3) as pool, pytest.raises(tessel.Misuse):
+        pool.submit(consume)
+        try:
+            t.atomically(lambda tx: (jobs.put(tx), jobs.join()))
+        finally:
+            returned.set()
+
+
 def hand_on_through_a_queue(pool, others, job):
     jobs = queue.Queue()
     pool.submit(lambda: jobs.get()())

@@ -451,6 +451,12 @@ def test_a_name_that_an_alias_cannot_find_is_no_obstacle_until_it_is_needed(t):
     assert t.atomically(t.var([], of=TypeAliasType("Lost", list["sys.lost"])).read) == []
 
 
+@pytest.mark.parametrize("value", [[b"x"], {1: 2}, {"a": [b"x"]}])
+def test_the_parts_of_a_json_value_are_checked_too(t, value):
+    with pytest.raises(tessel.WrongType):
+        t.atomically(t.var(value).of(pydantic.JsonValue).read)
+
+
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
     nonces = itertools.count()
     sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
