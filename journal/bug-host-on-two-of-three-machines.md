@@ -33,7 +33,7 @@ so no placement on running machines is spread. The hosts could only stop, though
 and keep out the machine that they need. A host that [grows from one replica](bug-host-keeps-one-replica.md) during an outage is in the same position.
 
 A joiner's host is also on two machines until it has spread to a drained node. That takes a moment. A joiner calls each drained node that is not yet
-known to be absent, so that one which has been switched off does not count as running. Each that is silent can delay the join by 2 s.
+known to be absent, so that one which has been switched off does not count as running. Each that is silent can delay the join by 2 s or more.
 
 **The tests.** `a_drained_node_is_better_than_a_shared_machine`, `a_host_with_one_replica_does_not_wait_for_a_drained_node`,
 `hosts_spread_to_three_machines_once_the_outage_ends`, `a_join_is_refused_if_an_outage_would_put_two_replicas_on_one_machine` and the test after it, in
