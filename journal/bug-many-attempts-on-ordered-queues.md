@@ -52,9 +52,14 @@ attempts down to 3. The benchmark on 32 cores was not run again.
 
 **What it costs.** A younger holder's pop now commits ahead of an older consumer that came after it. No format changed.
 A holder that has also read the queue's length still loses to an older waiting consumer, as any reader does.
+If the holder takes the last item, the older consumer finds the queue empty, as it would a bag. One wait of 90 ms remains,
+which costs no attempt: a holder whose own request for the item is still queued, for an intent, is not tried again while
+an older consumer waits ahead of it.
 
 **The tests.** `front_holder_goes_first` has two consumers meet at a front, with the rule on and off.
 `a_slow_holder_of_the_front_still_loses_it_to_an_older_consumer` shows that the older one's wait is still short.
+`the_holder_of_a_front_passes_older_requests_with_only_one_commit` and
+`a_holder_whose_prepares_keep_aborting_still_loses_the_front` show that a hostile holder cannot make it longer.
 `a_call_at_queues_on_two_hosts_commits_or_parks_within_a_few_attempts` was the expected failure, and is otherwise unchanged.
 `a_call_at_full_queues_commits_or_parks_within_a_few_attempts` holds queues on one host to the same eight attempts.
 `attempts_in_a_row_start_afresh_at_each_wakeup` tests the new figure.

@@ -16,6 +16,8 @@ const ENTRY_BYTES: usize = 128;
 /// Hosts are numbered in order. A request may name a host at most this far past the newest that
 /// this node knows of.
 const MAX_UNKNOWN_HOSTS: u32 = 256;
+/// A request to resolve a commit is taken in only if the map lacks at most this many of its hosts.
+const MAX_UNKNOWN_TO_RESOLVE: usize = 4;
 /// Requests up to this size are not counted in bytes. The limit on their number bounds them.
 pub const SMALL_BYTES: usize = 2048;
 
@@ -181,6 +183,15 @@ impl Sessions {
         if matches!(message.request, Request::Park(_)) && demand.max_host.0 > newest {
             transport.is_sound(demand.max_host, now);
             return Err(Response::Again);
+        }
+        // A request to resolve a commit never fails either, and each host that it waits for costs the
+        // gateway some time in every sweep. Looking for one of the hosts fetches a newer map.
+        if let Request::Resolve { hosts, .. } = &message.request {
+            let mut unknown = hosts.iter().filter(|host| !transport.map.hosts.contains_key(host));
+            if let Some(&host) = unknown.nth(MAX_UNKNOWN_TO_RESOLVE) {
+                transport.is_sound(host, now);
+                return Err(Response::Again);
+            }
         }
         if !self.clock_limiter.admit(demand.max_timestamp, transport, now) {
             return Err(Response::Again);

@@ -502,6 +502,28 @@ fn queued_requests_to_resolve_are_bounded_and_leave_with_their_worker() {
     }
 }
 
+#[test]
+fn a_request_to_resolve_at_many_unknown_hosts_is_put_off_until_the_map_has_them() {
+    let unknown = Vec::from_iter((1..=5).map(|nth| HostId(HOSTS + nth)));
+    for hosts in [unknown.clone(), [&[B], &unknown[..]].concat()] {
+        let mut rig = Rig::new();
+        rig.resolve(&hosts);
+        assert!(rig.gateway.take_responses().any(|(_, it)| it.response == Response::Again));
+        let status = rig.gateway.status();
+        assert_eq!((status.queued, status.in_flight, status.rounds), (0, 0, 0));
+
+        let mut out = Vec::new();
+        rig.gateway.poll(&mut Detector::default(), rig.now);
+        rig.gateway.take_outgoing(rig.now, &mut out);
+        assert!(out.iter().any(|it| matches!(it.message, PeerMessage::Epoch(_))));
+        let mut map = ClusterMap::clone(rig.gateway.map());
+        map.hosts.extend(unknown.iter().map(|&host| (host, vec![NodeId(host.0)])));
+        rig.gateway.transport.set_map(Arc::new(map));
+        rig.resolve(&hosts);
+        assert_eq!(rig.status_queries(unknown[0]), 1);
+    }
+}
+
 impl Rig {
     /// A gateway that has been looking for a leader of `B` for `time`.
     fn without_b(time: Duration) -> Self {
