@@ -134,6 +134,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A command could wait for ever to send to a paused node](bug-command-sends-for-ever.md): only its reads had a time limit.
 - [A command took a signal for a node's silence](bug-command-takes-a-signal-for-silence.md): it did not repeat an interrupted read.
 - [Signals could make a command wait for ever](bug-signals-put-off-a-time-limit.md): each began its time limit again.
+- [`tessel upgrade finalise` returned before any node knew](bug-finalise-returned-early.md), which failed a check once.
 - [`tessel set` changed what `get` printed](bug-set-changes-a-value.md): it could also overwrite the cluster's map.
 - [The commands blamed every doubt on the time](bug-doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](bug-why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.

@@ -6,7 +6,8 @@
 //! 1. The new format is *required*. A node that saves this map has a folder that older builds
 //!    refuse. A node that was put back on an older build at the last moment stops instead of saving
 //!    it.
-//! 2. Once every node has saved that map, the new format is put *in use*.
+//! 2. Once every node has saved that map, the new format is put *in use*. The command returns once
+//!    the running nodes have that map too, since the next command will go by one of their copies.
 //!
 //! Each step is safe to repeat, so the command can be interrupted and run again.
 
@@ -159,7 +160,15 @@ fn finalise(client: &Client) -> Result<()> {
              `tessel upgrade status`, and `tessel remove --gone` for a node that is lost",
             listed("node", behind)
         ),
-        Stage::Ready(target) | Stage::Finalising(target) => raise(client, target)?,
+        Stage::Ready(target) | Stage::Finalising(target) => {
+            let amend = |edit: &dyn Fn(&mut Formats)| {
+                client.amend_map(|map| {
+                    edit(&mut map.formats);
+                    Ok(())
+                })
+            };
+            raise(target, amend, |check| wait_until(client, check))?
+        }
     };
     Ok(match client.json {
         true => say(json!({ "format": format.to_string() })),
@@ -169,18 +178,18 @@ fn finalise(client: &Client) -> Result<()> {
 
 /// Takes the two steps that the [module](self) describes, and returns the format that is then in
 /// use.
-fn raise(client: &Client, target: Format) -> Result<Format> {
+fn raise(
+    target: Format,
+    amend: impl Fn(&dyn Fn(&mut Formats)) -> Result<ClusterMap>,
+    wait_until: impl Fn(&dyn Fn(&Survey) -> Result<()>) -> Result<()>,
+) -> Result<Format> {
     target.check().map_err(|why| anyhow!("nothing was changed, since the nodes know {why}"))?;
-    let marked = client.amend_map(|map| {
-        map.formats.required = map.formats.required.max(target);
-        Ok(())
-    })?;
-    wait_until(client, |survey| check_saved(survey, &marked))
+    let marked = amend(&|formats| formats.required = formats.required.max(target))?;
+    wait_until(&|survey| check_saved(survey, &marked))
         .map_err(|why| anyhow!("the upgrade is half finalised ({why}); run this again"))?;
-    let raised = client.amend_map(|map| {
-        map.formats.in_use = map.formats.in_use.max(target);
-        Ok(())
-    })?;
+    let raised = amend(&|formats| formats.in_use = formats.in_use.max(target))?;
+    wait_until(&|survey| check_heard(survey, &raised))
+        .map_err(|why| anyhow!("the upgrade is finalised, but {why}"))?;
     Ok(raised.formats.in_use)
 }
 
@@ -207,6 +216,16 @@ fn check_saved(survey: &Survey, map: &ClusterMap) -> Result<()> {
             report(survey, node)?.saved_epoch >= map.epoch,
             "node {node} has not saved the new map"
         );
+        Ok(())
+    })
+}
+
+/// Whether every node that answers has `map`, or a later one. The others get it when they are back.
+fn check_heard(survey: &Survey, map: &ClusterMap) -> Result<()> {
+    ensure!(survey.map.epoch >= map.epoch, "the new map has not spread");
+    members(survey).try_for_each(|node| {
+        let is_behind = survey.report(node).is_some_and(|report| report.saved_epoch < map.epoch);
+        ensure!(!is_behind, "node {node} has not saved the new map");
         Ok(())
     })
 }
@@ -243,6 +262,8 @@ fn report(survey: &Survey, node: NodeId) -> Result<&NodeStatus> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use tessel_core::placement;
     use tessel_wire::status::{CopyStatus, Release, ReplicaStatus};
     use tessel_wire::{ClusterId, Member, Standing};
@@ -308,5 +329,36 @@ mod tests {
         assert!(check_saved(&cluster([Some(NEW), Some(NEW), None]), &map).is_err());
         survey.nodes.get_mut(&NodeId(2)).unwrap().as_mut().unwrap().saved_epoch -= 1;
         assert!(check_saved(&survey, &map).is_err());
+    }
+
+    /// The nodes hear of a new map only while the command is waiting for that.
+    #[test]
+    fn finalising_ends_once_every_node_has_the_last_map() {
+        let survey = RefCell::new(cluster([Some(OLD); 3]));
+        let formats = Format::of_release(0, 1).into();
+        let directory = RefCell::new(ClusterMap { formats, ..(*survey.borrow().map).clone() });
+        let amend = |edit: &dyn Fn(&mut Formats)| {
+            let mut map = directory.borrow_mut();
+            edit(&mut map.formats);
+            map.epoch += 1;
+            Ok(map.clone())
+        };
+        let wait_until = |check: &dyn Fn(&Survey) -> Result<()>| {
+            let (survey, map) = (&mut *survey.borrow_mut(), directory.borrow());
+            survey.map = map.clone().into();
+            for node in [1, 2, 3].map(NodeId) {
+                assert!(check(survey).is_err(), "it did not wait for node {node}");
+                survey.nodes.get_mut(&node).unwrap().as_mut().unwrap().saved_epoch = map.epoch;
+            }
+            check(survey)
+        };
+        assert_eq!(raise(OLD, amend, wait_until).unwrap(), OLD);
+        assert_eq!(Stage::of(&survey.borrow()), Stage::Current);
+    }
+
+    #[test]
+    fn a_node_that_dies_after_the_last_step_does_not_hold_finalising_up() {
+        let survey = cluster([Some(NEW), Some(NEW), None]);
+        assert!(check_heard(&survey, &survey.map).is_ok());
     }
 }
