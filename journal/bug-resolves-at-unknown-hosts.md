@@ -12,9 +12,10 @@ admission, where they still took 15% of the gateway's time.
 **The fix.** A request that never fails must not wait for any number of hosts that may never exist. If the map lacks more
 than four of its hosts, the gateway now answers `Again` and asks for a newer map, as it does for a park. The same flood
 then leaves nothing behind. With four hosts in each request it takes 2 to 4% of the gateway's time, and so many
-connections that each do that can still slow a node.
+connections that each do that can still slow a node. That is **open**, and no fix for it has been tried.
 
 **What it costs.** At a node that has not yet heard of five of a commit's hosts, the worker repeats its request until the
 node has a newer map. No format changed.
 
-**The test.** `a_request_to_resolve_at_many_unknown_hosts_is_put_off_until_the_map_has_them`.
+**The tests.** `a_request_to_resolve_at_many_unknown_hosts_is_put_off_until_the_map_has_them`. After it,
+`known_issue_many_connections_keep_no_more_rounds_at_unknown_hosts_than_one` is expected to fail.

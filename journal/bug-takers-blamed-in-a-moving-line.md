@@ -14,7 +14,8 @@ does not promise.
 - That taker reached the queue, and did not find its item in an earlier container.
 - That taker is older. A taker's age counts from its last wakeup, as it does in Tessel.
 
-**The cost.** None. No limit changed, and no other kind of call is allowed more.
+**The cost.** For takers the check is less strict than it was, since their whole wait may now be over 2 s. It is what
+[the promises](../docs/promises.md) stated already. The limit on standing still is unchanged, and no other kind of call is allowed more.
 
 **The test.** `a_taker_may_wait_only_for_older_takers_at_its_own_queue` has one record that must pass, which the old check
 failed. It has eight that must still fail: a line that crawls, one that is stuck, and six commits that are not ahead.

@@ -155,7 +155,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A flood of `Why` requests stalled a node](bug-flood-of-why.md)
 - [Woken parks ran a node out of memory](bug-prefetched-pages.md)
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
-- [Requests to resolve at unknown hosts kept a gateway busy](bug-resolves-at-unknown-hosts.md)
+- [Requests to resolve at unknown hosts kept a gateway busy](bug-resolves-at-unknown-hosts.md). Fixed for one connection, and **open** for many.
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
 - [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection, and shortened for many, for which it is **Open.**
@@ -282,6 +282,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [Two Python tests failed if a host had an election](bug-test-asked-why-during-an-election.md).
 - [The untimed check from outside needed a call to end within 50 ms](bug-test-untimed-check-had-a-time-limit.md).
 - [A TypeScript test could let its event loop end](bug-test-let-the-event-loop-end.md).
+- [A story held back an abort that it needed](bug-test-held-an-abort.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [The check of the promises could not stick the disk of a lone node](bug-check-of-a-lone-nodes-disk.md).
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).

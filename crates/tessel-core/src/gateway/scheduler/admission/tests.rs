@@ -524,6 +524,23 @@ fn a_request_to_resolve_at_many_unknown_hosts_is_put_off_until_the_map_has_them(
     }
 }
 
+/// Each such round costs the gateway time in every sweep, and only each connection's share is bounded.
+#[test]
+#[should_panic(expected = "every connection adds rounds")]
+fn known_issue_many_connections_keep_no_more_rounds_at_unknown_hosts_than_one() {
+    let (mut rig, hosts) = (Rig::new(), vec![HostId(HOSTS + 1)]);
+    let mut rounds_after_a_flood = |conn: ConnId| {
+        for _ in 0..limits::OPEN_REQUESTS {
+            rig.last += 1;
+            let id = TxId::new(Timestamp(rig.last), Secret(conn.0).session(), hosts.clone());
+            rig.send(conn, Request::Resolve { id, hosts: hosts.clone() });
+        }
+        rig.gateway.status().rounds
+    };
+    let of_one = rounds_after_a_flood(FLOOD);
+    assert!(rounds_after_a_flood(LIGHT) <= of_one, "every connection adds rounds");
+}
+
 impl Rig {
     /// A gateway that has been looking for a leader of `B` for `time`.
     fn without_b(time: Duration) -> Self {
