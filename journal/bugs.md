@@ -11,7 +11,7 @@ have a file of their own could do such harm too, though few of them are marked.
 
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 
-Together the fixes cost about 5% of the rate of commits. These are the medians and ranges of three alternating runs of
+Together the fixes cost 3 to 5% of the rate of commits. These are the medians and ranges of three alternating runs of
 `tessel bench dispatch --nodes 8 --workers 256 --bins 3000000 --seconds 20`, in release builds on one idle machine of 32 cores:
 
 | commit | commits a second | p99, ms |
@@ -22,7 +22,8 @@ Together the fixes cost about 5% of the rate of commits. These are the medians a
 The earlier fixes, up to `161ed3c`, cost nothing measurable: 83,490 against 81,816 in the same comparison. Which of the later ones
 cost the time was not traced. `058fd54`, which also has most of [the fix for a backlog after an outage](bug-backlog-gets-past-admission.md),
 was compared on a machine that had other work, and the difference was lost in the noise: 67,295
-(64,151 to 72,684) against 62,321 (61,630 to 74,615), with a p99 of 10.4 ms against 12.1.
+(64,151 to 72,684) against 62,321 (61,630 to 74,615), with a p99 of 10.4 ms against 12.1. `e1c91cd` was compared on an idle
+machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80,530 to 82,639), with a p99 of 8.6 ms against 8.4.
 
 ### Replicas and moving nodes
 
