@@ -1,21 +1,19 @@
-# Torture blamed takers whose line was moving
+# A taker in a long line waits for over two seconds
 
-**How it showed.** On starved cores, hundreds of takers "made no progress" for over 2 s, while an older taker at their
-queue committed at least every 0.9 s ([the runs](bugs.md#a-fault-test-that-still-fails)).
+This bug is **open**.
 
-**The cause.** The check of P6 lets a call wait for the older calls in its line, as long as they keep committing. It knew
-the lines at lists and accounts, and not those at queues. So it held a taker to 2 s however many were ahead, which P6
-does not promise.
+**How it shows.** On starved cores, `tessel torture` reports that hundreds of takers "made no progress" for over 2 s, while an
+older taker at their queue committed at least every 0.9 s ([the runs](bugs.md#a-fault-test-that-still-fails)).
 
-**The fix.** A taker now has the same rule as the others. It may never stand still for 2 s, and its whole wait may be
-200 ms longer for each commit ahead of it. A commit is ahead only if all of these hold:
+**The cause.** A queue hands on once a commit, unless its pops can go in a batch. A taker that reads more after its pop cannot, so
+it waits for one commit for each taker ahead of it. In the simulator, with flushes of up to 30 ms, the last of 120 takers waits 4.3 s.
 
-- It is a taker's, at a queue that both of them use. A bag has no line, and a producer is not in a taker's.
-- That taker reached the queue, and did not find its item in an earlier container.
-- That taker is older. A taker's age counts from its last wakeup, as it does in Tessel.
+**What was tried.** For a while the check allowed a taker 200 ms more for each older taker that committed at its queue, as it
+allows the calls at lists and accounts. That made no taker faster, and the check then passed any line that kept moving five times
+a second, however long its takers waited. So the allowance is gone, and a taker has 2 s again. No test depended on it, since
+`scripts/test` asserts none of torture's time limits.
 
-**The cost.** For takers the check is less strict than it was, since their whole wait may now be over 2 s. It is what
-[the promises](../docs/promises.md) stated already. The limit on standing still is unchanged, and no other kind of call is allowed more.
+**What a fix needs.** Pops that are followed by other reads would have to go in batches too. That has not been tried.
 
-**The test.** `a_taker_may_wait_only_for_older_takers_at_its_own_queue` has one record that must pass, which the old check
-failed. It has eight that must still fail: a line that crawls, one that is stuck, and six commits that are not ahead.
+**The tests.** `known_issue_a_taker_in_a_long_line_ends_within_two_seconds`, in `lab/sim/tests/stories/busy_queues.rs`, is expected
+to fail. `a_taker_has_two_seconds_however_many_are_ahead_of_it` shows that torture's check fails such a record.

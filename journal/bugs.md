@@ -208,6 +208,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A member of a batch waits for a host that it does not need](bug-batch-waits-for-another-host.md). **Open.**
 - [`resolve` of a forgotten commit waits for every host](bug-resolve-waits-for-every-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open** after a failover.
+- [A taker in a long line waits for over two seconds](bug-takers-blamed-in-a-moving-line.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
 - [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md).
@@ -270,7 +271,6 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A small benchmark gave its workers' cores to every other program](bug-benchmark-starved-its-workers.md).
 - [`failover_ms` could be ended by a read that the dead node had answered](bug-failover-time-counted-reads.md).
 - [Torture timed eviction only once the faults were over](bug-eviction-timed-after-the-faults.md).
-- [Torture blamed takers whose line was moving](bug-takers-blamed-in-a-moving-line.md).
 - [Torture excused more than the promises do](bug-torture-excused-too-much.md).
 - [A test missed a collection because another variable woke](bug-test-counted-live-variables.md).
 - [A test removed a node before a new host had a leader](bug-test-removed-a-node-too-soon.md).
@@ -392,7 +392,7 @@ seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all o
   age, and a line that crawled put them behind calls that had begun 200 ms later. That is [fixed](security.md#forged-tickets).
 - The rest were calls in a queue's line, for up to 3.4 s. A queue hands on once a commit, 20 times a second there, and 120 takers
   share nine chests. Those lines moved: some older call committed at least every 0.9 s, but for one taker that had been woken and ranked from then.
-  The check allowed for the older calls in the lines of lists and accounts, and not of chests. It [now allows for those too](bug-takers-blamed-in-a-moving-line.md).
+  The check allows for the older calls in the lines of lists and accounts, and not of chests. Those waits are [still open](bug-takers-blamed-in-a-moving-line.md).
 
 At `6b9bb07` the third seed failed again, with 101 violations, all of takers in lines that moved.
 

@@ -40,6 +40,29 @@ fn no_consumer_of_a_hot_queue_is_passed_over_for_long() {
     assert!(most <= 3 * CONSUMERS, "one consumer waited for {most} others' pops");
 }
 
+/// A flush takes as long as on a starved machine, and each taker reads after its pop, so they go one
+/// at a time. The limit is that of `tessel torture`.
+#[test]
+#[should_panic(expected = "a taker waited for")]
+fn known_issue_a_taker_in_a_long_line_ends_within_two_seconds() {
+    let longest_wait = |takers: usize| {
+        let hardware = Hardware { flush: ms(30), ..Hardware::plain(5, takers) };
+        let mut world = World::ready_on(hardware, 0).unwrap();
+        let create = Create(HostId(1), Shape::Queue { capacity: None });
+        let queue = Items::Queue(world.create(0, [create]).unwrap()[0]);
+        world.complete(0, vec![Put(queue); takers]).unwrap();
+        let take = |worker| world.call(worker, [Pop(queue), Append(B.var.at(worker as u64))]);
+        let calls = Vec::from_iter((0..takers).map(take));
+        world.run_for(ms(20_000));
+        let calls = Vec::from_iter(calls.into_iter().map(|call| the_call(&world, call)));
+        assert!(calls.iter().all(|call| matches!(call.end, Some((_, End::Done)))));
+        calls.iter().map(|call| call.ended() - call.began).max().unwrap()
+    };
+    assert!(longest_wait(10) <= ms(2000));
+    let wait = longest_wait(120);
+    assert!(wait <= ms(2000), "a taker waited for {wait:?}");
+}
+
 /// Each consumer pops its own queue or else the last one, and a producer begins a push at each `gap`.
 /// Returns the most attempts that a call took to commit or park.
 fn most_attempts_in_a_row(

@@ -12,7 +12,6 @@ use crate::faults::SLOW_MBIT_PER_SECOND;
 use crate::findings::{Findings, Promise, Violation};
 use crate::journal::Job;
 use crate::record::{Call, Record};
-use crate::world::is_bag;
 
 /// The limit from a call's start or wakeup until it returns, parks or moves up in its [`Queue`]. It
 /// allows for one failover.
@@ -68,27 +67,12 @@ impl<'a> Queue<'a> {
     fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
         let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
         let meanwhile = later.iter().take_while(|other| other.known < wait.end);
-        let ahead = meanwhile.filter(|other| is_ahead(other, call, wait.start));
+        let ahead =
+            meanwhile.filter(|other| other.start < call.start && contend(&call.job, &other.job));
         let mut start = wait.start;
         let ends = ahead.map(|other| other.known).chain([wait.end]);
         ends.map(|end| mem::replace(&mut start, end)..end).collect()
     }
-}
-
-/// Whether `other` was in the same wait queue as `call`, which has waited `since`, and was older.
-fn is_ahead(other: &Call, call: &Call, since: Nanos) -> bool {
-    let (Job::Take { containers: tried, .. }, Job::Take { containers: wanted, .. }) =
-        (&other.job, &call.job)
-    else {
-        return other.start < call.start && contend(&call.job, &other.job);
-    };
-    // A taker's age counts from its last wakeup. It stands in line only at a queue, and not at one
-    // that comes after the container from which it took.
-    let woken = other.attempts.windows(2).rfind(|pair| pair[0].saw.parked);
-    let took_from = |container: &usize| other.saw().taken.is_some_and(|it| it.0 == *container);
-    let reached = tried.split_inclusive(took_from).next().unwrap_or_default();
-    woken.map_or(other.start, |pair| pair[1].start) < since
-        && reached.iter().any(|container| !is_bag(*container) && wanted.contains(container))
 }
 
 fn contend(one: &Job, other: &Job) -> bool {

@@ -144,28 +144,17 @@ fn slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transactio
     assert_eq!(judged(8_900..11_001), [P6], "the links were fast again");
 }
 
-/// Container 0 is a bag, and 1 and 2 are queues.
-fn take(ms: Range<u64>, containers: &[usize]) -> Call {
-    let job = Job::Take { containers: containers.into(), wait: true, pass_on: None };
-    ok(ms, job, Saw { taken: Some((containers[0], 7)), ..wrote(&[]) })
+/// Takes from container 1, which is a queue.
+fn take(ms: Range<u64>) -> Call {
+    let job = Job::Take { containers: vec![1], wait: true, pass_on: None };
+    ok(ms, job, Saw { taken: Some((1, 7)), ..wrote(&[]) })
 }
 
 #[test]
-fn a_taker_may_wait_only_for_older_takers_at_its_own_queue() {
-    let judged = |other, end| timed(&record([other, take(10..end, &[0, 1])])).0;
-    assert_eq!(judged(take(0..1_500, &[1]), 2_210), [], "behind an older one");
-    assert_eq!(judged(take(0..1_500, &[1]), 2_211), [P6], "a line that crawls");
-    assert_eq!(judged(take(0..50, &[1]), 2_100), [P6], "stuck at its front");
-    assert_eq!(judged(take(11..1_500, &[1]), 2_011), [P6], "overtaken");
-    assert_eq!(judged(take(0..1_500, &[2]), 2_011), [P6], "another queue");
-    assert_eq!(judged(take(0..1_500, &[2, 1]), 2_011), [P6], "a queue that it never reached");
-    assert_eq!(judged(take(0..1_500, &[0]), 2_011), [P6], "a bag has no line");
-    let put = ok(0..1_500, Job::Put { container: 1, items: vec![7] }, wrote(&[]));
-    assert_eq!(judged(put, 2_011), [P6], "a producer");
-    let mut woken = take(0..1_500, &[1]);
-    woken.attempts.insert(0, attempt(0..0, Reason::First, Saw { parked: true, ..Saw::default() }));
-    woken.attempts[1] = attempt(11..11, Reason::Woken, woken.saw().clone());
-    assert_eq!(judged(woken, 2_011), [P6], "overtaken by one that was woken later");
+fn a_taker_has_two_seconds_however_many_are_ahead_of_it() {
+    let judged = |end| timed(&record([take(0..1_500), take(10..end)])).0;
+    assert_eq!(judged(2_010), []);
+    assert_eq!(judged(2_011), [P6]);
 }
 
 #[test]
