@@ -19,6 +19,11 @@ because it suspects the very host that is asking about it (`gateway/scheduler/le
 5 s, after five losses by the one call, since a lock that is granted meanwhile does not begin the grace again. The call
 still spends several attempts on lengthening its limits. A link that *breaks* during every transfer [still starves it](small-print.md#known-issues).
 
+**What is still open.** The first story of this bug held the messages of the call's link for 450 ms every four seconds, and the fix
+does not make it pass. A link that stands still for that long is replaced, so the commit is lost on its way each time, and the call
+starves even with no rival. The story of the fix pauses the call's machine instead, which breaks no link. The first story is kept as
+`known_issue_the_oldest_call_commits_though_its_link_keeps_standing_still`, and is expected to fail.
+
 **The tests.** `the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive`, in `lab/sim/tests/stories/large.rs`,
 and `a_host_that_asks_about_a_lock_is_not_taken_to_be_down`, in `gateway/scheduler/admission/tests.rs`.
 `a_dead_gateways_locks_last_for_one_grace_though_its_call_is_granted_another`, in `host/tests.rs`, shows the bound.

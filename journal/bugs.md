@@ -209,7 +209,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [`resolve` of a forgotten commit waits for every host](bug-resolve-waits-for-every-host.md). **Open.**
 - [A call whose pin is held up reruns with no change](bug-late-pin-reruns-a-call.md). **Open** after a failover.
 - [A taker in a long line waits for over two seconds](bug-takers-blamed-in-a-moving-line.md). **Open.**
-- [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md).
+- [On a slow link, a large call lost to younger ones again and again](bug-oldest-call-starves-on-a-slow-link.md). Fixed for a machine that pauses, and **open** for a link that stands still.
 - [Some consumers of a hot queue had no commit in ten seconds](bug-starved-on-a-hot-queue.md), in a long line that moved.
 - [Calls of `dispatch --ordered` took up to 29 attempts](bug-many-attempts-on-ordered-queues.md).
 

@@ -96,6 +96,35 @@ fn slow_call_dies_before_its_decision(pause: Duration) {
     });
 }
 
+/// For two seconds every abort that the call's node sends is lost, though it still answers pings.
+/// The call often gets past its first attempt even so, and must once aborts arrive again.
+#[test]
+fn a_call_commits_though_the_aborts_of_its_earlier_attempts_are_lost() {
+    const SEEDS: u64 = 16;
+    let reruns_meanwhile = |&seed: &u64| {
+        let mut world = World::ready(3, 3, seed).unwrap();
+        let parked = world.call(1, [AwaitChange(B)]);
+        world.hold(|it| {
+            it.from == NodeId(3)
+                && matches!(it.request(), Some(Request::Decide(_, Decision::Refused)))
+        });
+        world.repeat(0, [Set(A), Sleep(ms(10))], ms(4000));
+        let slow = world.call(2, [Read(A), Sleep(ms(30)), Append(A), Append(B)]);
+        world.run_for(ms(2000));
+        let has_rerun = the_call(&world, slow).attempts.len() > 1;
+        assert!(!std::mem::take(world.held()).is_empty(), "seed {seed}: no abort was lost");
+        world.release();
+        world.run_for(ms(2000));
+        for call in [slow, parked] {
+            let end = the_call(&world, call).end;
+            assert!(matches!(end, Some((_, End::Done))), "seed {seed}: {end:?}");
+        }
+        has_rerun
+    };
+    let prompt = (0..SEEDS).filter(reruns_meanwhile).count() as u64;
+    assert!(prompt >= SEEDS / 2, "the call reran meanwhile in only {prompt} seeds");
+}
+
 #[test]
 fn a_call_that_cannot_hear_a_host_soon_loses_its_locks() {
     let [two, three] = [NodeId(2), NodeId(3)];

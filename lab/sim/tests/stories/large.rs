@@ -565,6 +565,27 @@ fn the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive() {
     assert_done(&world, large);
 }
 
+/// Every four seconds the link stands still for 450 ms. That is long enough for it to be replaced, so
+/// the commit is lost on its way each time.
+#[test]
+#[should_panic(expected = "the oldest call starved")]
+fn known_issue_the_oldest_call_commits_though_its_link_keeps_standing_still() {
+    let (mbit_per_second, pace) = (Some(10), Pace(ms(250)));
+    let mut world = World::new(Hardware { mbit_per_second, pace, ..Hardware::plain(5, 5) }, 1);
+    world.run_for(ms(1000));
+    world.repeat(3, [Rewrite(A), Set(A), Sleep(ms(50))], ms(120_000));
+    world.run_for(ms(100));
+    let large = world.call(4, [&[Rewrite(A), Set(A)], &largest(A, 0)[..7]].concat());
+    for _ in 0..25 {
+        world.run_for(ms(3550));
+        world.hold(|packet| packet.from == NodeId(5) && packet.to == ONE);
+        world.run_for(ms(450));
+        world.release();
+    }
+    let call = the_call(&world, large);
+    assert!(call.end.is_some(), "the oldest call starved, in {} attempts", call.attempts.len());
+}
+
 /// The commit needs six seconds to cross its node's link, which is cut for a moment more often than that.
 #[test]
 #[should_panic(expected = "the large call never ended")]

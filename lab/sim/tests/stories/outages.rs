@@ -260,3 +260,17 @@ fn commits_that_are_in_doubt_for_a_whole_outage_stop_no_other_call() {
         });
     }
 }
+
+/// The last call holds a lock at another host than the one where it waits.
+#[test]
+fn a_rerun_that_is_queued_behind_a_stuck_one_keeps_no_lock_elsewhere() {
+    during_outage(&[Read(A)], |world, Outage { workers, .. }| {
+        world.call(workers[0], [Set(A)]);
+        world.run_for(ms(500));
+        let waiting = world.call(workers[0], [Append(ELSEWHERE), Read(A)]);
+        world.run_for(ms(3000));
+        assert!(ends_within(world, ms(100), workers[1], &[Append(ELSEWHERE)]));
+        assert!(the_call(world, waiting).end.is_none());
+        Ok(())
+    });
+}
