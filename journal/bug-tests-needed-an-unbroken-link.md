@@ -7,9 +7,13 @@ and failed, on a busy machine. That run kept no record of its link. But with the
 **The cause.** The tests were wrong. The kernel also ends a link (`TCP_USER_TIMEOUT`) if the peer leaves its buffer full for too long.
 What was waiting is then lost, and the network says so. A node repeats it, but these tests have no core to do that.
 
-**The fix.** They tell their networks that the failure detector's timeout is long, as the core of a slow node would. Their messages
-and assertions are as they were. With the same pauses they passed 268 runs of 268.
+**The fix.** They keep the usual timeouts, messages and assertions, and note when each turn ends. A link that breaks fails the test,
+unless some 20 turns in a row took 300 ms or more. Only then does the test begin again on a new link, and within a minute it
+must pass on one that lasts.
 
-**What it cost.** Nothing.
+An earlier fix gave their links a timeout of a minute. The tests then passed with a receiver that left a small buffer unread
+for 1.5 s, which would break a real link. Both fail now with that defect.
+
+**What it cost.** They miss a defect that breaks the link only now and then, if the turns were slow in those runs too.
 
 **The test.** The same two, in `crates/tessel-node/src/network/tests/links.rs`.

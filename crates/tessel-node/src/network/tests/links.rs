@@ -73,12 +73,40 @@ fn pair() -> [Rig; 2] {
     [Rig::new(ONE, first, &map), Rig::new(TWO, second, &map)]
 }
 
-/// A pair whose link outlasts a pause of the test's thread. The kernel takes a peer that leaves its
-/// buffer full for a stall, and what was waiting on a broken link is lost.
-fn patient_pair() -> [Rig; 2] {
-    let mut pair = pair();
-    pair.iter_mut().for_each(|rig| rig.network.links.set_timeout(PATIENCE));
-    pair
+/// A pair whose link may break only if the test's thread is held up. The kernel takes a peer that
+/// leaves its buffer full for a stall, and what was waiting on a broken link is lost.
+struct WatchedPair {
+    one: Rig,
+    two: Rig,
+    /// When the pair was made, and when each of its turns ended.
+    turns: Vec<Instant>,
+}
+
+impl WatchedPair {
+    /// Runs `story` on new pairs, until it gets to its end on one whose link has lasted.
+    fn tell(story: impl Fn(&mut Self) -> Option<()>) {
+        until(|| {
+            let [one, two] = pair();
+            story(&mut Self { one, two, turns: vec![Instant::now()] }).is_some()
+        });
+    }
+
+    /// Takes turns until `is_done` holds of node 2. Returns `None` if the link broke, and panics if it
+    /// broke though the turns had been following each other promptly.
+    fn until(&mut self, mut is_done: impl FnMut(&mut Rig) -> bool) -> Option<()> {
+        let is_break = |input: &Input| matches!(input, Input::LinkBroken(_) | Input::PeerLost(_));
+        let mut has_broken = false;
+        until(|| {
+            has_broken = self.one.turn().count(is_break) + self.two.turn().count(is_break) > 0;
+            self.turns.push(Instant::now());
+            has_broken || is_done(&mut self.two)
+        });
+        // A stall is 300 ms long, and it may take a number of turns to make room in a full buffer.
+        let mut spans = self.turns.windows(self.turns.len().min(20));
+        let was_held_up = spans.any(|it| it[it.len() - 1] - it[0] >= Duration::from_millis(300));
+        assert!(was_held_up || !has_broken, "the link broke by itself");
+        (!has_broken).then_some(())
+    }
 }
 
 impl Rig {
@@ -482,43 +510,41 @@ fn what_a_peer_cannot_take_is_dropped_whole() {
 
 #[test]
 fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_asked_for() {
-    let [mut one, mut two] = patient_pair();
-    one.say(TWO, 0);
-    until(|| {
-        one.turn();
-        two.turn().heard() == [0]
+    WatchedPair::tell(|pair| {
+        pair.one.say(TWO, 0);
+        pair.until(|two| two.heard() == [0])?;
+        let reply = Reply::Answer(heavy_answer());
+        for id in (0..100).chain(1..=100).map(RequestId) {
+            let (host, term, clock, reply) = (HostId(1), Term(1), Timestamp(1), reply.clone());
+            let answer = PeerMessage::FromHost(FromHost { host, id, term, clock, reply });
+            pair.one.network.send_to_peer(TWO, &answer, Instant::now());
+        }
+        pair.one.say(TWO, 1);
+        let mut arrived = Vec::new();
+        pair.two.inputs.clear();
+        pair.until(|two| {
+            arrived.extend(two.inputs.drain(..).map(|input| match input {
+                Input::Peer(_, PeerMessage::FromHost(answer)) => Some(answer.id.0),
+                _ => None,
+            }));
+            arrived.len() > 101 || arrived.first().is_some_and(Option::is_some)
+        })?;
+        assert!(arrived.into_iter().eq([None].into_iter().chain((0..=100).map(Some))));
+        Some(())
     });
-    let reply = Reply::Answer(heavy_answer());
-    for id in (0..100).chain(1..=100).map(RequestId) {
-        let (host, term, clock, reply) = (HostId(1), Term(1), Timestamp(1), reply.clone());
-        let answer = PeerMessage::FromHost(FromHost { host, id, term, clock, reply });
-        one.network.send_to_peer(TWO, &answer, Instant::now());
-    }
-    one.say(TWO, 1);
-    let mut arrived = Vec::new();
-    two.inputs.clear();
-    until(|| {
-        one.turn();
-        arrived.extend(two.turn().inputs.drain(..).map(|input| match input {
-            Input::Peer(_, PeerMessage::FromHost(answer)) => Some(answer.id.0),
-            _ => None,
-        }));
-        arrived.len() > 101 || arrived.first().is_some_and(Option::is_some)
-    });
-    assert!(arrived.into_iter().eq([None].into_iter().chain((0..=100).map(Some))));
 }
 
 #[test]
 fn a_message_larger_than_any_frame_arrives_even_if_it_had_to_wait_for_the_link() {
-    let [mut one, mut two] = patient_pair();
     let huge = PeerMessage::Map(map_of(&[&"x".repeat(limits::FRAME_BYTES + 1)]));
-    one.network.send_to_peer(TWO, &huge, Instant::now());
-    one.say(TWO, 1);
-    until(|| {
-        one.turn();
-        two.turn().count(|input| matches!(input, Input::Peer(..))) == 2
+    WatchedPair::tell(|pair| {
+        pair.one.network.send_to_peer(TWO, &huge, Instant::now());
+        pair.one.say(TWO, 1);
+        pair.until(|two| two.count(|input| matches!(input, Input::Peer(..))) == 2)?;
+        let last = pair.two.inputs.last();
+        assert!(matches!(last, Some(Input::Peer(_, message)) if *message == huge));
+        Some(())
     });
-    assert!(matches!(two.inputs.last(), Some(Input::Peer(_, message)) if *message == huge));
 }
 
 #[test]
