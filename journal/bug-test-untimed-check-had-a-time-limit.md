@@ -11,6 +11,12 @@ commit and commit itself. On that machine the other's commit alone took about 10
 must succeed in every run, and their wakes are checked like the others. The calls of `parking` are unchanged. A timed run still
 fails if none of them succeeds, and an untimed one reports that as late, as it does with every other matter of speed.
 
-**What it cost.** Nothing.
+**What it cost.** An untimed run passes even if no parked call that has a timeout ever succeeds, or if every wakeup takes over 50 ms.
+Two other tests catch those defects, though on a cluster with no other load. Only a timed run requires such a success under load.
 
-**The test.** The same one, which `scripts/test-python` runs. On one core, the old check failed one run of two.
+**The tests.** The same one, which `scripts/test-python` runs. On one core, the old check failed one run of two.
+
+- `a_call_parks_is_woken_and_commits_within_a_timeout_of_50_ms`, in `lab/sim/tests/wakeups.rs`, requires every such call to succeed
+  in simulated time. It fails if the gateway puts wakeups off by 60 ms.
+- `test_a_call_can_park_be_woken_and_commit_within_a_timeout_of_50_ms`, in `python/tests/test_transactions.py`, requires one to succeed
+  on real processes, as the old check did. It fails if the client puts a woken body off by 60 ms, or times out every woken call that has a timeout.

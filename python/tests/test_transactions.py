@@ -142,6 +142,31 @@ def test_a_delay_is_a_timeout_inside_or_else(t):
     assert time.monotonic() - began >= 0.2
 
 
+def test_a_call_can_park_be_woken_and_commit_within_a_timeout_of_50_ms(t, cluster):
+    """A busy machine makes many such calls late, so only one of them has to succeed."""
+    a = t.var(0)
+
+    def succeeds():
+        has_read = threading.Event()
+
+        def body(tx):
+            tx.read(a)
+            has_read.set()
+            tx.check(tx.reason == "woken")
+
+        parked = pool.submit(t.atomically, body, timeout=0.05)
+        if has_read.wait(0.05):
+            rival.atomically(lambda tx: tx.modify(a, lambda count: count + 1))
+        try:
+            parked.result()
+        except (tessel.Timeout, tessel.InDoubt):
+            return False
+        return True
+
+    with tessel.connect(cluster.addresses[1]) as rival, ThreadPoolExecutor(1) as pool:
+        eventually(succeeds)
+
+
 def test_a_body_that_overruns_its_deadline_applies_nothing(t):
     a = t.var(0)
     with pytest.raises(tessel.Timeout):

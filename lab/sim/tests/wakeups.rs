@@ -764,3 +764,19 @@ fn a_replica_is_not_ready_until_it_has_caught_up() {
         world.run_for(ms(20));
     }
 }
+
+/// A second is promised, but a healthy cluster needs far less.
+#[test]
+fn a_call_parks_is_woken_and_commits_within_a_timeout_of_50_ms() {
+    for (parker, writer) in (0..3).flat_map(|parker| (0..3).map(move |writer| (parker, writer))) {
+        let mut world = ready(3);
+        commit(&mut world, parker, [Set(B)]);
+        let call = world.call_with(parker, [AwaitChange(B)], Patience::Deadline(ms(50)));
+        world.run_for(ms(10));
+        assert!(world.history().calls[call].is_parked());
+        commit(&mut world, writer, [Set(B)]);
+        world.run_for(ms(100));
+        let end = &world.history().calls[call].end;
+        assert!(matches!(end, Some((_, End::Done))), "workers {parker} and {writer}: {end:?}");
+    }
+}
