@@ -10,6 +10,8 @@ itself and sent each commit only once.
 **The fix.** The test sends a commit that met a conflict again, under a new id. Any other refusal
 still fails it, and what it requires of the answers is unchanged.
 
-**What it cost.** Nothing.
+**What it cost.** That test no longer notices a host that refuses such a commit for no reason, and accepts it when it comes again.
 
-**The test.** The same one.
+**The tests.** The same one. `the_largest_value_is_stored_on_each_host_of_a_new_cluster_at_the_first_attempt`, in
+`lab/sim/tests/stories/large.rs`, makes the same commits in the simulator, where no lead moves, and allows no refusal. It fails if
+hosts refuse every other commit of a large value.

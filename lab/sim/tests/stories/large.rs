@@ -36,6 +36,20 @@ fn assert_done(world: &World, call: usize) {
     assert!(matches!(end, Some((_, End::Done))), "{end:?}");
 }
 
+/// No lead moves and no other call runs, so a host has no reason to refuse a commit.
+#[test]
+fn the_largest_value_is_stored_on_each_host_of_a_new_cluster_at_the_first_attempt() {
+    for seed in 0..4 {
+        let mut world = World::ready(5, 1, seed).unwrap();
+        for host in (1..=5).map(HostId) {
+            let fill = Fill(VarId::root(host).at(0), limits::VALUE_BYTES);
+            let call = world.complete(0, [fill]).unwrap();
+            assert_done(&world, call);
+            assert_eq!(the_call(&world, call).attempts.len(), 1, "seed {seed}, {host:?}");
+        }
+    }
+}
+
 #[test]
 fn the_largest_transaction_crosses_a_slow_link_with_no_election() {
     // The host's own worker, another node's, and a transaction that has two hosts.
