@@ -458,3 +458,53 @@ fn known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one() {
     };
     assert_prompt_after_an_outage_with(look, 3 * SECOND, None);
 }
+
+/// This is the load of `tessel demo`, whose own test cannot require it to keep up on a busy machine.
+/// Each step of 2.5 ms submits a job and makes two other calls, and each job is claimed and then picked.
+#[test]
+fn the_demos_load_leaves_no_backlog_across_a_kill() -> Verdict {
+    const PICKERS: usize = 48;
+    let mut world = World::ready(3, PICKERS, 0)?;
+    let on_host = |nth: usize, shape| Create(HostId(1 + nth as u32 % 3), shape);
+    let array = Shape::Array { len: BINS, fill: Content::Count(1000) };
+    let bins = world.create(0, Vec::from_iter((0..3).map(|nth| on_host(nth, array.clone()))))?;
+    let bags = world.create(0, Vec::from_iter((0..PICKERS).map(|nth| on_host(nth, Shape::Bag))))?;
+    world.set_costs(Costs { input: us(20), send: us(20), packet: us(0) });
+    let mut random = fastrand::Rng::with_seed(0);
+    let mut transfer = |hosts: [usize; 2]| {
+        let [from, to] = hosts.map(|host| bins[host % 3].at(random.u64(..BINS)));
+        [Deduct(from, 1), Add(to, 1)]
+    };
+    let claim = |world: &mut World, it: usize| world.call(it, [Pop(Items::Bag(bags[it]))]);
+    let has_ended = |world: &World, call: usize| world.history().calls[call].end.is_some();
+
+    // Each picker's open call, and whether that is a pick.
+    let mut pickers = Vec::from_iter((0..PICKERS).map(|it| (claim(&mut world, it), false)));
+    let (mut requests, mut picked) = (Vec::new(), 0);
+    for fault in
+        [None, Some(Fault::Kill(NodeId(1))), Some(Fault::Restart(NodeId(1), Comeback::Intact))]
+    {
+        fault.into_iter().for_each(|fault| world.inflict(fault));
+        for step in 0..2000 {
+            let worker = step % PICKERS;
+            requests.push(world.call(worker, [Put(Items::Bag(bags[step / 3 % PICKERS]))]));
+            requests.push(world.call(worker, transfer([step, step])));
+            requests.push(world.call(worker, transfer([step, step + 1])));
+            world.run_for(us(2500));
+            for (it, picker) in pickers.iter_mut().enumerate() {
+                if has_ended(&world, picker.0) && picker.1 {
+                    *picker = (claim(&mut world, it), false);
+                    picked += 1;
+                } else if has_ended(&world, picker.0) {
+                    *picker = (world.call(it, transfer([it, it])), true);
+                }
+            }
+        }
+        let jobs = requests.len() / 3 - picked;
+        let calls = requests.iter().filter(|&&call| !has_ended(&world, call)).count();
+        assert!(jobs <= 100 && calls <= 100, "{jobs} jobs and {calls} calls were waiting");
+    }
+    let history = world.history();
+    assert!(history.calls.iter().all(|call| matches!(call.end, None | Some((_, End::Done)))));
+    Ok(())
+}
