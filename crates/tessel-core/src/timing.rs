@@ -280,6 +280,8 @@ pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
 /// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
 /// query sent again as often.
 pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
+/// How long a worker keeps a request to resolve a commit, if its gateway is not ready for it.
+pub const PUT_OFF_PAUSE: Duration = HEARTBEAT;
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 
@@ -335,6 +337,8 @@ const _: () = {
     assert!(fits(&[election, times(MIN_TIMEOUT, 3), MOVE_GRACE, WAVE_TIMEOUT], WAKE_DEADLINE));
     // A worker has moved before its call fails.
     assert!(fits(&[OUT_OF_REACH_AFTER, MOVE_SEARCH_TIMEOUT, MOVE_GRACE], UNREACHABLE_AFTER));
+    // A gateway goes on looking for a host between the repeats of a request that it has put off.
+    assert!(fits(&[PUT_OFF_PAUSE, PUT_OFF_PAUSE], MAX_TIMEOUT));
     // A wakeup is in time though the commit's gateway dies, or the worker's own.
     assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
     assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));

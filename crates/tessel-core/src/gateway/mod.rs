@@ -820,7 +820,7 @@ impl Gateway {
         let Self { cut_off, parking, sessions, transport, .. } = self;
         cut_off.probe(parking.hosts(), transport, now);
         let parked_at = |host| parking.parked_at(host);
-        for (host, conn) in cut_off.hints(parked_at, sessions.waiting(), transport, now) {
+        for (host, conn) in cut_off.hints(parked_at, sessions.waiting(now), transport, now) {
             sessions.notify(conn, Response::Unreachable(host), transport, now);
         }
     }

@@ -22,7 +22,7 @@ use super::ids::{Caller, ParkId};
 use super::transport::Transport;
 use crate::io::ConnId;
 use crate::reclaim::Holds;
-use crate::{Time, placement};
+use crate::{Time, placement, timing};
 
 /// The state of a request that has not been answered yet.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,8 @@ struct Conn {
     open: FxHashMap<RequestId, Open>,
     /// How many of the open requests are parks, woken or not.
     parked: usize,
+    /// The last request that was told to come again before it was taken in, and when that was.
+    put_off: Option<(RequestId, Time)>,
     /// How many queries have been answered, and commits made.
     served: u64,
     /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
@@ -160,6 +162,9 @@ impl Sessions {
                 Some(bytes)
             }
             Err(response) => {
+                if response == Response::Again {
+                    state.put_off = Some((message.id, now));
+                }
                 self.respond(Caller { conn, id: message.id }, response, transport, now);
                 None
             }
@@ -184,10 +189,14 @@ impl Sessions {
     }
 
     /// The connections that are waiting for the response to anything other than a park. Each comes with
-    /// the oldest such request, and with how many queries and commits it has had served.
-    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
-        let waiting = self.conns.iter().filter(|(_, it)| it.open.len() > it.parked);
-        waiting.filter_map(|(&conn, it)| {
+    /// the oldest such request, and with how many queries and commits it has had served. A request that
+    /// has just been put off counts too, since its worker is about to repeat it.
+    pub fn waiting(&self, now: Time) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
+        self.conns.iter().filter_map(move |(&conn, it)| {
+            if it.open.len() == it.parked {
+                let (id, _) = it.put_off.filter(|&(_, at)| now - at <= timing::MAX_TIMEOUT)?;
+                return Some((conn, (id, it.served)));
+            }
             let is_park = |open: &Open| matches!(open, Open::Park(_) | Open::Waking { .. });
             let ids = it.open.iter().filter(|(_, open)| !is_park(open)).map(|(&id, _)| id);
             Some((conn, (ids.min()?, it.served)))

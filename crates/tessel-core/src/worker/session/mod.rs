@@ -41,7 +41,7 @@ use self::releases::Releases;
 use self::room::Room;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
-use crate::Time;
+use crate::{Time, timing};
 
 /// The id of messages whose response, if any, no call is waiting for.
 const NO_ID: RequestId = RequestId(0);
@@ -367,6 +367,7 @@ impl Session {
         }
         open.need.inspect(|&need| self.room.give_back(need));
         let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());
+        let is_resolve = !is_commit && matches!(open.request, Request::Resolve { .. });
         *self.tally(park) -= 1;
         if let Response::Committed(timestamp) = response {
             self.names.clock.observe(timestamp, now);
@@ -380,7 +381,12 @@ impl Session {
             }
             Response::Stuck if !is_commit => {
                 self.open.get_mut(&id).expect("it is open").unsend();
-                self.credits.set_aside(id, now);
+                self.credits.set_aside(id, now + timing::SET_ASIDE_PAUSE);
+                return Ok(());
+            }
+            Response::Again if is_resolve => {
+                self.open.get_mut(&id).expect("it is open").unsend();
+                self.credits.set_aside(id, now + timing::PUT_OFF_PAUSE);
                 return Ok(());
             }
             Response::Again => Stage::Unsent,

@@ -68,6 +68,21 @@ fn a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twic
 }
 
 #[test]
+fn a_request_to_resolve_that_is_put_off_is_repeated_after_a_pause() {
+    let (mut s, id) = committing();
+    s.respond(Response::Again);
+    for _ in 0..3 {
+        assert_eq!(s.request(), resolve(id));
+        s.respond(Response::Again);
+        s.assert_silent();
+        s.wait_ms(50);
+    }
+    assert_eq!(s.request(), resolve(id));
+    s.respond(COMMITTED);
+    assert_eq!(s.outcome().result, Ok(()));
+}
+
+#[test]
 fn queries_and_parks_are_repeated() {
     let mut s = start!(wait);
     let query = s.request();

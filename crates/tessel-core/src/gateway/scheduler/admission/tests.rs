@@ -524,6 +524,22 @@ fn a_request_to_resolve_at_many_unknown_hosts_is_put_off_until_the_map_has_them(
     }
 }
 
+/// A node that is cut off gets no newer map, so only another node can answer.
+#[test]
+fn a_worker_that_is_put_off_for_long_is_told_to_look_for_another_node() {
+    let (mut rig, unknown) = (Rig::new(), Vec::from_iter((1..=5).map(|nth| HostId(HOSTS + nth))));
+    let mut told = Vec::new();
+    while rig.now < Time(0) + timing::UNREACHABLE_AFTER {
+        rig.resolve(&unknown);
+        rig.wait(50 * MS);
+        let is_hint = |response: &Response| matches!(response, Response::Unreachable(_));
+        let hints = rig.gateway.take_responses().filter(|(_, it)| is_hint(&it.response));
+        told.extend(hints.map(|(conn, it)| (conn, it.id)));
+    }
+    told.dedup();
+    assert_eq!(told, [(FLOOD, RequestId::default())]);
+}
+
 /// Each such round costs the gateway time in every sweep, and only each connection's share is bounded.
 #[test]
 #[should_panic(expected = "every connection adds rounds")]

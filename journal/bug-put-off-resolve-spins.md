@@ -1,0 +1,17 @@
+# A request to resolve that was put off spun, and kept its worker at a node that was cut off
+
+**How it showed.** A node whose map lacked five of a commit's hosts answered each request to resolve it with `Again`, and the worker
+repeated the request at once. Both were kept busy until the node had a newer map. A node that is cut off gets none, and it never told
+the worker to look for another node, as it does when a request stays open. So the call lasted as long as the partition.
+
+**The cause.** The [limit on unknown hosts](bug-resolves-at-unknown-hosts.md) used `Again`, which had no pause. And a gateway gave its
+hints only to the connections that had a request open.
+
+**The fix.** A worker waits 50 ms before it repeats such a request. A gateway counts a connection as waiting for 200 ms after it has put
+off one of its requests, which may also be a park. If the host is still not found after 2.5 s, the worker is told to look elsewhere.
+
+**The cost.** A request to resolve that is put off is answered up to 50 ms later. No format changed. A park that names a host which the
+map lacks is still repeated without a pause, until the node has a newer map or the worker has moved.
+
+**The tests.** `a_request_to_resolve_that_is_put_off_is_repeated_after_a_pause` and
+`a_worker_that_is_put_off_for_long_is_told_to_look_for_another_node`.
