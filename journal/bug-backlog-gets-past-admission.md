@@ -77,8 +77,8 @@ host stays away, that commit fails about 6 s into the outage and not 5 s, since 
 
 **Hosts that the map lacks.** At first a `Resolve` for such hosts waited in a queue too. That leaked nothing, but it failed
 `hosts_that_do_not_exist_leave_nothing_behind`, which expects the request to open a round. Such a request now does so, as it did
-before the fix. So a backlog of them still gets past admission at a node that has not yet heard of any of their hosts.
-A request for more than four such hosts is [put off](bug-resolves-at-unknown-hosts.md).
+before the fix. So one worker's backlog of them still gets past admission at a node that has not yet heard of any of their hosts.
+Those of other workers, and any request for more than four such hosts, are [put off](bug-resolves-at-unknown-hosts.md).
 
 **Still open.** A query that is not a call's first plain read never waits for admission, and nor does the commit that follows it.
 That includes every request for an item, and the query with which a call waits after its commit was handed back. A gateway keeps

@@ -155,7 +155,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A flood of `Why` requests stalled a node](bug-flood-of-why.md)
 - [Woken parks ran a node out of memory](bug-prefetched-pages.md)
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
-- [Requests to resolve at unknown hosts kept a gateway busy](bug-resolves-at-unknown-hosts.md). Fixed for one connection, and **open** for many.
+- [Requests to resolve at unknown hosts kept a gateway busy](bug-resolves-at-unknown-hosts.md)
 - [A request to resolve that was put off spun](bug-put-off-resolve-spins.md), and kept its worker at a node that was cut off.
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)

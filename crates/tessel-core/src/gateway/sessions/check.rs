@@ -18,6 +18,9 @@ const ENTRY_BYTES: usize = 128;
 const MAX_UNKNOWN_HOSTS: u32 = 256;
 /// A request to resolve a commit is taken in only if the map lacks at most this many of its hosts.
 const MAX_UNKNOWN_TO_RESOLVE: usize = 4;
+/// The map must lack none of them if the other connections have this many such requests open. So all
+/// connections together can keep hardly more of them than one can.
+const MAX_EARLY_RESOLVES: usize = 64;
 /// Requests up to this size are not counted in bytes. The limit on their number bounds them.
 pub const SMALL_BYTES: usize = 2048;
 
@@ -186,12 +189,13 @@ impl Sessions {
         }
         // A request to resolve a commit never fails either, and each host that it waits for costs the
         // gateway some time in every sweep. Looking for one of the hosts fetches a newer map.
-        if let Request::Resolve { hosts, .. } = &message.request {
-            let mut unknown = hosts.iter().filter(|host| !transport.map.hosts.contains_key(host));
-            if let Some(&host) = unknown.nth(MAX_UNKNOWN_TO_RESOLVE) {
-                transport.is_sound(host, now);
-                return Err(Response::Again);
-            }
+        let own = self.conns.get(&conn).map_or(0, |state| state.early_resolves.len());
+        let is_full = self.early_resolves - own >= MAX_EARLY_RESOLVES;
+        let allowed = if is_full { 0 } else { MAX_UNKNOWN_TO_RESOLVE };
+        let excess = unknown_to_resolve(&message.request, &transport.map).nth(allowed);
+        if let Some(host) = excess {
+            transport.is_sound(host, now);
+            return Err(Response::Again);
         }
         if !self.clock_limiter.admit(demand.max_timestamp, transport, now) {
             return Err(Response::Again);
@@ -214,6 +218,18 @@ impl Sessions {
             _ => Ok(()),
         }
     }
+}
+
+/// The hosts that `map` lacks, if this is a request to resolve a commit.
+pub(super) fn unknown_to_resolve(
+    request: &Request,
+    map: &ClusterMap,
+) -> impl Iterator<Item = HostId> {
+    let hosts = match request {
+        Request::Resolve { hosts, .. } => &hosts[..],
+        _ => &[],
+    };
+    hosts.iter().copied().filter(|host| !map.hosts.contains_key(host))
 }
 
 /// How much of [`limits::CONNECTION_BYTES`] a request uses while it is open.

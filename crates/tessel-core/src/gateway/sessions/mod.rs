@@ -57,6 +57,8 @@ struct Conn {
     open: FxHashMap<RequestId, Open>,
     /// How many of the open requests are parks, woken or not.
     parked: usize,
+    /// The open requests to resolve a commit that came before the map had all of its hosts.
+    early_resolves: FxHashSet<RequestId>,
     /// The last request that was told to come again before it was taken in, and when that was.
     put_off: Option<(RequestId, Time)>,
     /// How many queries have been answered, and commits made.
@@ -72,6 +74,8 @@ pub struct Sessions {
     conns: FxHashMap<ConnId, Conn>,
     responses: Vec<(ConnId, ToWorker)>,
     clock_limiter: ClockLimiter,
+    /// How many [`Conn::early_resolves`] all the connections have.
+    early_resolves: usize,
     pub holds: Holds,
     /// The hosts on which some worker has held a variable.
     held_hosts: FxHashSet<HostId>,
@@ -159,6 +163,9 @@ impl Sessions {
                     state.large.insert(message.id, bytes);
                     state.large_bytes += bytes;
                 }
+                if check::unknown_to_resolve(&message.request, &transport.map).next().is_some() {
+                    self.early_resolves += usize::from(state.early_resolves.insert(message.id));
+                }
                 Some(bytes)
             }
             Err(response) => {
@@ -225,6 +232,7 @@ impl Sessions {
         let open = conn.open.remove(&caller.id)?;
         conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
         conn.parked -= usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
+        self.early_resolves -= usize::from(conn.early_resolves.remove(&caller.id));
         Some(open)
     }
 

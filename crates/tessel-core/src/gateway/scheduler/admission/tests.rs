@@ -540,10 +540,9 @@ fn a_worker_that_is_put_off_for_long_is_told_to_look_for_another_node() {
     assert_eq!(told, [(FLOOD, RequestId::default())]);
 }
 
-/// Each such round costs the gateway time in every sweep, and only each connection's share is bounded.
+/// Each such round costs the gateway time in every sweep.
 #[test]
-#[should_panic(expected = "every connection adds rounds")]
-fn known_issue_many_connections_keep_no_more_rounds_at_unknown_hosts_than_one() {
+fn many_connections_keep_no_more_rounds_at_unknown_hosts_than_one() {
     let (mut rig, hosts) = (Rig::new(), vec![HostId(HOSTS + 1)]);
     let mut rounds_after_a_flood = |conn: ConnId| {
         for _ in 0..limits::OPEN_REQUESTS {
@@ -555,6 +554,35 @@ fn known_issue_many_connections_keep_no_more_rounds_at_unknown_hosts_than_one() 
     };
     let of_one = rounds_after_a_flood(FLOOD);
     assert!(rounds_after_a_flood(LIGHT) <= of_one, "every connection adds rounds");
+}
+
+#[test]
+fn a_flood_at_unknown_hosts_delays_another_worker_only_until_the_map_has_its_hosts() {
+    let (new, ghost) = (HostId(HOSTS + 1), HostId(HOSTS + 2));
+    let is_put_off = |rig: &mut Rig, host: HostId| {
+        rig.last += 1;
+        let id = TxId::new(Timestamp(rig.last), Secret(LIGHT.0).session(), [host]);
+        rig.send(LIGHT, Request::Resolve { id, hosts: vec![host] });
+        let mut responses = rig.gateway.take_responses();
+        responses.any(|(conn, it)| conn == LIGHT && it.response == Response::Again)
+    };
+    let mut rig = Rig::new();
+    (0..1000).for_each(|_| rig.resolve(&[ghost]));
+    assert!(is_put_off(&mut rig, new));
+    assert!(!is_put_off(&mut rig, A));
+    assert_eq!(rig.status_queries(A), 1);
+
+    let mut map = ClusterMap::clone(rig.gateway.map());
+    map.hosts.insert(new, vec![NodeId(new.0)]);
+    rig.gateway.set_map(Arc::new(map), rig.now);
+    rig.reply(new, RequestId::default(), Reply::Serving);
+    assert!(!is_put_off(&mut rig, new));
+    assert_eq!(rig.status_queries(new), 1);
+
+    // The flood's requests give their places back as they end.
+    assert!(is_put_off(&mut rig, ghost));
+    rig.gateway.handle_left(FLOOD, rig.now);
+    assert!(!is_put_off(&mut rig, ghost));
 }
 
 impl Rig {
