@@ -153,27 +153,36 @@ fn print_status(survey: &Survey, as_json: bool) -> Result<()> {
 
 fn finalise(client: &Client) -> Result<()> {
     let survey = client.survey()?;
-    let format = match Stage::of(&survey) {
-        Stage::Current => survey.map.formats.in_use,
+    let amend = |edit: &dyn Fn(&mut Formats)| {
+        client.amend_map(|map| {
+            edit(&mut map.formats);
+            Ok(())
+        })
+    };
+    let format = finalise_from(&survey, amend, |check| wait_until(client, check))?;
+    Ok(match client.json {
+        true => say(json!({ "format": format.to_string() })),
+        false => say(format_args!("Cluster {} uses format {format}.", survey.map.cluster)),
+    }?)
+}
+
+/// Does whatever is left to do, and returns the format that is then in use.
+fn finalise_from(
+    survey: &Survey,
+    amend: impl Fn(&dyn Fn(&mut Formats)) -> Result<ClusterMap>,
+    wait_until: impl Fn(&dyn Fn(&Survey) -> Result<()>) -> Result<()>,
+) -> Result<Format> {
+    match Stage::of(survey) {
+        Stage::Current if check_heard(survey, &survey.map).is_ok() => Ok(survey.map.formats.in_use),
+        // An earlier run may have been cut short in its last wait.
+        Stage::Current => await_heard(&survey.map, wait_until),
         Stage::Mixed(target, behind) => bail!(
             "nothing was changed, since {} must first be up and know format {target}; see \
              `tessel upgrade status`, and `tessel remove --gone` for a node that is lost",
             listed("node", behind)
         ),
-        Stage::Ready(target) | Stage::Finalising(target) => {
-            let amend = |edit: &dyn Fn(&mut Formats)| {
-                client.amend_map(|map| {
-                    edit(&mut map.formats);
-                    Ok(())
-                })
-            };
-            raise(target, amend, |check| wait_until(client, check))?
-        }
-    };
-    Ok(match client.json {
-        true => say(json!({ "format": format.to_string() })),
-        false => say(format_args!("Cluster {} uses format {format}.", survey.map.cluster)),
-    }?)
+        Stage::Ready(target) | Stage::Finalising(target) => raise(target, amend, wait_until),
+    }
 }
 
 /// Takes the two steps that the [module](self) describes, and returns the format that is then in
@@ -188,9 +197,17 @@ fn raise(
     wait_until(&|survey| check_saved(survey, &marked))
         .map_err(|why| anyhow!("the upgrade is half finalised ({why}); run this again"))?;
     let raised = amend(&|formats| formats.in_use = formats.in_use.max(target))?;
-    wait_until(&|survey| check_heard(survey, &raised))
+    await_heard(&raised, wait_until)
+}
+
+/// Waits until the running nodes have `map`, and returns the format that it has in use.
+fn await_heard(
+    map: &ClusterMap,
+    wait_until: impl Fn(&dyn Fn(&Survey) -> Result<()>) -> Result<()>,
+) -> Result<Format> {
+    wait_until(&|survey| check_heard(survey, map))
         .map_err(|why| anyhow!("the upgrade is finalised, but {why}"))?;
-    Ok(raised.formats.in_use)
+    Ok(map.formats.in_use)
 }
 
 /// Surveys the cluster until `check` passes or the time is up. The node that is asked may be
@@ -354,6 +371,19 @@ mod tests {
         };
         assert_eq!(raise(OLD, amend, wait_until).unwrap(), OLD);
         assert_eq!(Stage::of(&survey.borrow()), Stage::Current);
+    }
+
+    #[test]
+    fn a_second_run_also_waits_for_a_node_that_lacks_the_last_map() {
+        let mut survey = cluster([Some(OLD); 3]);
+        assert_eq!(Stage::of(&survey), Stage::Current);
+        let run = |survey: &Survey| {
+            finalise_from(survey, |_| panic!("the map was changed"), |check| check(survey))
+        };
+        assert_eq!(run(&survey).unwrap(), OLD);
+        survey.nodes.get_mut(&NodeId(2)).unwrap().as_mut().unwrap().saved_epoch -= 1;
+        let said = run(&survey).unwrap_err().to_string();
+        assert_eq!(said, "the upgrade is finalised, but node 2 has not saved the new map");
     }
 
     #[test]
