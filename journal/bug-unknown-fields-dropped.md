@@ -30,6 +30,16 @@ Rust also refuses a few writes that would lose nothing, and `drop_unknown_fields
 just the fields which the attempt has read out of a larger record. That cannot be told from a type that is read through another, as with
 `#[serde(try_from)]`. The other is of a type that writes a field which it never reads, if the new value leaves that field out.
 
+A way to allow each was built and run. Each let its write through, and also one that loses a stored field, so neither was kept.
+
+| way | the write that then lost a field |
+| --- | --- |
+| If a plain struct skipped the field, refuse only a struct of that name in another variable | A move of a type with `#[serde(from)]`, which is read under one name and written under another. |
+| Count a field as known if the struct tells the serializer that it has left it out | A record that is read by one struct, and written by another of the same name that has the field. Also a flattened record beside such a struct, if both were stored with the same fields. |
+
+The second could be made safe by knowing each struct's Rust type, and which stored entry it had skipped. That needs both the decoder and the
+serializer to track more, and it has not been tried. The three writes in the table are now tests in `unknown_fields.rs`.
+
 **What remains.** In Rust, Go and Java, a write by a transaction that has not read the record replaces it whole, even if an
 earlier one read it. Their records are plain values with no room for a mark, and a changed one is a new one. So a program
 that writes back what it read makes exactly the same calls as one that resets the variable on purpose, and no library can

@@ -339,3 +339,58 @@ async fn a_struct_is_not_blamed_for_what_it_ignores_on_purpose_or_writes_itself(
     assert!(!is_refused::<Ignoring>(&t, stored, |_| ()).await);
     assert!(!is_refused::<Computing>(&t, newer(), |it| it.count += 1).await);
 }
+
+#[tokio::test]
+async fn a_record_that_is_read_through_another_type_and_moves_keeps_its_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "Old")]
+    struct Checked {
+        count: i64,
+    }
+    impl From<Old> for Checked {
+        fn from(old: Old) -> Self {
+            Self { count: old.count.max(0) }
+        }
+    }
+    let (t, _folder) = alone().await;
+    let var: TVar<Option<Checked>> = t.var(newer()).await.unwrap().erase().cast().unwrap();
+    let moved = t.atomically(async |tx| {
+        let record = var.read(tx).await?;
+        var.write(tx, None)?;
+        tx.var(record)
+    });
+    assert!(matches!(moved.await, Err(Error::Misuse(_))), "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_namesake_that_leaves_out_an_unknown_field_cannot_drop_it() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(rename = "Old")]
+    struct Namesake {
+        count: i64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+    let (t, _folder) = alone().await;
+    let var = t.var(record([("count", 1.into()), ("note", "new".into())])).await.unwrap().erase();
+    let old: TVar<Old> = var.clone().cast().unwrap();
+    let namesake: TVar<Namesake> = var.cast().unwrap();
+    let written = t.atomically(async |tx| {
+        namesake.write(tx, Namesake { count: old.read(tx).await?.count, note: None })
+    });
+    assert!(matches!(written.await, Err(Error::Misuse(_))), "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_record_beside_a_type_that_never_reads_a_field_keeps_that_field() {
+    #[derive(Serialize, Deserialize)]
+    struct Computing {
+        count: i64,
+        #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+    let (t, _folder) = alone().await;
+    let noted = record([("count", 1.into()), ("note", "new".into())]);
+    let pair = Dynamic::Array(vec![noted.clone(), noted]);
+    assert!(is_refused::<(Computing, Flat)>(&t, pair, |_| ()).await, "the field was dropped");
+}
