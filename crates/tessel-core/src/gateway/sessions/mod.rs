@@ -22,7 +22,7 @@ use super::ids::{Caller, ParkId};
 use super::transport::Transport;
 use crate::io::ConnId;
 use crate::reclaim::Holds;
-use crate::{Time, placement};
+use crate::{Time, placement, timing};
 
 /// The state of a request that has not been answered yet.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,10 @@ struct Conn {
     open: FxHashMap<RequestId, Open>,
     /// How many of the open requests are parks, woken or not.
     parked: usize,
+    /// The open requests to resolve a commit that came before the map had all of its hosts.
+    early_resolves: FxHashSet<RequestId>,
+    /// The last request that was told to come again before it was taken in, and when that was.
+    put_off: Option<(RequestId, Time)>,
     /// How many queries have been answered, and commits made.
     served: u64,
     /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
@@ -70,6 +74,8 @@ pub struct Sessions {
     conns: FxHashMap<ConnId, Conn>,
     responses: Vec<(ConnId, ToWorker)>,
     clock_limiter: ClockLimiter,
+    /// How many [`Conn::early_resolves`] all the connections have.
+    early_resolves: usize,
     pub holds: Holds,
     /// The hosts on which some worker has held a variable.
     held_hosts: FxHashSet<HostId>,
@@ -157,9 +163,15 @@ impl Sessions {
                     state.large.insert(message.id, bytes);
                     state.large_bytes += bytes;
                 }
+                if check::unknown_to_resolve(&message.request, &transport.map).next().is_some() {
+                    self.early_resolves += usize::from(state.early_resolves.insert(message.id));
+                }
                 Some(bytes)
             }
             Err(response) => {
+                if response == Response::Again {
+                    state.put_off = Some((message.id, now));
+                }
                 self.respond(Caller { conn, id: message.id }, response, transport, now);
                 None
             }
@@ -184,10 +196,14 @@ impl Sessions {
     }
 
     /// The connections that are waiting for the response to anything other than a park. Each comes with
-    /// the oldest such request, and with how many queries and commits it has had served.
-    pub fn waiting(&self) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
-        let waiting = self.conns.iter().filter(|(_, it)| it.open.len() > it.parked);
-        waiting.filter_map(|(&conn, it)| {
+    /// the oldest such request, and with how many queries and commits it has had served. A request that
+    /// has just been put off counts too, since its worker is about to repeat it.
+    pub fn waiting(&self, now: Time) -> impl Iterator<Item = (ConnId, (RequestId, u64))> {
+        self.conns.iter().filter_map(move |(&conn, it)| {
+            if it.open.len() == it.parked {
+                let (id, _) = it.put_off.filter(|&(_, at)| now - at <= timing::MAX_TIMEOUT)?;
+                return Some((conn, (id, it.served)));
+            }
             let is_park = |open: &Open| matches!(open, Open::Park(_) | Open::Waking { .. });
             let ids = it.open.iter().filter(|(_, open)| !is_park(open)).map(|(&id, _)| id);
             Some((conn, (ids.min()?, it.served)))
@@ -216,6 +232,7 @@ impl Sessions {
         let open = conn.open.remove(&caller.id)?;
         conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
         conn.parked -= usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
+        self.early_resolves -= usize::from(conn.early_resolves.remove(&caller.id));
         Some(open)
     }
 
