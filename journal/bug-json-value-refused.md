@@ -14,5 +14,10 @@ The first version of the lookup forgot Python 3.10. It also searched for ever th
 `Nest[T] = tuple[T, "Nest[list[T]]"] | None`, and raised `AttributeError` for a missing name with a dot, even if no value needed it.
 An alias that stands only for itself describes no value, and raises `RecursionError`.
 
+**What the fix broke.** Each part of a union was checked again at every level above it. A model with 2,000 rows of JSON took 5.5 s of
+CPU to write and 2.7 s to read, and not 0.08 and 0.06. Now a union of plain types is checked once and returned as it is (`_is_plain`),
+and a write does not look for changed classes in a value that has none. That model takes 0.34 s to write and 0.23 s to read.
+A field of the type `Any` is not checked, and so is faster still.
+
 **Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the two after it, in
-`python/tests/test_pydantic_serializers.py`.
+`python/tests/test_pydantic_serializers.py`. `test_the_work_on_a_json_value_grows_only_as_its_size_does` is there too.

@@ -104,7 +104,11 @@ def revive(value: Any, hint: Any) -> Any:
         return value
     kind, parts = _split(hint)
     if kind is types.UnionType:
-        return _revive_union(value, [part for part in parts if part is not type(None)])
+        members = [part for part in parts if part is not type(None)]
+        if len(members) > 1 and _is_plain(hint):
+            _best_fits(value, members)  # This checks all of its parts, and none needs a change.
+            return value
+        return _revive_union(value, members)
     if kind is _loaded("typing", "Literal"):
         return next((it for it in parts if _is_stored_as(it, value)), value)
     if isinstance(kind, str) or hasattr(kind, "__forward_arg__"):
@@ -185,6 +189,8 @@ def _check_classes(value: Any, hint: Any) -> None:
 
 def _check_member(value: Any, members: list[Any]) -> None:
     if len(members) > 1:
+        if not _has_class(value):
+            return
         try:
             members = _best_fits(_native.as_stored(value), members)
         except (BadValue, WrongType):
@@ -239,7 +245,7 @@ def _misfit(value: Any, hint: Any) -> float:
     """How unlike a stored value is to one of the type `hint`, from 0 to `_NO_FIT`."""
     kind, parts = _split(hint)
     if kind is types.UnionType:
-        return min(_misfit(value, part) for part in parts)
+        return 0 if type(value) in parts else min(_misfit(value, part) for part in parts)
     if kind is _loaded("typing", "Literal"):
         fits = any(_is_stored_as(it, value) for it in parts)
     elif not isinstance(kind, type) or kind in (object, _loaded("typing", "Any")):
@@ -277,6 +283,15 @@ def _record_misfit(value: Any, kind: Any, parts: tuple[Any, ...]) -> float:
     if is_other or any(map(_is_required, missing)):
         return _NO_FIT
     return len(missing) + sum(min(it, 1) for it in misfits.values()) / (len(misfits) + 1)
+
+
+@_remembered
+def _is_plain(hint: Any, within: tuple[Any, ...] = ()) -> bool:
+    """Whether each value of this type is read just as it is stored, as JSON's are."""
+    kind, parts = _split(hint)
+    if kind not in (types.UnionType, list, *_UNCHECKED) or len(within) > 20:
+        return False
+    return hint in within or all(_is_plain(it, (*within, hint)) for it in parts)
 
 
 @_remembered

@@ -457,6 +457,29 @@ def test_the_parts_of_a_json_value_are_checked_too(t, value):
         t.atomically(t.var(value).of(pydantic.JsonValue).read)
 
 
+@pytest.mark.parametrize(
+    "hint",
+    [pydantic.JsonValue, TypeAliasType("Json", "list[Json] | str | int")],  # noqa: F821
+)
+def test_the_work_on_a_json_value_grows_only_as_its_size_does(t, hint, monkeypatch):
+    box, split, steps = create_model("Box", part=hint), tessel._values._split, []
+    monkeypatch.setattr(tessel._values, "_split", lambda it: steps.append(it) or split(it))
+
+    def steps_for(depth):
+        steps.clear()
+        written = box(part=functools.reduce(lambda it, _: [it], range(depth), "text"))
+        assert t.atomically(t.var(written).read) == written
+        return len(steps)
+
+    steps_for(1)  # This fills the caches.
+    assert steps_for(40) < 5 * steps_for(10)
+
+
+def test_a_json_value_that_holds_a_date_is_refused_as_it_is_written(t):
+    with pytest.raises(tessel.BadValue):
+        t.var(Line({"days": [date.min]}), of=Line[pydantic.JsonValue])
+
+
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
     nonces = itertools.count()
     sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
