@@ -29,12 +29,14 @@ with `tx` too. [The other ways that were tried](bug-loans-handed-on.md) harmed c
 That change at first broke three correct programs, and `python/tests/test_lending.py` now has a test for each. A thread that C code
 had started got a `RecursionError` if it logged while a `tx` was lent, because `threading.current_thread` makes a `Thread` for it.
 A body was refused if it gave `map_async` a generator that read through `tx`, though that runs in the body's own thread. And no
-thread could start while a test had replaced `ThreadPool` with a fake.
+thread could start while a test had replaced `ThreadPool` with a fake. The repair for generators ran any argument of `map_async`
+that looked like an iterator, even outside a transaction, so a `MagicMock` could not be its function and was never called as its
+callback. Now only the iterable is run (`test_such_a_pool_may_be_given_mocks_though_they_look_like_iterators`).
 
 **Cost.** Those two methods, `Thread.__init__`, `Queue.put`, `Queue.get` and those `_async` methods are wrapped. A body whose thread,
 timer or queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer
 keeps it if it polls with `get_nowait`, leaves its last item in a variable, and does not call `task_done`.
-So does a job that was given `tx` and is dropped because its `ThreadPool` is terminated.
+So does a job that was given `tx` and is dropped because its `ThreadPool` is terminated, until that pool's running jobs have ended.
 
 **Fix, in TypeScript and Java.** These cannot see what work was given `tx`, so they never refuse a body
 for leaving work. They only keep its attempt open, for up to 100 ms or a quarter of the call's remaining

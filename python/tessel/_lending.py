@@ -359,13 +359,14 @@ def _watch_multiprocessing() -> None:
 
 
 def _wrap_async(original: Any, is_map: bool) -> Any:
-    def listed(it: Any) -> Any:
+    def listed(key: int | str, it: Any) -> Any:
         """A map runs an iterator before it returns, so only the items can give it a `tx`."""
-        return tuple(it) if is_map and isinstance(it, Iterator) else it
+        return tuple(it) if is_map and key in (1, "iterable") and isinstance(it, Iterator) else it
 
     @functools.wraps(original)
     def run_async(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
-        args, kwargs = tuple(map(listed, args)), {key: listed(it) for key, it in kwargs.items()}
+        args = tuple(listed(*it) for it in enumerate(args))
+        kwargs = {key: listed(key, it) for key, it in kwargs.items()}
         tx = _lender(args, kwargs)
         if not tx:
             return original(pool, *args, **kwargs)

@@ -13,6 +13,7 @@ import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
+from unittest.mock import MagicMock
 
 import pytest
 from test_aio import asynchronous
@@ -657,6 +658,13 @@ def test_such_a_pool_is_not_given_the_tx_of_a_generator_that_it_maps(t):
         finally:
             returned.set()
         assert result.get() == [1]
+
+
+def test_such_a_pool_may_be_given_mocks_though_they_look_like_iterators():
+    callback = MagicMock()
+    with ThreadPool(1) as pool:
+        assert pool.map_async(MagicMock(return_value=2), [1], callback=callback).get() == [2]
+    callback.assert_called_once_with([2])
 
 
 def test_a_thread_starts_while_that_pool_is_replaced_by_a_fake(monkeypatch):
