@@ -12,12 +12,13 @@ Python 3.10 does not look up a name in `list["Tree"]`, so there such an alias is
 a union that is spelt out in the code. That includes its lists' and dicts' contents (`test_the_parts_of_a_json_value_are_checked_too`).
 The first version of the lookup forgot Python 3.10. It also searched for ever through an alias such as
 `Nest[T] = tuple[T, "Nest[list[T]]"] | None`, and raised `AttributeError` for a missing name with a dot, even if no value needed it.
-An alias that stands only for itself describes no value, and raises `RecursionError`.
+An alias that stands only for itself describes no value, and is refused as `WrongType`. One that comes back to itself through
+another alias or a union, with no collection or record between, still raises `RecursionError`.
 
 **What the fix broke.** Each part of a union was checked again at every level above it. A model with 2,000 rows of JSON took 5.5 s of
 CPU to write and 2.7 s to read, and not 0.08 and 0.06. Now a union of plain types is checked once and returned as it is (`_is_plain`),
 and a write does not look for changed classes in a value that has none. That model takes 0.34 s to write and 0.23 s to read.
 A field of the type `Any` is not checked, and so is faster still.
 
-**Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the two after it, in
+**Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the three after it, in
 `python/tests/test_pydantic_serializers.py`. `test_the_work_on_a_json_value_grows_only_as_its_size_does` is there too.

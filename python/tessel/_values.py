@@ -338,6 +338,8 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
             meaning = _meaning(kind)
         except (AttributeError, NameError, SyntaxError, TypeError):
             meaning = kind.__value__  # Reading a part whose type is only a name will say so.
+        if meaning is kind:
+            raise WrongType(f"the type alias {kind!r} stands only for itself")
         return _split(_bind(meaning, dict(zip(kind.__type_params__, parts, strict=False))))
     if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):
         return _split(parts[0])

@@ -447,6 +447,11 @@ def test_a_type_alias_may_name_itself_with_other_arguments(t):
     assert t.atomically(t.var((1, ([2], None)), of=nest[int]).read) == (1, ([2], None))
 
 
+def test_a_type_alias_that_is_only_itself_is_refused(t):
+    with pytest.raises(tessel.WrongType, match="only for itself"):
+        t.atomically(t.var(1).of(TypeAliasType("Same", "Same")).read)  # noqa: F821
+
+
 def test_a_name_that_an_alias_cannot_find_is_no_obstacle_until_it_is_needed(t):
     assert t.atomically(t.var([], of=TypeAliasType("Lost", list["sys.lost"])).read) == []
 
