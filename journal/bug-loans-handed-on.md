@@ -32,6 +32,11 @@ A terminated pool never makes their results ready. Now the wait also ends once s
   `tx`. It refused a body that ended a search with steps left in a queue of its own.
 - **A callback of an older asyncio future.** The whole heap was searched for futures. Beside a million objects, a body that only kept
   its `tx` in a service took 66 ms and not under 1, and the event loop stood still meanwhile.
+- **A consumer that holds the items of several calls.** It served every open attempt whose item it had taken, and each of those waited
+  for the work that had its `tx`. A consumer took eight items and gave each `tx` to a job of 2 s that never used it. All eight calls
+  took 2 s, where seven had taken 0.1. A call whose job waited for its commit was refused after five seconds, where it had
+  committed. Until the commit, nothing tells such a job from the mistake. Each job was also searched once for each attempt, so 100
+  calls whose jobs had no `tx` took 10.6 s of CPU and not 0.15. A single search would avoid that cost, but not the other two.
 
 **Tests.** In `python/tests/test_lending.py`, `test_a_tx_that_a_consumer_a_callback_or_such_a_job_hands_on_applies_nothing` and
 `test_those_may_leave_a_finished_job_in_a_queue`. `test_the_jobs_that_a_terminated_pool_has_dropped_are_not_waited_for` and the test
