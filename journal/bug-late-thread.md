@@ -37,6 +37,8 @@ callback. Now only the iterable is run (`test_such_a_pool_may_be_given_mocks_tho
 timer or queue keeps `tx` for five seconds is refused, even if that would never have used it. A consumer
 keeps it if it polls with `get_nowait`, leaves its last item in a variable, and does not call `task_done`.
 So does a job that was given `tx` and is dropped because its `ThreadPool` is terminated, until that pool's running jobs have ended.
+A queue keeps it if a thread that the body gave `tx` to puts it there, say in a finished job, and nothing takes that before the commit.
+That refusal stays, since without it a body could commit without the work of that queue's consumer.
 
 **Fix, in TypeScript and Java.** These cannot see what work was given `tx`, so they never refuse a body
 for leaving work. They only keep its attempt open, for up to 100 ms or a quarter of the call's remaining
