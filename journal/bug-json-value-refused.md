@@ -16,9 +16,13 @@ An alias that stands only for itself describes no value, and is refused as `Wron
 another alias or a union, with no collection or record between, still raises `RecursionError`.
 
 **What the fix broke.** Each part of a union was checked again at every level above it. A model with 2,000 rows of JSON took 5.5 s of
-CPU to write and 2.7 s to read, and not 0.08 and 0.06. Now a union of plain types is checked once and returned as it is (`_is_plain`),
+CPU to write and 2.7 s to read, and not 0.08 and 0.06. Now a union of plain types is checked once and then only copied (`_is_plain`),
 and a write does not look for changed classes in a value that has none. That model takes 0.34 s to write and 0.23 s to read.
 A field of the type `Any` is not checked, and so is faster still.
+
+That shortcut at first returned the stored value itself. So a list in a dict's key stayed a tuple, and a codec that edits its input
+was given what it had already edited while a union's members were tried. Both were misread, with no error. The two tests with
+`union_of_plain_types` in their names show them.
 
 **Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the three after it, in
 `python/tests/test_pydantic_serializers.py`. `test_the_work_on_a_json_value_grows_only_as_its_size_does` is there too.

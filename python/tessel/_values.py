@@ -105,9 +105,10 @@ def revive(value: Any, hint: Any) -> Any:
     kind, parts = _split(hint)
     if kind is types.UnionType:
         members = [part for part in parts if part is not type(None)]
-        if len(members) > 1 and _is_plain(hint):
+        # In a dict's key, lists come back as tuples, so those do need a change.
+        if len(members) > 1 and not isinstance(value, tuple) and _is_plain(hint):
             _best_fits(value, members)  # This checks all of its parts, and none needs a change.
-            return value
+            return _copied(value)
         return _revive_union(value, members)
     if kind is _loaded("typing", "Literal"):
         return next((it for it in parts if _is_stored_as(it, value)), value)
@@ -155,6 +156,13 @@ def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
 def frozen(value: Any) -> Any:
     """With its lists as tuples, as a key must have had them."""
     return tuple(map(frozen, value)) if isinstance(value, list) else value
+
+
+def _copied(value: Any) -> Any:
+    """A stored value may be read twice, and a codec or a validator may edit its input."""
+    if type(value) is dict:
+        return {key: _copied(it) for key, it in value.items()}
+    return list(map(_copied, value)) if type(value) is list else value
 
 
 def _check_classes(value: Any, hint: Any) -> None:

@@ -6,7 +6,7 @@ import functools
 import itertools
 import sys
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -478,6 +478,28 @@ def test_the_work_on_a_json_value_grows_only_as_its_size_does(t, hint, monkeypat
 
     steps_for(1)  # This fills the caches.
     assert steps_for(40) < 5 * steps_for(10)
+
+
+def test_a_list_in_a_union_of_plain_types_is_still_a_list_in_a_key(t):
+    @dataclass(frozen=True)
+    class Label:
+        name: str
+        tags: list[str] | str = field(hash=False)
+
+    written = {Label("box", ["red"]): 1}
+    assert read_as(t, written, dict[Label, int]) == written
+
+
+def test_a_codec_may_edit_a_union_of_plain_types_that_it_is_given(t):
+    class Stack:
+        def __init__(self, items):
+            self.top, self.rest = items["all"].pop(), items["all"]
+
+    tessel.register_codec(
+        Stack, lambda it: {"all": [*it.rest, it.top]}, Stack, stored_as=pydantic.JsonValue
+    )
+    read = read_as(t, Stack({"all": [1, 2, 3]}), Stack | int)
+    assert (read.rest, read.top) == ([1, 2], 3)
 
 
 def test_a_json_value_that_holds_a_date_is_refused_as_it_is_written(t):
