@@ -51,6 +51,10 @@ the model's validators and `model_post_init`, and an order of 200 items took 25 
 A model is read back only if a field with a serializer still has an enum or a codec's class in it once it is serialized
 (`_is_mixed`). In 3,510 more combinations, that refuses the same writes.
 
+Reading every model back had also hidden a misreading. If one field's validator edited its input, as with `pop`, each later form
+of the model was given what was left, and failed. So a price in cents beside that field was read as 100 times as much. Each form
+now gets its own copy of the lists and dicts (`test_so_does_a_part_beside_one_whose_validator_edits_its_input`).
+
 **Cost of that.** To check and encode a small model that is read back takes about 190 µs and not 105, and runs its validators.
 A chain of 50 models that each serialize themselves took 160 ms to write and not 8, and 100 ms to read and not 53. With a nonce in
 each, it took 320 ms and not 10, and 290 ms and not 87. A dataclass's field that is stored with a nonce cannot be confirmed. It is

@@ -635,7 +635,7 @@ class _Readings:
     def first(self) -> tuple[Any, dict[str, _Form]]:
         """The reading with all parts revived, or a right one if that is invalid, and its forms."""
         try:
-            return _validated(self._kind, self._value, self._given, _validate_model), {}
+            return _validated(self._kind, self._value, _copied(self._given), _validate_model), {}
         except WrongType:
             names = list(self.stored)
             for form in _FORMS:
@@ -653,7 +653,7 @@ class _Readings:
         parts = self._fields | {name: self.part(name, form) for name, form in chosen.items()}
         given = parts if _is_record(self._kind) else parts["root"]
         validate = functools.partial(_validate_model, strict=strict)
-        return _validated(self._kind, self._value, given, validate)
+        return _validated(self._kind, self._value, _copied(given), validate)
 
     def flaws(self, model: Any, names: list[str]) -> dict[str, Flaws]:
         return {

@@ -91,6 +91,13 @@ def test_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t, hint,
         assert t.atomically(var.read) == it
 
 
+def test_so_does_a_part_beside_one_whose_validator_edits_its_input(t):
+    count = converted(int, lambda it: {"count": it}, dict, lambda it: it.pop("count"))
+    box = create_model("Box", count=count, price=Cents, tax=Cents)
+    written = box(count=2, price=Decimal("1.50"), tax=Decimal("0.25"))
+    assert t.atomically(t.var(written).read) == written
+
+
 def test_so_does_a_part_of_a_model_that_serializes_itself(t):
     class Priced(pydantic.BaseModel):
         price: Decimal
