@@ -22,7 +22,8 @@ A field of the type `Any` is not checked, and so is faster still.
 
 That shortcut at first returned the stored value itself. So a list in a dict's key stayed a tuple, and a codec that edits its input
 was given what it had already edited while a union's members were tried. Both were misread, with no error. The two tests with
-`union_of_plain_types` in their names show them.
+`union_of_plain_types` in their names show them. It also looked up aliases that the value did not need, and failed if one named a
+class that is imported only for type checkers (`test_nor_is_an_alias_that_cannot_be_looked_up_in_a_member_of_a_union`).
 
 **Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the three after it, in
 `python/tests/test_pydantic_serializers.py`. `test_the_work_on_a_json_value_grows_only_as_its_size_does` is there too.

@@ -296,7 +296,10 @@ def _record_misfit(value: Any, kind: Any, parts: tuple[Any, ...]) -> float:
 @_remembered
 def _is_plain(hint: Any, within: tuple[Any, ...] = ()) -> bool:
     """Whether each value of this type is read just as it is stored, as JSON's are."""
-    kind, parts = _split(hint)
+    try:
+        kind, parts = _split(hint)
+    except Exception:  # Reading will say so, if a value needs this alias that cannot be looked up.
+        return False
     if kind not in (types.UnionType, list, *_UNCHECKED) or len(within) > 20:
         return False
     return hint in within or all(_is_plain(it, (*within, hint)) for it in parts)

@@ -463,6 +463,14 @@ def test_a_name_that_an_alias_cannot_find_is_no_obstacle_until_it_is_needed(t):
     assert t.atomically(t.var([], of=TypeAliasType("Lost", list["sys.lost"])).read) == []
 
 
+def test_nor_is_an_alias_that_cannot_be_looked_up_in_a_member_of_a_union(t):
+    lost = TypeAliasType("Same", "Same")  # noqa: F821
+    if sys.version_info >= (3, 12):
+        exec("type Lost = list[OnlyForTypeCheckers]", names := {})
+        lost = names["Lost"]
+    assert read_as(t, "text", list[lost] | str) == "text"
+
+
 @pytest.mark.parametrize("value", [[b"x"], {1: 2}, {"a": [b"x"]}])
 def test_the_parts_of_a_json_value_are_checked_too(t, value):
     with pytest.raises(tessel.WrongType):
