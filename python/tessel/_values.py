@@ -104,7 +104,12 @@ def revive(value: Any, hint: Any) -> Any:
         return value
     kind, parts = _split(hint)
     if kind is types.UnionType:
-        return _revive_union(value, [part for part in parts if part is not type(None)])
+        members = [part for part in parts if part is not type(None)]
+        # In a dict's key, lists come back as tuples, so those do need a change.
+        if len(members) > 1 and not isinstance(value, tuple) and _is_plain(hint):
+            _best_fits(value, members)  # This checks all of its parts, and none needs a change.
+            return _copied(value)
+        return _revive_union(value, members)
     if kind is _loaded("typing", "Literal"):
         return next((it for it in parts if _is_stored_as(it, value)), value)
     if isinstance(kind, str) or hasattr(kind, "__forward_arg__"):
@@ -153,6 +158,13 @@ def frozen(value: Any) -> Any:
     return tuple(map(frozen, value)) if isinstance(value, list) else value
 
 
+def _copied(value: Any) -> Any:
+    """A stored value may be read twice, and a codec or a validator may edit its input."""
+    if type(value) is dict:
+        return {key: _copied(it) for key, it in value.items()}
+    return list(map(_copied, value)) if type(value) is list else value
+
+
 def _check_classes(value: Any, hint: Any) -> None:
     """Fails if a record or enum in `value` stands where `hint` would read one of another class."""
     kind, parts = _split(hint)
@@ -185,6 +197,8 @@ def _check_classes(value: Any, hint: Any) -> None:
 
 def _check_member(value: Any, members: list[Any]) -> None:
     if len(members) > 1:
+        if not _has_class(value):
+            return
         try:
             members = _best_fits(_native.as_stored(value), members)
         except (BadValue, WrongType):
@@ -239,7 +253,7 @@ def _misfit(value: Any, hint: Any) -> float:
     """How unlike a stored value is to one of the type `hint`, from 0 to `_NO_FIT`."""
     kind, parts = _split(hint)
     if kind is types.UnionType:
-        return min(_misfit(value, part) for part in parts)
+        return 0 if type(value) in parts else min(_misfit(value, part) for part in parts)
     if kind is _loaded("typing", "Literal"):
         fits = any(_is_stored_as(it, value) for it in parts)
     elif not isinstance(kind, type) or kind in (object, _loaded("typing", "Any")):
@@ -277,6 +291,18 @@ def _record_misfit(value: Any, kind: Any, parts: tuple[Any, ...]) -> float:
     if is_other or any(map(_is_required, missing)):
         return _NO_FIT
     return len(missing) + sum(min(it, 1) for it in misfits.values()) / (len(misfits) + 1)
+
+
+@_remembered
+def _is_plain(hint: Any, within: tuple[Any, ...] = ()) -> bool:
+    """Whether each value of this type is read just as it is stored, as JSON's are."""
+    try:
+        kind, parts = _split(hint)
+    except Exception:  # Reading will say so, if a value needs this alias that cannot be looked up.
+        return False
+    if kind not in (types.UnionType, list, *_UNCHECKED) or len(within) > 20:
+        return False
+    return hint in within or all(_is_plain(it, (*within, hint)) for it in parts)
 
 
 @_remembered
@@ -323,6 +349,8 @@ def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
             meaning = _meaning(kind)
         except (AttributeError, NameError, SyntaxError, TypeError):
             meaning = kind.__value__  # Reading a part whose type is only a name will say so.
+        if meaning is kind:
+            raise WrongType(f"the type alias {kind!r} stands only for itself")
         return _split(_bind(meaning, dict(zip(kind.__type_params__, parts, strict=False))))
     if parts and getattr(kind, "_name", None) in ("Final", "Required", "NotRequired", "ReadOnly"):
         return _split(parts[0])
@@ -610,7 +638,7 @@ class _Readings:
     def first(self) -> tuple[Any, dict[str, _Form]]:
         """The reading with all parts revived, or a right one if that is invalid, and its forms."""
         try:
-            return _validated(self._kind, self._value, self._given, _validate_model), {}
+            return _validated(self._kind, self._value, _copied(self._given), _validate_model), {}
         except WrongType:
             names = list(self.stored)
             for form in _FORMS:
@@ -628,7 +656,7 @@ class _Readings:
         parts = self._fields | {name: self.part(name, form) for name, form in chosen.items()}
         given = parts if _is_record(self._kind) else parts["root"]
         validate = functools.partial(_validate_model, strict=strict)
-        return _validated(self._kind, self._value, given, validate)
+        return _validated(self._kind, self._value, _copied(given), validate)
 
     def flaws(self, model: Any, names: list[str]) -> dict[str, Flaws]:
         return {

@@ -6,7 +6,7 @@ import functools
 import itertools
 import sys
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -89,6 +89,13 @@ def test_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t, hint,
         var = t.var(it)
         assert t.atomically(var.modify, lambda read: read) == it
         assert t.atomically(var.read) == it
+
+
+def test_so_does_a_part_beside_one_whose_validator_edits_its_input(t):
+    count = converted(int, lambda it: {"count": it}, dict, lambda it: it.pop("count"))
+    box = create_model("Box", count=count, price=Cents, tax=Cents)
+    written = box(count=2, price=Decimal("1.50"), tax=Decimal("0.25"))
+    assert t.atomically(t.var(written).read) == written
 
 
 def test_so_does_a_part_of_a_model_that_serializes_itself(t):
@@ -447,14 +454,72 @@ def test_a_type_alias_may_name_itself_with_other_arguments(t):
     assert t.atomically(t.var((1, ([2], None)), of=nest[int]).read) == (1, ([2], None))
 
 
+def test_a_type_alias_that_is_only_itself_is_refused(t):
+    with pytest.raises(tessel.WrongType, match="only for itself"):
+        t.atomically(t.var(1).of(TypeAliasType("Same", "Same")).read)  # noqa: F821
+
+
 def test_a_name_that_an_alias_cannot_find_is_no_obstacle_until_it_is_needed(t):
     assert t.atomically(t.var([], of=TypeAliasType("Lost", list["sys.lost"])).read) == []
+
+
+def test_nor_is_an_alias_that_cannot_be_looked_up_in_a_member_of_a_union(t):
+    lost = TypeAliasType("Same", "Same")  # noqa: F821
+    if sys.version_info >= (3, 12):
+        exec("type Lost = list[OnlyForTypeCheckers]", names := {})
+        lost = names["Lost"]
+    assert read_as(t, "text", list[lost] | str) == "text"
 
 
 @pytest.mark.parametrize("value", [[b"x"], {1: 2}, {"a": [b"x"]}])
 def test_the_parts_of_a_json_value_are_checked_too(t, value):
     with pytest.raises(tessel.WrongType):
         t.atomically(t.var(value).of(pydantic.JsonValue).read)
+
+
+@pytest.mark.parametrize(
+    "hint",
+    [pydantic.JsonValue, TypeAliasType("Json", "list[Json] | str | int")],  # noqa: F821
+)
+def test_the_work_on_a_json_value_grows_only_as_its_size_does(t, hint, monkeypatch):
+    box, split, steps = create_model("Box", part=hint), tessel._values._split, []
+    monkeypatch.setattr(tessel._values, "_split", lambda it: steps.append(it) or split(it))
+
+    def steps_for(depth):
+        steps.clear()
+        written = box(part=functools.reduce(lambda it, _: [it], range(depth), "text"))
+        assert t.atomically(t.var(written).read) == written
+        return len(steps)
+
+    steps_for(1)  # This fills the caches.
+    assert steps_for(40) < 5 * steps_for(10)
+
+
+def test_a_list_in_a_union_of_plain_types_is_still_a_list_in_a_key(t):
+    @dataclass(frozen=True)
+    class Label:
+        name: str
+        tags: list[str] | str = field(hash=False)
+
+    written = {Label("box", ["red"]): 1}
+    assert read_as(t, written, dict[Label, int]) == written
+
+
+def test_a_codec_may_edit_a_union_of_plain_types_that_it_is_given(t):
+    class Stack:
+        def __init__(self, items):
+            self.top, self.rest = items["all"].pop(), items["all"]
+
+    tessel.register_codec(
+        Stack, lambda it: {"all": [*it.rest, it.top]}, Stack, stored_as=pydantic.JsonValue
+    )
+    read = read_as(t, Stack({"all": [1, 2, 3]}), Stack | int)
+    assert (read.rest, read.top) == ([1, 2], 3)
+
+
+def test_a_json_value_that_holds_a_date_is_refused_as_it_is_written(t):
+    with pytest.raises(tessel.BadValue):
+        t.var(Line({"days": [date.min]}), of=Line[pydantic.JsonValue])
 
 
 def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
