@@ -101,9 +101,10 @@ impl WatchedPair {
             self.turns.push(Instant::now());
             has_broken || is_done(&mut self.two)
         });
-        // A stall is 300 ms long, and it may take a number of turns to make room in a full buffer.
+        // The kernel first probes a full buffer after 200 ms, and a few such pauses can add up to a
+        // stall. It may also take a number of turns to make room in the buffer.
         let mut spans = self.turns.windows(self.turns.len().min(20));
-        let was_held_up = spans.any(|it| it[it.len() - 1] - it[0] >= Duration::from_millis(300));
+        let was_held_up = spans.any(|it| it[it.len() - 1] - it[0] >= Duration::from_millis(190));
         assert!(was_held_up || !has_broken, "the link broke by itself");
         (!has_broken).then_some(())
     }
