@@ -18,5 +18,5 @@ So the simulator now requires it of the protocols. No test notices if only the c
 the benchmark's workers, becomes too slow for the demo's 2,000 calls a second.
 
 **The tests.** The same one, and `the_demos_load_leaves_no_backlog_across_a_kill`, in `lab/sim/tests/overload.rs`. That has the demo's
-nodes, workers, rate, kill and restart, and allows at most 100 jobs and 100 calls to be waiting at the end of each five seconds. It
+number of nodes and workers, its rate, a kill and a restart, and allows at most 100 jobs and 100 calls to be waiting at the end of each five seconds. It
 fails if hosts accept commits for only 30 ms in every 300.

@@ -24,6 +24,10 @@ does not make it pass. A link that stands still for that long is replaced, so th
 starves even with no rival. The story of the fix pauses the call's machine instead, which breaks no link. The first story is kept as
 `known_issue_the_oldest_call_commits_though_its_link_keeps_standing_still`, and is expected to fail.
 
+The simulator replaces a link once a message is 200 ms overdue. With that raised to a second, the same story commits at its fourth
+attempt, so the break is the only cause left. A real link is ended by the kernel (`STALL`, in `network/dial.rs`). A socket with that
+timeout outlasted a loss of its packets for 0.2 s, and not one for a third of a second. A slow cluster's links have a longer timeout.
+
 **The tests.** `the_oldest_call_commits_though_its_commit_takes_seconds_to_arrive`, in `lab/sim/tests/stories/large.rs`,
 and `a_host_that_asks_about_a_lock_is_not_taken_to_be_down`, in `gateway/scheduler/admission/tests.rs`.
 `a_dead_gateways_locks_last_for_one_grace_though_its_call_is_granted_another`, in `host/tests.rs`, shows the bound.
