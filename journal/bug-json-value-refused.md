@@ -25,5 +25,10 @@ was given what it had already edited while a union's members were tried. Both we
 `union_of_plain_types` in their names show them. It also looked up aliases that the value did not need, and failed if one named a
 class that is imported only for type checkers (`test_nor_is_an_alias_that_cannot_be_looked_up_in_a_member_of_a_union`).
 
+**What it refuses now.** Since its parts are checked, a `JsonValue` follows the rule for every union. So `tuple[int, int] | JsonValue`
+is refused for a pair, which fits both members, as `tuple[int, int] | list[int]` is. A plain pair there used to be read as a list. With a
+serializer and a validator on the tuple it could come back rightly, and is now refused too. An ambiguous union that follows a
+`JsonValue` in a dataclass, such as one of an `IntEnum` and `int`, used to be overlooked and is refused as well.
+
 **Tests.** `test_a_dataclass_may_hold_a_json_value` and `test_a_type_alias_may_name_itself_in_quotes` and the three after it, in
 `python/tests/test_pydantic_serializers.py`. `test_the_work_on_a_json_value_grows_only_as_its_size_does` is there too.

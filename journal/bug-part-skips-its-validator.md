@@ -54,6 +54,16 @@ A model is read back only if a field with a serializer still has an enum or a co
 Reading every model back had also hidden a misreading. If one field's validator edited its input, as with `pop`, each later form
 of the model was given what was left, and failed. So a price in cents beside that field was read as 100 times as much. Each form
 now gets its own copy of the lists and dicts (`test_so_does_a_part_beside_one_whose_validator_edits_its_input`).
+That copy at first stopped at a tuple or an `OrderedDict`, and a pydantic dataclass was given none. With one, a pydantic dataclass that
+holds 2,000 rows as `Any` takes 4 ms longer to read. A dataclass is not copied, so a field is revived anew if a reading has edited it.
+
+The third fix also counted the value that `use_enum_values` puts in an enum's place as mistyped. So a `dict[Color, Cents]` in such
+a model was written and then refused when read, if the value of each color was its name. Those values are now allowed for
+(`test_an_enum_that_is_kept_as_its_value_may_stand_beside_a_serializer`). Such a value also hid its enum from `_is_mixed`. So a
+model with that setting is now read back if a field with a serializer is declared with any enum or record.
+
+To read back, it ignored a list that came back in another order, as a set may. But so does a list of two members that are stored as each
+other's names. Now any difference counts there (`test_crossed_members_are_not_taken_for_a_set_in_another_order`).
 
 **Cost of that.** To check and encode a small model that is read back takes about 190 µs and not 105, and runs its validators.
 A chain of 50 models that each serialize themselves took 160 ms to write and not 8, and 100 ms to read and not 53. With a nonce in
@@ -76,7 +86,8 @@ And once a dataclass's `Path` cannot be revived, its later fields are not looked
 A fix for each was built and dropped. To prefer the stored form whenever it fits as well restored the zone. But it made reads of such
 dataclasses up to twice as slow, and changed a value that had been read rightly, by running a validator that it had never passed
 through. To look at every field refused the union. But it also refused one with `union_mode="left_to_right"`, which is read rightly
-now, so that values already stored would be lost to their program.
+now, so that values already stored would be lost to their program. A typed write of that union
+[is now refused](bug-serializer-changes-the-member.md) if it would be misread.
 
 A `model_serializer` is tested only for fields that have a validator or hold a dataclass. That is harmless, since nothing
 would convert the stored form of any other field.

@@ -94,6 +94,8 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A part of a pydantic model skips the validator that undoes its serializer](bug-part-skips-its-validator.md). **Partly open.**
 - [A pydantic `Iterable` was stored as empty](bug-iterable-stored-as-empty.md).
 - [A dataclass with pydantic's `JsonValue` was refused](bug-json-value-refused.md).
+- [A serializer made a value another member of its union](bug-serializer-changes-the-member.md). Fixed for typed writes. **Open.**
+- [Pydantic's `use_enum_values` stored an enum as the name of another member](bug-enum-value-read-as-a-name.md). Fixed for most typed writes. **Open.**
 - [A pydantic model with a link to its parent could not be written](bug-excluded-parent-recursion.md).
 - [A pydantic model dropped the unknown fields of a dataclass](bug-model-drops-fields-of-a-dataclass.md).
 - [TypeScript's `modify` wiped a large value](bug-modify-of-a-large-value.md).

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import sys
 import types
-from collections import Counter, abc, deque
+from collections import Counter, OrderedDict, abc, defaultdict, deque
 
 from . import _native
 from ._aliases import Aliased, aliased_fields
@@ -160,9 +160,15 @@ def frozen(value: Any) -> Any:
 
 def _copied(value: Any) -> Any:
     """A stored value may be read twice, and a codec or a validator may edit its input."""
-    if type(value) is dict:
-        return {key: _copied(it) for key, it in value.items()}
-    return list(map(_copied, value)) if type(value) is list else value
+    kind = type(value)
+    if kind in (dict, OrderedDict, defaultdict):
+        copy = value.copy()
+        copy.update(zip(value, map(_copied, value.values()), strict=True))
+        return copy
+    if kind in (list, tuple):
+        return kind(map(_copied, value))
+    is_named_tuple = isinstance(value, tuple) and hasattr(kind, "_make") and not codec_for(kind)
+    return kind._make(map(_copied, value)) if is_named_tuple else value
 
 
 def _check_classes(value: Any, hint: Any) -> None:
@@ -423,7 +429,7 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     hints, fields = _hints(kind, parts), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
     if hasattr(kind, "__pydantic_validator__"):
-        made = _validated(kind, stored, found, _construct)
+        made = _validated(kind, stored, _copied(found), _construct)
     else:
         try:
             made = _construct(kind, found)
@@ -653,7 +659,10 @@ class _Readings:
         return form(_native.as_stored(self.stored[name]), self._hints[name])
 
     def make(self, chosen: dict[str, _Form], strict: bool | None = None) -> Any:
-        parts = self._fields | {name: self.part(name, form) for name, form in chosen.items()}
+        # A dataclass is not copied, so an earlier reading may have edited what it holds.
+        edited = [it for it in self.stored if _native.as_stored(self._parts[it]) != self.stored[it]]
+        forms = dict.fromkeys(filter(self.is_revived, edited), revive) | chosen
+        parts = self._fields | {name: self.part(name, form) for name, form in forms.items()}
         given = parts if _is_record(self._kind) else parts["root"]
         validate = functools.partial(_validate_model, strict=strict)
         return _validated(self._kind, self._value, _copied(given), validate)
@@ -670,7 +679,8 @@ class _Readings:
         # Pydantic may choose another member of a union, which then has other fields.
         if (found.lost or found.harmless) and _records_in(revived) - _records_in(held):
             return False
-        is_typed = found.mistyped <= _mistyped(revived, self._hints[name])
+        hint = self._hints[name]
+        is_typed = _mistyped(held, hint, _uses_values(self._kind)) <= _mistyped(revived, hint)
         return not found.changed and is_typed and _is_revived(held)
 
 
@@ -716,43 +726,82 @@ def _opened(value: Any, hint: Any) -> Any:
 _FORMS: tuple[_Form, ...] = (lambda stored, _: stored, _opened)
 
 
-def _mistyped(value: Any, hint: Any, within: tuple[int, ...] = ()) -> int:
-    """How many parts of `value` are not of their declared types, which a dataclass allows."""
+def _mistyped(value: Any, hint: Any, by_value: bool = False, within: tuple[int, ...] = ()) -> int:
+    """How many parts of `value` are not of their declared types, which a dataclass allows.
+
+    With `by_value`, the value of an enum's member may stand in its place.
+    """
     kind, parts = _split(hint)
     if kind is types.UnionType:
-        return min(_mistyped(value, it, within) for it in parts)
+        return min(_mistyped(value, it, by_value, within) for it in parts)
     if not isinstance(kind, type) or kind is _loaded("typing", "Any") or id(value) in within:
+        return 0
+    if by_value and _is_enum(kind) and value in _enum_values(kind):
         return 0
     declared = dict if _is_typed_dict(kind) else _origin(kind)
     fits = declared in type(value).__mro__ or _is_made_from(kind, value)
     with contextlib.suppress(WrongType):  # Its annotations may name a class that is out of reach.
         if fits:
-            return sum(_mistyped(*it, (*within, id(value))) for it in _parts_of(value, kind, parts))
+            within += (id(value),)
+            return sum(_mistyped(*it, by_value, within) for it in _parts_of(value, kind, parts))
     return not fits
 
 
 def _check_serializers(value: Any) -> None:
-    """Fails if a model in `value` would be read as another value, because of a serializer."""
+    """Fails if a model in `value` would be misread, because of how pydantic stores it."""
     if "pydantic" not in sys.modules:
         return
-    for model in (it for it in _within(value, into_models=False) if _is_model(type(it))):
-        trial, misread = Trial(), []
+    seen: set[int] = set()  # A nested model may be read in another form than it would be alone.
+    for model in _within(value, into_models=False):
+        if not _is_model(type(model)) or id(model) in seen:
+            continue
+        trial, misread, crossed = Trial(), [], []
         with contextlib.suppress(Exception):  # Reading will say so, and another type may do.
-            if not codec_for(type(model)) and any(map(_is_mixed, _within(model, only_stored=True))):
+            parts = [] if codec_for(type(model)) else list(_within(model, only_stored=True))
+            seen.update(map(id, parts))
+            crossed = [it for kind in set(map(type, parts)) for it in _crossed_members(kind)]
+            if crossed or any(map(_is_mixed, parts)):
                 misread = _misread_fields(model)
         trial.discard()
+        if misread and crossed:
+            raise WrongType(
+                f"{type(model).__qualname__} would misread `{misread[0]}`: `use_enum_values` "
+                f"stores {crossed[0]!r} as another member's name; derive that enum from `str`"
+            )
         if misread:
             raise _not_undone(type(model), misread[0])
 
 
+@_remembered
+def _crossed_members(kind: Any) -> list[Any]:
+    """The members of enums that a model of this class stores as other members' names."""
+    if not _is_model(kind) or not _uses_values(kind):
+        return []
+    members = (it for it in _within(dict(kind.__pydantic_core_schema__)) if _is_enum(type(it)))
+    with_text = (it for it in members if isinstance(it.value, str) and not isinstance(it, str))
+    return [it for it in with_text if type(it).__members__.get(it.value, it) is not it]
+
+
+def _enum_values(kind: Any) -> list[Any]:
+    return [it.value for it in kind.__members__.values()]
+
+
+def _uses_values(kind: Any) -> bool:
+    """Whether a model of this class replaces each member of an enum with its value."""
+    return bool(kind.model_config.get("use_enum_values"))
+
+
 def _is_mixed(value: Any) -> bool:
-    """Whether it is a model that leaves an enum or a codec's class in a field with a serializer.
+    """Whether it is a model that has a union, an enum or a codec's class in a serialized field.
 
     Any other such field is stored just as pydantic gave it, and reading can give that back. So the
     model need not be read back, which is slow and runs its validators.
     """
     if not _is_model(kind := class_of(value)) or not (names := serialized_fields(kind)):
         return False
+    # An enum that has been replaced by its value shows only in the field's type.
+    if any(_has_choice(_hints(kind)[name], unions_only=not _uses_values(kind)) for name in names):
+        return True
     fields = _given(kind, simplify(value))
     kinds = set(map(type, _within([fields.get(name) for name in names])))
     return any(_is_enum(it) or codec_for(it) for it in kinds)
@@ -763,14 +812,36 @@ def _misread_fields(model: Any) -> list[str]:
     kind, stored = class_of(model), _native.as_stored(model)
     read = _revive_model(_native.as_stored(stored), kind)
     forms = {name: it for name, it in _given(kind, stored).items() if name in _fields(kind)}
-    changed = [name for name, it in differences(read, forms).items() if it.changed or it.lost]
+    changed = [name for name, it in differences(read, forms).items() if any(it)]
     # A serializer that adds a nonce or the time changes even the value that was written.
     changed = [it for it in changed if not any(differences(model, {it: forms[it]})[it])]
+    changed = changed or [
+        name
+        for name in forms
+        if _is_retyped(vars(model)[name], vars(read)[name], _hints(kind)[name])
+    ]
     if not changed:
         return []
     dumped = model.model_dump(by_alias=False, round_trip=True, warnings=False)
     meant = _validate_model(kind, dumped, None, strict=False)
     return [it for it in changed if vars(meant)[it] == vars(model)[it] != vars(read)[it]]
+
+
+def _is_retyped(written: Any, read: Any, hint: Any) -> bool:
+    """Whether a part has lost its declared type, or has become another member of its union."""
+    kind, parts = _split(hint)
+    if [written] == [read]:
+        return False
+    if not isinstance(kind, type):
+        return kind is _loaded("typing", "Literal")
+    before = _mistyped(written, hint)
+    if kind is types.UnionType:
+        members = (it for it in parts if _mistyped(written, it) == before)
+        return all(_is_retyped(written, read, it) for it in members)
+    pairs = zip(_parts_of(written, kind, parts), _parts_of(read, kind, parts), strict=False)
+    return _mistyped(read, hint) > before or any(
+        _is_retyped(it, *other) for (it, _), other in pairs
+    )
 
 
 def _not_undone(kind: Any, name: str) -> WrongType:

@@ -5,17 +5,18 @@ import enum
 import functools
 import itertools
 import sys
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated, Any, Generic, NamedTuple, TypeVar
+from typing import Annotated, Any, Generic, Literal, NamedTuple, TypeVar
 
 import pydantic
 import pytest
 from pydantic import BeforeValidator, PlainSerializer, WrapSerializer, create_model
-from typing_extensions import TypeAliasType
+from typing_extensions import TypeAliasType, TypedDict
 
 import tessel
 
@@ -91,11 +92,54 @@ def test_a_part_with_a_serializer_reaches_its_validator_as_it_is_stored(t, hint,
         assert t.atomically(var.read) == it
 
 
-def test_so_does_a_part_beside_one_whose_validator_edits_its_input(t):
-    count = converted(int, lambda it: {"count": it}, dict, lambda it: it.pop("count"))
-    box = create_model("Box", count=count, price=Cents, tax=Cents)
-    written = box(count=2, price=Decimal("1.50"), tax=Decimal("0.25"))
+Popped = converted(int, lambda it: {"count": it}, dict, lambda it: it.pop("count"))
+
+
+class Tally(NamedTuple):
+    count: Popped
+
+
+@pydantic.dataclasses.dataclass
+class Batch:
+    count: Popped
+    price: Cents
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"),
+    [
+        (Popped, 2),
+        (tuple[Popped, int], (2, 1)),
+        (Tally, Tally(2)),
+        (OrderedDict[str, Popped], {"a": 2}),
+        (Batch, Batch(2, Decimal("1.50"))),
+    ],
+)
+def test_so_does_a_part_beside_one_whose_validator_edits_its_input(t, hint, value):
+    box = create_model("Box", count=hint, price=Cents, tax=Cents)
+    written = box(count=value, price=Decimal("1.50"), tax=Decimal("0.25"))
     assert t.atomically(t.var(written).read) == written
+
+
+def test_even_if_that_validator_is_in_a_dataclass_that_is_validated_again(t):
+    @dataclass
+    class Stock:
+        count: Popped
+
+    again = pydantic.ConfigDict(revalidate_instances="always")
+    box = create_model("Box", price=Cents, stock=Stock, __config__=again)
+    written = box(price=Decimal("1.50"), stock=Stock(2))
+    assert t.atomically(t.var(written).read) == written
+
+
+def test_a_model_in_a_key_is_not_taken_to_have_been_edited(t):
+    @dataclass(frozen=True)
+    class Stock:
+        count: Annotated[int, PlainSerializer(int)]
+
+    key = create_model("Key", price=Cents, stock=Stock, __config__={"frozen": True})
+    written = {key(price=Decimal("1.50"), stock=Stock(2)): 1}
+    assert read_as(t, written, dict[key, int]) == written
 
 
 def test_so_does_a_part_of_a_model_that_serializes_itself(t):
@@ -532,6 +576,142 @@ def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t
     assert t.atomically(var.of().read)["price"] == 150
 
 
+BY_VALUE = pydantic.ConfigDict(use_enum_values=True)
+
+
+class Color(enum.Enum):
+    RED = "RED"
+
+
+@pytest.mark.parametrize("member", [Color.RED, Side.LEFT])
+def test_an_enum_that_is_kept_as_its_value_may_stand_beside_a_serializer(t, member):
+    box = create_model("Box", prices=dict[type(member), Cents], __config__=BY_VALUE)
+    written = box(prices={member: Decimal("1.50")})
+    assert t.atomically(t.var(written).read) == written
+
+
+def test_a_write_is_checked_though_a_dataclass_holds_the_value_of_an_enum(t):
+    @dataclass
+    class Pin:
+        color: Color
+        at: converted(tuple[int, int], lambda it: list(it[::-1]), list, lambda it: tuple(it[::-1]))
+
+    written = create_model("Box", pin=Pin, __config__=BY_VALUE)(pin={"color": "RED", "at": (1, 2)})
+    with contextlib.suppress(tessel.BadValue):
+        assert t.atomically(t.var(written).read).pin.at == (1, 2)
+
+
+def test_an_enum_whose_value_would_be_read_as_the_name_of_another_member_is_refused(t):
+    box = create_model("Box", side=Side, __config__=BY_VALUE)
+    for it in (box(side=Side.LEFT), create_model("Outer", box=box)(box={"side": Side.LEFT})):
+        with pytest.raises(tessel.BadValue, match="derive that enum from `str`"):
+            t.var(it)
+
+
+def test_but_not_if_it_is_derived_from_str_or_is_stored_by_its_own_name(t):
+    text = enum.Enum("Text", {"LEFT": "RIGHT", "RIGHT": "LEFT"}, type=str)
+    box = create_model("Box", text=text, side=(Side, Side.LEFT), __config__=BY_VALUE)
+    read = t.atomically(t.var(box(text=text.LEFT)).read)  # Pydantic leaves a default as it is.
+    assert (read.text, read.side) == (text.LEFT.value, Side.LEFT.value)
+
+
+def test_nor_if_the_model_that_holds_it_gives_it_back(t):
+    box = create_model("Box", side=Side, __config__=BY_VALUE)
+    again = pydantic.ConfigDict(revalidate_instances="always")
+    outer = create_model("Outer", pair=tuple[box, Cents], __config__=again)
+    written = outer(pair=(box(side=Side.LEFT), Decimal("1.50")))
+    assert t.atomically(t.var(written).read) == written
+
+
+def test_crossed_members_are_not_taken_for_a_set_in_another_order(t):
+    box = create_model("Box", sides=list[Crossed], speed=Speed)
+    lines = create_model("Lines", line=Line[tuple[list[Crossed], Speed]])
+    for it in (box(sides=list(Side), speed=Speed.RUSH), lines(line=Line((list(Side), Speed.RUSH)))):
+        with contextlib.suppress(tessel.BadValue):
+            assert t.atomically(t.var(it).read) == it
+
+
+Lowered = converted(Speed, lambda it: it.name.lower(), str, lambda it: Speed[it.upper()])
+Hex = converted(bytes, bytes.hex, str, bytes.fromhex)
+#: In a union, pydantic uses this serializer for the values of the other members too.
+Listed = Annotated[
+    int,
+    pydantic.PlainValidator(lambda it: it[0] if type(it) is list else it),
+    PlainSerializer(lambda it: [it]),
+]
+
+
+class Speeds(TypedDict):
+    plain: Speed
+    lowered: Lowered
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"),
+    [
+        (Listed | date, date.min),
+        (Listed | Literal[Color.RED], Color.RED),
+        (Speeds | dict[str, str], {"plain": Speed.SLOW, "lowered": Speed.RUSH}),
+        (Hex | Decimal, b"a"),
+    ],
+)
+def test_a_value_that_a_serializer_makes_another_member_of_its_union_is_refused(t, hint, value):
+    with pytest.raises(tessel.BadValue, match="as a serializer stored it"):
+        t.var(create_model("Box", it=hint)(it=value))
+
+
+@dataclass
+class Dated:
+    path: Annotated[Path, PlainSerializer(str)]
+    day: date | str
+
+
+def test_an_ambiguous_union_beside_a_serialized_field_is_refused(t):
+    with pytest.raises(tessel.BadValue):
+        t.var(create_model("Box", it=Dated)(it=Dated(Path("/a"), date.min)))
+
+
+def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
+    box = create_model("Box", it=Hex | Decimal)
+    assert t.atomically(t.var(box(it=b"\xff")).read).it == b"\xff"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "written",
+    [
+        create_model("Box", it=Side, __config__=BY_VALUE)(it=Side.LEFT),
+        create_model("Box", it=Hex | Decimal)(it=b"a"),
+        create_model("Box", it=Dated)(it=Dated(Path("/a"), date.min)),
+    ],
+)
+def test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one(t, written):
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        var = t.var(None)
+        t.atomically(var.of().write, written)
+        assert t.atomically(var.of(type(written)).read) == written
+
+
+@pydantic.dataclasses.dataclass(config=BY_VALUE)
+class Turn:
+    side: Side
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "written",
+    [
+        Turn(Side.LEFT),
+        create_model("Box", it=Literal[Side.LEFT, Side.RIGHT], __config__=BY_VALUE)(it=Side.LEFT),
+    ],
+)
+def test_known_issue_the_value_of_an_enum_is_not_read_as_a_name_in_a_dataclass_or_literal(
+    t, written
+):
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        assert t.atomically(t.var(written).read) == written
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
     box, var = create_model("Box", line=Line[Crossed]), t.var(None)
@@ -563,17 +743,5 @@ def test_known_issue_a_serializer_that_drops_a_time_zone_is_undone_in_a_dataclas
 
     box = create_model("Box", line=Line[converted(datetime, naive, str, aware)])
     written = box(line=Line(aware("2020-01-02")))
-    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
-        assert t.atomically(t.var(written).read) == written
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_an_ambiguous_union_beside_a_serialized_field_is_not_misread(t):
-    @dataclass
-    class Filed:
-        path: Annotated[Path, PlainSerializer(str)]
-        day: date | str
-
-    written = create_model("Box", filed=Filed)(filed=Filed(Path("/a"), date.min))
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
         assert t.atomically(t.var(written).read) == written
