@@ -222,6 +222,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A parked call was never woken after an override](bug-no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](bug-dial-in-a-silent-outage.md).
 - [A dial that was accepted and never greeted waited for seconds](bug-dial-that-is-never-greeted.md).
+- [A parked call stayed on a silent node while another call waited there](bug-parked-beside-a-waiting-query.md).
 - [Links came back late in a large cluster](bug-slow-redial-in-a-large-cluster.md). **Open** if only a few come back.
 - [Giving back a wide call's locks stalled a node](bug-locks-given-back-one-by-one.md).
 - [A parked call was not woken behind a broken link](bug-parked-behind-a-broken-link.md).

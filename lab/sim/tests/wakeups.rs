@@ -780,3 +780,19 @@ fn a_call_parks_is_woken_and_commits_within_a_timeout_of_50_ms() {
         assert!(matches!(end, Some((_, End::Done))), "workers {parker} and {writer}: {end:?}");
     }
 }
+
+/// The worker's other call waits for a host that has lost its majority, so its node says nothing.
+#[test]
+fn a_parked_call_leaves_a_paused_node_though_another_call_has_been_waiting_there() {
+    for seed in 0..16 {
+        let mut world = World::ready(7, 7, seed).unwrap();
+        let call = park(&mut world, 6);
+        world.inflict(Fault::Pause(FOUR));
+        world.inflict(Fault::Pause(FIVE));
+        world.call(6, [Read(VarId::root(HostId(4)).at(0))]);
+        world.run_for(ms(600 + 50 * seed));
+        world.direct(6, THREE);
+        world.inflict(Fault::Pause(NodeId(7)));
+        assert_woken_by_a_commit(&mut world, call);
+    }
+}

@@ -15,7 +15,8 @@
 //! connection it would count as silent, and older garbage at its hosts could not be deleted.
 //!
 //! A query may wait for seconds in a wait queue behind thousands of others. Its worker's pings grow
-//! further apart, because together they would take the CPU that the queue needs to move.
+//! further apart, because together they would take the CPU that the queue needs to move. If the worker
+//! also has a parked call, they are never further apart than that call needs.
 //!
 //! The workers of a starved node must not all leave it together and overload the next. So each
 //! session's ticks are shorter than usual by a different small amount while a ping is outstanding.
@@ -42,6 +43,8 @@ pub enum Expecting {
     /// The end of a park.
     Wakeup,
     Response,
+    /// A response, and the end of a park too.
+    Both,
 }
 
 #[derive(PartialEq)]
@@ -79,9 +82,9 @@ impl Health {
         Self { jitter, ..Self::default() }
     }
 
-    pub fn connected(&mut self, watched: bool, now: Time) {
+    pub fn connected(&mut self, watched: bool, has_parks: bool, now: Time) {
         (self.watched, self.stalled) = (watched, false);
-        self.probe(false, now);
+        self.probe(has_parks, now);
     }
 
     pub fn stalled(&mut self) {
@@ -133,6 +136,9 @@ impl Health {
             (Some(_), _) => self.since + (timing::PING_TICK - self.jitter),
             (None, Expecting::Response) => {
                 self.since + timing::PING_TICK * self.ticks_in_line.unwrap_or(1).max(least)
+            }
+            (None, Expecting::Both) => {
+                self.next_check(Expecting::Response).min(self.next_check(Expecting::Wakeup))
             }
             (None, Expecting::Wakeup) if !is_trusted => self.since + timing::PARKED_SILENCE,
             (None, _) => self.max_silence.map_or(Time::NEVER, |most| self.since + most),

@@ -283,7 +283,7 @@ impl Session {
     pub fn connected(&mut self, watched: bool, now: Time) {
         self.disconnected(now);
         (self.link, self.is_identified) = (Link::Greeting, false);
-        self.health.connected(watched, now);
+        self.health.connected(watched, self.open.values().any(Open::is_park), now);
     }
 
     pub fn receiving(&mut self, now: Time) {

@@ -128,7 +128,8 @@ impl Session {
 
     fn expecting(&self) -> Expecting {
         match (self.awaited, self.parks) {
-            (1.., _) => Expecting::Response,
+            (1.., 1..) => Expecting::Both,
+            (1.., 0) => Expecting::Response,
             (0, 1..) => Expecting::Wakeup,
             _ => Expecting::Nothing,
         }

@@ -289,6 +289,43 @@ fn a_query_that_waits_in_line_pings_less_and_less_but_still_notices_a_stall() {
 }
 
 #[test]
+fn a_query_that_waits_in_line_does_not_keep_a_parked_call_on_a_silent_node() {
+    let mut s = Script::connected(false);
+    start!(s, wait);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.parked();
+    let _parked = s.task.take();
+    start!(s, wait);
+    assert!(matches!(s.request(), Request::Query { .. }));
+    for _ in 0..3 {
+        while s.sent.is_empty() {
+            s.wait_ms(100);
+        }
+        assert_eq!(s.request(), Request::Ping);
+        s.respond(Response::Pong);
+    }
+    s.wait_ms(800);
+    assert!(s.next.hang_up, "it must have time to park elsewhere within the second");
+}
+
+#[test]
+fn earlier_hang_ups_do_not_keep_a_parked_call_waiting_for_a_welcome() {
+    let mut s = Script::connected(false);
+    start!(s, wait);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    for _ in 0..3 {
+        s.wait_ms(800);
+        assert!(s.next.hang_up);
+        s.reconnect();
+    }
+    s.disconnect();
+    s.worker.connected(false);
+    s.poll();
+    s.wait_ms(500);
+    assert!(s.next.hang_up, "it must have time to park elsewhere within the second");
+}
+
+#[test]
 fn the_workers_own_pause_is_not_held_against_its_node() {
     let (mut s, _) = committing_in(Script::connected(false));
     s.wait_ms(100);
