@@ -56,6 +56,8 @@ of the model was given what was left, and failed. So a price in cents beside tha
 now gets its own copy of the lists and dicts (`test_so_does_a_part_beside_one_whose_validator_edits_its_input`).
 That copy at first stopped at a tuple or an `OrderedDict`, and a pydantic dataclass was given none. With one, a pydantic dataclass that
 holds 2,000 rows as `Any` takes 4 ms longer to read. A dataclass is not copied, so a field is revived anew if a reading has edited it.
+NaN, which equals nothing, was at first taken for such an edit. The work then grew exponentially with a model's depth, and a tree of 63
+models took 10 s to read and not 75 ms (`test_nan_is_not_taken_for_an_edit_that_needs_a_field_to_be_read_again`).
 
 The third fix also counted the value that `use_enum_values` puts in an enum's place as mistyped. So a `dict[Color, Cents]` in such
 a model was written and then refused when read, if the value of each color was its name. Those values are now allowed for

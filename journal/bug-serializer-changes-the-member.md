@@ -18,7 +18,12 @@ alone gives the field back. A part of the type `Any` may still come back in its 
 
 A model inside one that has `revalidate_instances="always"` is no longer read back alone as well, since it may be read in another form there.
 
+That comparison at first refused two kinds of correct write that held a NaN, and so were not equal to what was read. It took any value
+for a `Literal` in its union, and it paired the items of sets by their order. `test_nan_beside_the_value_of_an_enum_is_not_taken_for_a_literal`
+and the test after it show them.
+
 **Cost.** To check the write of 200 small models that each have such a union takes 56 ms and not 21, and runs their validators more often.
+A NaN makes each model around it be compared part by part, so a chain of 40 with a NaN in each takes 110 ms to write and not 8.
 Of 42,000 other random values and 47,000 random models, none that was read rightly is now refused or misread.
 
 **What is open.** Such a value is still misread if it was written with no type, or by another program. The stored bytes are those of a

@@ -641,6 +641,10 @@ class _Readings:
     def is_revived(self, name: str) -> bool:
         return self._fields[name] is not self._parts[name]
 
+    def _is_edited(self, name: str) -> bool:
+        before, now = self.stored[name], _native.as_stored(self._parts[name])
+        return now != before and repr(now) != repr(before)  # NaN is equal only as text.
+
     def first(self) -> tuple[Any, dict[str, _Form]]:
         """The reading with all parts revived, or a right one if that is invalid, and its forms."""
         try:
@@ -660,7 +664,7 @@ class _Readings:
 
     def make(self, chosen: dict[str, _Form], strict: bool | None = None) -> Any:
         # A dataclass is not copied, so an earlier reading may have edited what it holds.
-        edited = [it for it in self.stored if _native.as_stored(self._parts[it]) != self.stored[it]]
+        edited = filter(self._is_edited, self.stored)
         forms = dict.fromkeys(filter(self.is_revived, edited), revive) | chosen
         parts = self._fields | {name: self.part(name, form) for name, form in forms.items()}
         given = parts if _is_record(self._kind) else parts["root"]
@@ -834,14 +838,22 @@ def _is_retyped(written: Any, read: Any, hint: Any) -> bool:
         return False
     if not isinstance(kind, type):
         return kind is _loaded("typing", "Literal")
-    before = _mistyped(written, hint)
     if kind is types.UnionType:
-        members = (it for it in parts if _mistyped(written, it) == before)
-        return all(_is_retyped(written, read, it) for it in members)
+        members = [it for it in parts if not _is_other_literal(written, it)]
+        fewest = min((_mistyped(written, it) for it in members), default=0)
+        closest = (it for it in members if _mistyped(written, it) == fewest)
+        return all(_is_retyped(written, read, it) for it in closest)
+    if type(written) is type(read) and type(read) in (set, frozenset):
+        written, read = written - read, read - written  # Equal items may be in another order.
     pairs = zip(_parts_of(written, kind, parts), _parts_of(read, kind, parts), strict=False)
-    return _mistyped(read, hint) > before or any(
+    return _mistyped(read, hint) > _mistyped(written, hint) or any(
         _is_retyped(it, *other) for (it, _), other in pairs
     )
+
+
+def _is_other_literal(value: Any, hint: Any) -> bool:
+    kind, parts = _split(hint)
+    return kind is _loaded("typing", "Literal") and value not in parts
 
 
 def _not_undone(kind: Any, name: str) -> WrongType:

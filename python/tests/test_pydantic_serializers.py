@@ -4,6 +4,7 @@ import contextlib
 import enum
 import functools
 import itertools
+import math
 import sys
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -653,6 +654,8 @@ class Speeds(TypedDict):
         (Listed | Literal[Color.RED], Color.RED),
         (Speeds | dict[str, str], {"plain": Speed.SLOW, "lowered": Speed.RUSH}),
         (Hex | Decimal, b"a"),
+        (Hex | Decimal | Literal["none"], b"a"),
+        (set[Hex | Decimal], {b"a"}),
     ],
 )
 def test_a_value_that_a_serializer_makes_another_member_of_its_union_is_refused(t, hint, value):
@@ -669,6 +672,42 @@ class Dated:
 def test_an_ambiguous_union_beside_a_serialized_field_is_refused(t):
     with pytest.raises(tessel.BadValue):
         t.var(create_model("Box", it=Dated)(it=Dated(Path("/a"), date.min)))
+
+
+def test_nan_beside_the_value_of_an_enum_is_not_taken_for_a_literal(t):
+    sample = create_model("Sample", speed=Speed, level=float, __config__=BY_VALUE)
+    box = create_model("Box", sample=sample | Literal["none"], price=Cents | Literal["free"])
+    written = box(sample=sample(speed=Speed.RUSH, level=math.nan), price="free")
+    assert repr(t.atomically(t.var(written).read)) == repr(written)
+
+
+def test_nan_in_a_set_is_not_taken_for_another_member_of_its_union(t):
+    box = create_model("Box", levels=set[float | str], price=Cents | Literal["free"])
+    levels = {math.nan, *range(500), *map(str, range(500))}  # These come back in another order.
+    read = t.atomically(t.var(box(levels=levels, price="free")).read)
+    assert {it for it in read.levels if it == it} == levels - {math.nan}
+
+
+def test_nan_is_not_taken_for_an_edit_that_needs_a_field_to_be_read_again(t):
+    validated = []
+
+    class Chain(pydantic.BaseModel):
+        level: Annotated[float, pydantic.AfterValidator(lambda it: validated.append(it) or it)]
+        price: Cents = Decimal("1.50")
+        rest: "Chain | None" = None
+
+        @pydantic.field_serializer("rest", mode="wrap")
+        def _store(self, value, store):
+            return store(value)
+
+    def validations_for(depth):
+        last = Chain(level=math.nan)
+        var = t.var(functools.reduce(lambda it, _: Chain(level=0, rest=it), range(depth), last))
+        validated.clear()
+        t.atomically(var.read)
+        return len(validated)
+
+    assert validations_for(8) < 5 * validations_for(4)
 
 
 def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
