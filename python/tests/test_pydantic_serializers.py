@@ -752,6 +752,18 @@ def test_known_issue_the_value_of_an_enum_is_not_read_as_a_name_in_a_dataclass_o
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_serializer_is_undone_beside_an_enum_that_was_not_replaced_by_its_value(t):
+    @dataclass
+    class Fare:
+        speed: Speed
+        price: Cents
+
+    written = create_model("Box", fare=Fare, __config__=BY_VALUE)(fare=Fare(Speed.RUSH, Decimal(1)))
+    with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
+        assert t.atomically(t.var(written).read).fare.price == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
     box, var = create_model("Box", line=Line[Crossed]), t.var(None)
     written = box(line=Line(Side.LEFT))
