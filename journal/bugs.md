@@ -157,6 +157,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A release that named unknown hosts leaked its round](bug-release-at-unknown-hosts.md)
 - [Requests to resolve at unknown hosts kept a gateway busy](bug-resolves-at-unknown-hosts.md)
 - [A request to resolve that was put off spun](bug-put-off-resolve-spins.md), and kept its worker at a node that was cut off.
+- [A park that was put off spun](bug-put-off-park-spins.md)
 - [The commands printed a worker's terminal escapes](bug-terminal-escapes.md)
 - [A counter far into an array took 140 kB](bug-sparse-arrays.md)
 - [One worker's many calls keep others from a variable](bug-many-calls-hold-one-lock.md). Fixed for one connection, and shortened for many, for which it is **Open.**

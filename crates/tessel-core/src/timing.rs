@@ -280,7 +280,7 @@ pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
 /// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
 /// query sent again as often.
 pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
-/// How long a worker keeps a request to resolve a commit, if its gateway is not ready for it.
+/// How long a worker keeps a park, or a request to resolve a commit, if its gateway is not ready for it.
 pub const PUT_OFF_PAUSE: Duration = HEARTBEAT;
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
@@ -341,7 +341,8 @@ const _: () = {
     assert!(fits(&[PUT_OFF_PAUSE, PUT_OFF_PAUSE], MAX_TIMEOUT));
     // A wakeup is in time though the commit's gateway dies, or the worker's own.
     assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
-    assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));
+    let ping = times(PING_TICK, PING_TICKS);
+    assert!(fits(&[PARKED_SILENCE, ping, PUT_OFF_PAUSE, WAVE_TIMEOUT], WAKE_DEADLINE));
     // A body keeps its locks though three of its worker's keepalives are late.
     assert!(fits(&[times(KEEPALIVE, 3)], INITIAL_IDLE_TIMEOUT));
     // A batch is over before a host asks whether its locks are still wanted.

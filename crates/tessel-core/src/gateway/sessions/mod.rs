@@ -59,7 +59,7 @@ struct Conn {
     parked: usize,
     /// The open requests to resolve a commit that came before the map had all of its hosts.
     early_resolves: FxHashSet<RequestId>,
-    /// The last request that was told to come again before it was taken in, and when that was.
+    /// The last request that was told to come again, and when that was, until it is taken in.
     put_off: Option<(RequestId, Time)>,
     /// How many queries have been answered, and commits made.
     served: u64,
@@ -159,6 +159,7 @@ impl Sessions {
         state.last_heard = now;
         match verdict {
             Ok(bytes) => {
+                state.put_off.take_if(|(id, _)| *id == message.id);
                 if bytes > check::SMALL_BYTES && stays_open(&message.request) {
                     state.large.insert(message.id, bytes);
                     state.large_bytes += bytes;
@@ -169,7 +170,7 @@ impl Sessions {
                 Some(bytes)
             }
             Err(response) => {
-                if response == Response::Again {
+                if response == Response::Again && stays_open(&message.request) {
                     state.put_off = Some((message.id, now));
                 }
                 self.respond(Caller { conn, id: message.id }, response, transport, now);

@@ -12,7 +12,7 @@
 //!   hold up the others.
 //! - A query that the gateway has handed back as stuck is **set aside**, and uses no credit. After a
 //!   pause it takes turns with the new calls. Its call holds no locks meanwhile. A request to resolve a
-//!   commit is set aside in the same way, and also for a moment if the gateway is not ready for it.
+//!   commit is set aside in the same way.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
@@ -102,9 +102,8 @@ impl Credits {
         self.reservations.pop_back();
     }
 
-    pub fn set_aside(&mut self, id: RequestId, until: Time) {
-        let place = self.set_aside.partition_point(|&(other, _)| other <= until);
-        self.set_aside.insert(place, (until, id));
+    pub fn set_aside(&mut self, id: RequestId, now: Time) {
+        self.set_aside.push_back((now + timing::SET_ASIDE_PAUSE, id));
     }
 
     pub fn forget_set_aside(&mut self) {

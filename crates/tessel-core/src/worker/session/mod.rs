@@ -79,6 +79,9 @@ pub struct Session {
     unsent: VecDeque<RequestId>,
     /// Requests that are also unsent, but may not be sent yet.
     deferred: DeferredReads,
+    /// The parks and requests to resolve that the gateway was not ready for, each with the end of its
+    /// pause, soonest first. Their calls have started, so they wait for no credit.
+    put_off: VecDeque<(Time, RequestId)>,
     room: Room,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
@@ -119,6 +122,7 @@ impl Session {
             last_id: NO_ID,
             unsent: VecDeque::new(),
             deferred: DeferredReads::default(),
+            put_off: VecDeque::new(),
             room: Room::default(),
             parks: 0,
             awaited: 0,
@@ -226,6 +230,7 @@ impl Session {
         self.closed = true;
         self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
+        self.put_off.clear();
         self.credits.forget_set_aside();
         self.end_calls();
     }
@@ -307,7 +312,7 @@ impl Session {
         self.connections_lost += 1;
         self.notices.clear();
         self.unsent.clear();
-        (self.deferred, self.room) = Default::default();
+        (self.deferred, self.put_off, self.room) = Default::default();
         self.credits.forget_set_aside();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
@@ -381,12 +386,12 @@ impl Session {
             }
             Response::Stuck if !is_commit => {
                 self.open.get_mut(&id).expect("it is open").unsend();
-                self.credits.set_aside(id, now + timing::SET_ASIDE_PAUSE);
+                self.credits.set_aside(id, now);
                 return Ok(());
             }
-            Response::Again if is_resolve => {
+            Response::Again if is_resolve || park => {
                 self.open.get_mut(&id).expect("it is open").unsend();
-                self.credits.set_aside(id, now + timing::PUT_OFF_PAUSE);
+                self.put_off.push_back((now + timing::PUT_OFF_PAUSE, id));
                 return Ok(());
             }
             Response::Again => Stage::Unsent,

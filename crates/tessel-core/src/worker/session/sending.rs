@@ -20,6 +20,10 @@ impl Session {
         self.poll_asked = false;
         // A cancellation may have made room.
         self.deferred.let_go(&mut self.unsent, now);
+        while let Some((_, id)) = self.put_off.pop_front_if(|(due, _)| *due <= now) {
+            // It may have been cancelled meanwhile.
+            self.unsent.extend(self.open.contains_key(&id).then_some(id));
+        }
         let mut hang_up = false;
         if self.timer <= now {
             self.timer = Time::NEVER;
@@ -140,7 +144,8 @@ impl Session {
             true => Time::NEVER,
             false => (self.lost + timing::CONNECT_TIMEOUT).max(now + timing::CONNECT_LAST_CHANCE),
         };
-        self.credits.next_timer(now).min(match self.link {
+        let pause_ends = self.put_off.front().map_or(Time::NEVER, |&(due, _)| due);
+        self.credits.next_timer(now).min(pause_ends).min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
             Link::Up => check.min(self.releases.due()).min(self.holds_due()),

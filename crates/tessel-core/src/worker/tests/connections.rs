@@ -82,6 +82,71 @@ fn a_request_to_resolve_that_is_put_off_is_repeated_after_a_pause() {
     assert_eq!(s.outcome().result, Ok(()));
 }
 
+/// Takes all of the session's credits, with calls whose queries are never answered.
+fn use_up_credits(s: &mut Script<()>) -> Vec<impl Sized + use<>> {
+    s.credits = limits::MIN_CREDITS as u32;
+    let call = |_| {
+        let worker = s.worker.clone();
+        Task::new(async move { worker.atomically(wait, pending()).await })
+    };
+    let mut calls: Vec<_> = (0..limits::MIN_CREDITS).map(call).collect();
+    calls.iter_mut().for_each(Task::run);
+    s.settle();
+    assert_eq!(s.sent.drain(..).count(), calls.len());
+    calls
+}
+
+#[test]
+fn a_request_to_resolve_that_is_put_off_does_not_wait_for_a_credit() {
+    let (mut s, id) = committing();
+    s.reconnect();
+    assert_eq!(s.request(), resolve(id));
+    let _calls = use_up_credits(&mut s);
+    s.respond(Response::Again);
+    s.wait_ms(50);
+    assert_eq!(s.request(), resolve(id));
+}
+
+/// A call whose park has left, and what it sends if it has to repeat that park.
+fn parking() -> (Script<()>, Request) {
+    let mut s = start!(wait);
+    s.request();
+    s.answer([text("x", 5, 10)]);
+    let Request::Park(park) = s.request() else { panic!("expected a park") };
+    (s, Request::Park(Park { repeated: true, ..park }))
+}
+
+#[test]
+fn a_park_that_is_put_off_is_repeated_after_a_pause_and_does_not_wait_for_a_credit() {
+    let (mut s, park) = parking();
+    let repeat = |s: &mut Script<()>| {
+        s.respond(Response::Again);
+        s.wait_ms(49);
+        s.assert_silent();
+        s.wait_ms(1);
+        assert_eq!(s.request(), park);
+    };
+    repeat(&mut s);
+    let _calls = use_up_credits(&mut s);
+    repeat(&mut s);
+}
+
+#[test]
+fn a_new_connection_ends_the_pause_of_a_request_that_is_put_off_and_so_does_its_calls_end() {
+    let (mut s, park) = parking();
+    s.respond(Response::Again);
+    s.reconnect();
+    assert_eq!(s.request(), park);
+    s.wait_ms(50);
+    s.assert_silent();
+
+    s.respond(Response::Again);
+    s.drop_call();
+    s.sent.retain(|it| !matches!(it.request, Request::Leave(_)));
+    s.wait_ms(50);
+    s.assert_silent();
+}
+
 #[test]
 fn queries_and_parks_are_repeated() {
     let mut s = start!(wait);

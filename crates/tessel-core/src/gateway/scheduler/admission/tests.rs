@@ -540,6 +540,49 @@ fn a_worker_that_is_put_off_for_long_is_told_to_look_for_another_node() {
     assert_eq!(told, [(FLOOD, RequestId::default())]);
 }
 
+/// The node that it found might not reach the hosts that it uses.
+#[test]
+fn a_worker_that_was_put_off_and_has_since_been_served_is_not_told_to_look_for_another_node() {
+    let (mut rig, unknown) = (Rig::new(), Vec::from_iter((1..=5).map(|nth| HostId(HOSTS + nth))));
+    let wait_for_b = |rig: &mut Rig, time: Duration| {
+        let end = rig.now + time;
+        while rig.now < end {
+            rig.gateway.transport.is_sound(B, rig.now);
+            rig.wait(50 * MS);
+        }
+    };
+    rig.gateway.transport.leader(B);
+    rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
+    wait_for_b(&mut rig, timing::UNREACHABLE_AFTER);
+    assert_eq!(rig.gateway.transport.out_of_reach(), [B]);
+
+    rig.resolve(&unknown);
+    assert!(rig.gateway.take_responses().any(|(_, it)| it.response == Response::Again));
+    let mut map = ClusterMap::clone(rig.gateway.map());
+    map.hosts.extend(unknown.iter().map(|&host| (host, vec![NodeId(host.0)])));
+    rig.gateway.set_map(Arc::new(map), rig.now);
+    // The request is repeated with the same id, taken in, and ends.
+    rig.last -= 1;
+    rig.resolve(&unknown);
+    rig.send(FLOOD, Request::Cancel);
+    rig.commit(FLOOD, &[A]);
+    let sent = rig.sent();
+    rig.answer(&sent[0]);
+
+    wait_for_b(&mut rig, timing::MAX_TIMEOUT);
+    let responses: Vec<_> = rig.gateway.take_responses().map(|(_, it)| it.response).collect();
+    assert_eq!(responses, [Response::Committed(Timestamp(9))]);
+
+    // No call waits for a release, which is put off if it is far ahead of the gateway's clock.
+    let (secret, timestamp) = (Secret(FLOOD.0), Timestamp(1 << 60));
+    let id = TxId::new(Timestamp(1), secret.session(), [A]);
+    let receipt = tessel_wire::worker::Receipt { id, hosts: vec![A], timestamp, secret };
+    rig.send(FLOOD, Request::Release(receipt));
+    wait_for_b(&mut rig, timing::MAX_TIMEOUT);
+    let responses: Vec<_> = rig.gateway.take_responses().map(|(_, it)| it.response).collect();
+    assert_eq!(responses, [Response::Again]);
+}
+
 /// Each such round costs the gateway time in every sweep.
 #[test]
 fn many_connections_keep_no_more_rounds_at_unknown_hosts_than_one() {
