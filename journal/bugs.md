@@ -95,7 +95,7 @@ was compared on a machine that had other work, and the difference was lost in th
 - [A pydantic `Iterable` was stored as empty](bug-iterable-stored-as-empty.md).
 - [A dataclass with pydantic's `JsonValue` was refused](bug-json-value-refused.md).
 - [A serializer made a value another member of its union](bug-serializer-changes-the-member.md). Fixed for typed writes. **Open.**
-- [With `use_enum_values`, a dataclass's serializer is not undone beside an enum](bug-serializer-beside-an-unreplaced-enum.md). **Open.**
+- [With `use_enum_values`, a dataclass's serializer is not undone beside an enum](bug-serializer-beside-an-unreplaced-enum.md). Fixed for some typed writes. **Open.**
 - [Pydantic's `use_enum_values` stored an enum as the name of another member](bug-enum-value-read-as-a-name.md). Fixed for most typed writes. **Open.**
 - [A pydantic model with a link to its parent could not be written](bug-excluded-parent-recursion.md).
 - [A pydantic model dropped the unknown fields of a dataclass](bug-model-drops-fields-of-a-dataclass.md).

@@ -816,19 +816,28 @@ def _misread_fields(model: Any) -> list[str]:
     kind, stored = class_of(model), _native.as_stored(model)
     read = _revive_model(_native.as_stored(stored), kind)
     forms = {name: it for name, it in _given(kind, stored).items() if name in _fields(kind)}
-    changed = [name for name, it in differences(read, forms).items() if any(it)]
+    flaws = {name: it for name, it in differences(read, forms).items() if any(it)}
     # A serializer that adds a nonce or the time changes even the value that was written.
-    changed = [it for it in changed if not any(differences(model, {it: forms[it]})[it])]
+    own = differences(model, {it: forms[it] for it in flaws})
+    worse = [it for it in flaws if not own[it].changed and _is_changed(it, forms, model, read)]
+    changed = [it for it in flaws if not any(own[it])]
     changed = changed or [
         name
         for name in forms
         if _is_retyped(vars(model)[name], vars(read)[name], _hints(kind)[name])
     ]
-    if not changed:
+    if not changed and not worse:
         return []
     dumped = model.model_dump(by_alias=False, round_trip=True, warnings=False)
     meant = _validate_model(kind, dumped, None, strict=False)
-    return [it for it in changed if vars(meant)[it] == vars(model)[it] != vars(read)[it]]
+    misread = [it for it in changed if vars(meant)[it] == vars(model)[it] != vars(read)[it]]
+    return misread or [it for it in worse if not _is_changed(it, forms, model, meant)]
+
+
+def _is_changed(name: str, stored: dict[str, Any], model: Any, made: Any) -> bool:
+    """Whether `made` has more changes in a field than `use_enum_values` can account for."""
+    before, after = (sum(map(_is_enum, map(type, _within(vars(it)[name])))) for it in (model, made))
+    return bool(differences(made, {name: stored[name]})[name].changed > max(before - after, 0))
 
 
 def _is_retyped(written: Any, read: Any, hint: Any) -> bool:

@@ -710,6 +710,37 @@ def test_nan_is_not_taken_for_an_edit_that_needs_a_field_to_be_read_again(t):
     assert validations_for(8) < 5 * validations_for(4)
 
 
+@dataclass
+class Fare:
+    speed: Speed
+    price: Cents
+    level: float = 0.0
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"),
+    [
+        (Fare, Fare(Speed.RUSH, Decimal(1))),
+        (Fare, Fare(Speed.RUSH, Decimal("1.001"))),
+        (Fare, Fare(Speed.RUSH, Decimal("1.50"), math.nan)),
+        (dict[str, list[Fare]], {"a": [Fare(Speed.RUSH, Decimal(1))]}),
+    ],
+)
+def test_a_serializer_that_is_not_undone_beside_an_unreplaced_enum_is_refused(t, hint, value):
+    with pytest.raises(tessel.BadValue, match="as a serializer stored it"):
+        t.var(create_model("Box", it=hint, __config__=BY_VALUE)(it=value))
+
+
+@pytest.mark.parametrize("note", [None, math.nan, date.min, Speed.SLOW])
+def test_a_default_that_is_read_as_the_value_of_its_enum_is_not_refused(t, note):
+    trip = create_model(
+        "Trip", speed=(Speed, Speed.RUSH), price=Cents, note=Any, __config__=BY_VALUE
+    )
+    box = create_model("Box", trip=trip, tip=Cents | Literal["none"])
+    read = t.atomically(t.var(box(trip=trip(price=Decimal(1), note=note), tip="none")).read)
+    assert (read.trip.speed, read.trip.price) == (Speed.RUSH.value, 1)
+
+
 def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
     box = create_model("Box", it=Hex | Decimal)
     assert t.atomically(t.var(box(it=b"\xff")).read).it == b"\xff"
@@ -722,6 +753,7 @@ def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
         create_model("Box", it=Side, __config__=BY_VALUE)(it=Side.LEFT),
         create_model("Box", it=Hex | Decimal)(it=b"a"),
         create_model("Box", it=Dated)(it=Dated(Path("/a"), date.min)),
+        create_model("Box", it=Fare, __config__=BY_VALUE)(it=Fare(Speed.RUSH, Decimal(1))),
     ],
 )
 def test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one(t, written):
@@ -752,15 +784,15 @@ def test_known_issue_the_value_of_an_enum_is_not_read_as_a_name_in_a_dataclass_o
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_serializer_is_undone_beside_an_enum_that_was_not_replaced_by_its_value(t):
+def test_known_issue_a_number_that_is_stored_as_text_is_undone_beside_an_unreplaced_enum(t):
     @dataclass
-    class Fare:
+    class Ticket:
         speed: Speed
-        price: Cents
+        number: converted(int, str, str, int)
 
-    written = create_model("Box", fare=Fare, __config__=BY_VALUE)(fare=Fare(Speed.RUSH, Decimal(1)))
+    written = create_model("Box", it=Ticket, __config__=BY_VALUE)(it=Ticket(Speed.RUSH, 16))
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
-        assert t.atomically(t.var(written).read).fare.price == 1
+        assert t.atomically(t.var(written).read).it.number == 16
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
