@@ -48,8 +48,9 @@ misread, 154 cannot be read, and 117 are refused as they are written, where 46 w
 
 **What the third fix broke.** It read back every model with a serializer, even one that only stores a date as text. So a write ran
 the model's validators and `model_post_init`, and an order of 200 items took 25 ms to write and not 9. Now it takes 15.
-A model is read back only if a field with a serializer still has an enum or a codec's class in it once it is serialized
-(`_is_mixed`). In 3,510 more combinations, that refuses the same writes.
+The repair read a model back only if a field with a serializer still had an enum or a codec's class in it once it was serialized
+(`_is_mixed`). In 3,510 more combinations, that refused the same writes. Later fixes also read back some models with
+[unions](bug-serializer-changes-the-member.md) or [`use_enum_values`](bug-enum-value-read-as-a-name.md).
 
 Reading every model back had also hidden a misreading. If one field's validator edited its input, as with `pop`, each later form
 of the model was given what was left, and failed. So a price in cents beside that field was read as 100 times as much. Each form

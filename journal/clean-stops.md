@@ -13,7 +13,7 @@ most wants to restart something, and it made an upgrade unsafe to begin.
 | --- | --- |
 | a mark on the disk that says "stopped cleanly" | A copy made just after that stop has the mark too, and can be put back a week later. |
 | a counter on the disk, which peers compare with their own | Each peer would have to save every start, and a copy from the stop still matches a peer that missed the next start. |
-| a note with every peer | Two notes can be spent by two starts. The first start commits with peer A. The second, from an old disk, gets peer C's note and elects C. The test `a_note_is_left_with_one_replica_only` is that run. |
+| a note with every peer | Two notes can be spent by two starts. The first start commits with peer A. The second, from an old disk, gets peer C's note and elects C. A test showed that run, and was removed with the design. |
 | a note that the peer saves on its disk | The peer's disk may be old too, and would bring a spent note back. |
 | **one note, in one peer's memory, spent by the first start that asks** | chosen |
 
