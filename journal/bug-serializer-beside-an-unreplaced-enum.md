@@ -17,6 +17,11 @@ comes back in its stored form. To allow for that took 40 lines, so it was droppe
 **Cost.** A field that would not be stored the same again is stored up to twice more. Of 40,000 random models, 357 that were misread are now
 refused, and none that was read rightly is.
 
+**What the fix broke.** An object that a field holds twice has its members counted once, and its changes twice. So a correct write can now be
+refused, if a dataclass holds the same model twice and that model's plain enum was left at its default. It also takes an `int` or `str` enum in
+the dataclass, whose replacement makes up the count for pydantic alone, and a field that has the outer model read back. That is **open**, and
+`test_known_issue_a_model_that_a_dataclass_holds_twice_is_not_refused` shows it.
+
 **What is open.** The value is still misread if it was written with no type, or by another program. A typed write is still accepted if the
 wrong reading would be stored the same again, or only in another order. So an `int` of 16 that is stored as text is read as `"16"`. Some other
 random models, with unions or with serializers on their enums, are also still accepted and misread. Make the dataclass a model.

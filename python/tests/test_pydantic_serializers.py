@@ -795,6 +795,21 @@ def test_known_issue_a_number_that_is_stored_as_text_is_undone_beside_an_unrepla
         assert t.atomically(t.var(written).read).it.number == 16
 
 
+@pytest.mark.xfail(strict=True, raises=tessel.BadValue)
+def test_known_issue_a_model_that_a_dataclass_holds_twice_is_not_refused(t):
+    rank = enum.IntEnum("Rank", ["LOW", "HIGH"])
+    leg = create_model("Leg", speed=(Speed, Speed.RUSH), __config__=BY_VALUE)
+
+    @dataclass
+    class Route:
+        priority: rank
+        legs: list[leg]
+
+    box = create_model("Box", route=Route, tip=Cents | Literal["none"], __config__=BY_VALUE)
+    var = t.var(box(route=Route(rank.HIGH, [leg()] * 2), tip="none"))
+    assert [it.speed for it in t.atomically(var.read).route.legs] == [Speed.RUSH.value] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
     box, var = create_model("Box", line=Line[Crossed]), t.var(None)
