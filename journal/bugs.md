@@ -291,6 +291,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A story held back an abort that it needed](bug-test-held-an-abort.md).
 - [The check of the promises could not test handles with TLS](bug-check-of-handles-with-tls.md).
 - [The check of the promises could not stick the disk of a lone node](bug-check-of-a-lone-nodes-disk.md).
+- [The check of the promises blocked its own Rust worker](bug-check-blocked-its-rust-worker.md), and took that for a late wakeup.
 - [An overloaded benchmark measured its own backlog](bug-benchmark-backlog.md).
 
 ## Simulator seeds

@@ -63,6 +63,9 @@ fn tessel() -> Tessel {
 struct Place<'a> {
     tx: Option<&'a Tx>,
     cancel: &'a CancellationToken,
+    /// The handles that the command has created. A `Dynamic` keeps nothing, so without these a `let` of
+    /// one would wait for its host, and block the thread that runs all the other commands.
+    created: &'a RefCell<Vec<AnyHandle>>,
 }
 
 impl<'a> Place<'a> {
@@ -258,7 +261,11 @@ impl<'a> Place<'a> {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()
             }
             _ => match name.split_once('.').expect("there is no such expression") {
-                ("new", kind) => operations::create(self.tx(), kind, args)?.to_dynamic(),
+                ("new", kind) => {
+                    let handle = operations::create(self.tx(), kind, args)?;
+                    self.created.borrow_mut().push(handle.clone());
+                    handle.to_dynamic()
+                }
                 ("name", verb) => {
                     let (name, target) = (args.text()?, args.optional(Arguments::handle)?);
                     operations::name(self.tx(), verb, &name, target).await?
@@ -329,7 +336,8 @@ fn render(value: &Dynamic) -> Json {
 }
 
 async fn run(id: u64, expression: Json, cancel: CancellationToken) {
-    match (Place { tx: None, cancel: &cancel }).eval(&expression).await.map_err(describe) {
+    let place = Place { tx: None, cancel: &cancel, created: &RefCell::default() };
+    match place.eval(&expression).await.map_err(describe) {
         Ok(value) => println!("{}", json!({"id": id, "value": render(&value)})),
         Err((kind, message)) => {
             println!("{}", json!({"id": id, "error": kind, "message": message}))
