@@ -60,6 +60,8 @@ pub struct Health {
     jitter: Duration,
     /// The start of the silence, or the last tick of it.
     since: Time,
+    /// When the node was last heard. For a parked call, all the silence since then counts.
+    last_heard: Time,
     /// Whether a request has been sent since the node was last heard, even if it was then
     /// cancelled.
     owed: bool,
@@ -97,7 +99,7 @@ impl Health {
 
     /// The node has been heard from.
     pub fn heard(&mut self, now: Time) {
-        (self.since, self.owed, self.ticks_left) = (now, false, None);
+        (self.since, self.last_heard, self.owed, self.ticks_left) = (now, now, false, None);
     }
 
     /// Records that a request is outstanding. If none was before, the silence so far does not count
@@ -140,7 +142,7 @@ impl Health {
             (None, Expecting::Both) => {
                 self.next_check(Expecting::Response).min(self.next_check(Expecting::Wakeup))
             }
-            (None, Expecting::Wakeup) if !is_trusted => self.since + timing::PARKED_SILENCE,
+            (None, Expecting::Wakeup) if !is_trusted => self.last_heard + timing::PARKED_SILENCE,
             (None, _) => self.max_silence.map_or(Time::NEVER, |most| self.since + most),
         }
     }

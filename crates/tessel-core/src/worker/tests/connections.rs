@@ -309,6 +309,27 @@ fn a_query_that_waits_in_line_does_not_keep_a_parked_call_on_a_silent_node() {
 }
 
 #[test]
+fn what_a_worker_sends_does_not_keep_a_parked_call_on_a_silent_node() {
+    let mut s = Script::connected(false);
+    start!(s, wait);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.parked();
+    let _parked = s.task.take();
+    start!(s, wait);
+    assert!(matches!(s.request(), Request::Query { .. }));
+    for silence_ms in [100, 300] {
+        s.wait_ms(silence_ms);
+        assert_eq!(s.request(), Request::Ping);
+        s.respond(Response::Pong);
+    }
+    s.wait_ms(290);
+    s.worker.notify(Request::Alive);
+    s.poll();
+    s.wait_ms(510);
+    assert!(s.next.hang_up, "it must have time to park elsewhere within the second");
+}
+
+#[test]
 fn earlier_hang_ups_do_not_keep_a_parked_call_waiting_for_a_welcome() {
     let mut s = Script::connected(false);
     start!(s, wait);
