@@ -19,4 +19,7 @@ then sure of them, and nothing waits: behind the proxy, each wake took 1 ms.
 The check's limits and calls are unchanged, and so is the library. A program that makes a handle from
 outside a transaction still blocks that thread, and with it any parked call that only that thread can run.
 
+**The cost.** The check no longer uses the escort under faults, as it did by accident. With holds that are lost or leaked on purpose, the
+conformance suite fails the same cases as before.
+
 **The test.** `test_keeping_a_new_variable_does_not_block_the_driver`, in `clients/conformance/test_rust_driver.py`.

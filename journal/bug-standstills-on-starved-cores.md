@@ -20,6 +20,8 @@ only a sample of each was traced.
 - The longest standstill, of 6.8 s, was in a line that moved. Torture orders calls by when they were made, and the
   cluster by when their bodies first ran. That call's body ran 30 ms late, so others were rightly ahead of it.
 
+All three seeds still failed at `e1c91cd` and at `32df931`. They broke only P6's time limits, and no answer was wrong.
+
 **What a fix needs.** A lead already moves off one slow machine, but here there is no better one. A node cannot give
 itself a core, so no fix was tried.
 
