@@ -24,6 +24,7 @@ cost the time was not traced. `058fd54`, which also has most of [the fix for a b
 was compared on a machine that had other work, and the difference was lost in the noise: 67,295
 (64,151 to 72,684) against 62,321 (61,630 to 74,615), with a p99 of 10.4 ms against 12.1. `e1c91cd` was compared on an idle
 machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80,530 to 82,639), with a p99 of 8.6 ms against 8.4.
+`6548f14`, which has every fix, was 3.6% slower on a noisier machine: 73,736 (69,648 to 81,128) against 76,492 (74,057 to 80,008).
 
 ### Replicas and moving nodes
 
