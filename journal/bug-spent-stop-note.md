@@ -22,3 +22,6 @@ if the disk is intact. The documents had promised that restart, so it is listed 
 **The tests.** `a_clean_stop_gives_the_original_no_way_to_vouch_for_a_peer` in `lab/sim/tests/twins.rs` is the second history. The first is the expected failure
 `known_issue_with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk`. The fault tests that restart a node beside a dead one keep their faults,
 loads and audits, and now give the override.
+
+**One test changed more.** The one of a copy from an earlier clean stop gives no override, and restarts the dead node instead. It now takes its
+copy with all three nodes alive, and no longer begins with a clean restart beside the dead node.

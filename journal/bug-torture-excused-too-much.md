@@ -10,7 +10,7 @@ were held up, which Tessel's own load can do.
 **The fix.** A limit starts afresh only after a fault of the worker itself, or one that may leave a host without a
 majority. Lost messages count as such a fault, since they may cut any node off. A late wakeup is explained only by the
 kernel's account of its own worker's waits for a core, in every run. In an overloaded run the probes explain nothing. In
-other runs they can still move a slow call or a late eviction to `starved`, which is reported, and is no pass.
+other runs they can still move a slow call or a late eviction to `starved`, which is reported, and is not judged.
 
 **One allowance remains.** On slow links, calls stood still for 3.1 to 3.5 s with no election. A commit across hosts is
 logged twice, and each 8 MiB takes 1.34 s there, while later commits on that host wait. P6 sets no time, so a call there
@@ -29,3 +29,6 @@ nothing for 7 s. One run missed the takers, since it consisted of slow links and
 **The tests.** `only_a_fault_that_may_stop_a_host_is_an_outage`,
 `slow_links_allow_a_call_only_the_time_that_they_need_for_the_large_transaction`,
 `only_the_workers_own_wait_for_a_core_explains_a_late_wakeup` and `under_overload_no_stall_explains_a_slow_call`.
+
+**What is less strict.** In a run that is not overloaded, a late wakeup is now listed as `starved` if its own worker waited that long for a core,
+even if the two threads that measure the machine saw no stall. That used to be a violation. A run with only such entries exits with success.
