@@ -21,11 +21,11 @@ figures are of the commit and the machine that it names. Older entries use older
 | [parking](parking.md) | waking thousands on time, without a stampede | current |
 | [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
-| [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bug-two-processes-as-one-node.md) |
+| [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bugs/two-processes-as-one-node.md) |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
-| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bug-spent-stop-note.md), and is gone |
-| [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bug-two-processes-as-one-node.md) now keep two copies apart |
+| [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bugs/spent-stop-note.md), and is gone |
+| [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bugs/two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
 | [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |
@@ -40,14 +40,14 @@ figures are of the commit and the machine that it names. Older entries use older
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
 | [library](library.md) | what a round trip costs | current |
 | [python](python.md) | the package, and the kinds of variable that came with it | partly: the native half is now shared with the other [clients](clients.md) |
-| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bug-stored-coroutine.md) are now searched for, and [keys](bug-equal-keys-miss.md) have one encoding |
+| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bugs/stored-coroutine.md) are now searched for, and [keys](bugs/equal-keys-miss.md) have one encoding |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
 
 | checking and measuring | about | status |
 | --- | --- | --- |
-| [bugs](bugs.md) | every bug that was found, and how | current; open bugs are marked, and its last section lists what is not explained |
+| [bugs](bugs/README.md) | every bug that was found, and how | current; open bugs are marked, and its last section lists what is not explained |
 | [small-print](small-print.md) | where the documents have caveats, and which of those no fix can remove | current |
 | [planted-bugs](planted-bugs.md) | 24 bugs planted outside the commit protocol, and which tests caught them | current |
 | [simulator](simulator.md) | judging a seeded run in milliseconds | current |

@@ -1,6 +1,6 @@
 # Coming back from a clean stop
 
-This design has been removed, because [it could serve old data](bug-spent-stop-note.md).
+This design has been removed, because [it could serve old data](bugs/spent-stop-note.md).
 
 A restarted replica [waits for all the others](replication.md#a-disk-may-be-old), because its disk
 may be old. So with one of three nodes dead, a planned restart of a second stopped the cluster until

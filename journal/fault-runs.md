@@ -26,7 +26,7 @@ shows this, and sessions now take turns from the front of each gate. We did not 
 
 In 5 of those 15 runs with reference lists, garbage took 4.9 to 7.8 s to leave memory, against a limit of 3.75 s (P5).
 In the others it took at most 2.6 s, and without overload 0.4 s. Collectors [gave way to calls for too long](reclaiming.md#under-overload).
-[A third cause](bug-late-eviction-under-overload.md) was in the limit itself.
+[A third cause](bugs/late-eviction-under-overload.md) was in the limit itself.
 
 ## Large commits
 

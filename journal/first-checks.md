@@ -15,8 +15,8 @@ These are the runs of `tessel torture`, the simulator and
 | 1 of 310 s, on 5 nodes, likewise | 1,112,906 | 6,962 | 140 | 0 | 0 |
 
 The seven late wakes came of large answers that crowded out heartbeats, and their seed has passed
-twice since [the fix](bugs.md#real-processes-under-faults). One more run could not be judged: its
-paused workers all [ended without a word](bugs.md#not-explained).
+twice since [the fix](bugs/README.md#real-processes-under-faults). One more run could not be judged: its
+paused workers all [ended without a word](bugs/README.md#not-explained).
 
 **The first late wake is not explained.** With one node of three stopped (`--seed 10 --nodes 3`),
 the other two each gave up leading for want of the other's answers. Hardly a call ended for 1.7 s,
@@ -49,7 +49,7 @@ lately hung up. While it has a parked call, it allows only twice what its last p
 
 None of those runs kept a cluster overloaded. [Later ones did](fault-runs.md), and kept P1 to P4 and
 P6. **In 5 of 15, garbage left memory later than P5 allows**, at the quickened pace of those runs.
-[Other open misses](bugs.md#not-explained) are in the journal.
+[Other open misses](bugs/README.md#not-explained) are in the journal.
 
 ## On real machines
 
@@ -70,5 +70,5 @@ each check in turn for 170 s with `--address`. Each met these ten faults:
 With `--address`, P6's limits of time are not judged, and P4's only
 [in part](../docs/promises.md#a-second-check). That wake's worker was connected to the machine that
 was destroyed at about that moment. An earlier run, of older code on eight machines, saw
-[one wake that it could not explain](bugs.md#not-explained), probably because names then woke each
+[one wake that it could not explain](bugs/README.md#not-explained), probably because names then woke each
 other.

@@ -196,7 +196,7 @@ found each bin right, and each job claimed and picked once.
 A *late wake* is a worker that stayed parked for over a second beside a job, and it fails the run.
 Those four took up to 1,012 ms, on one machine. `31999dd` wakes parks 100 ms sooner, and was run on
 another set of machines. Two runs of `--plain` did 36,000 a second, and still had 8 and 1 late
-wakes, of up to 1,454 ms, so **[P4 is not kept under that load](bugs.md#not-explained)**. At 200,000
+wakes, of up to 1,454 ms, so **[P4 is not kept under that load](bugs/README.md#not-explained)**. At 200,000
 for 30 s it had none, with a worst p99 of 345 ms, and one lead moved.
 
 Other sets of machines were worse. On one that had lost up to 2.4 of a machine's 4 cores to other

@@ -41,7 +41,7 @@ The second row also has the link's task poll less, and the benchmark's claims in
 The ringer is used only for three bells or more, and only with eight cores or more. The same goes for the 300 µs that a busy
 loop lingers before it sleeps: on machines of four cores that was a third of a node's CPU, and gained nothing.
 
-It costs a second descriptor in the node and three more in the worker, 64 KiB of shared memory ([now up to 512](bug-large-commits-on-starved-cores.md)), and the project's only
+It costs a second descriptor in the node and three more in the worker, 64 KiB of shared memory ([now up to 512](bugs/large-commits-on-starved-cores.md)), and the project's only
 `unsafe` module of any size. Where one of those is short, the worker is served on its socket as before.
 
 ## The watchdog

@@ -65,7 +65,7 @@ unreadable item cannot block a queue. Rust's enums are tagged and never had the 
 | Merge them into whatever is next written to the variable | An unrelated record would inherit them, and one that moves to another variable would lose them. |
 | Keep them in a subclass made for the record | Chosen. They follow `replace`, copies, lists and moves. `type(x) is Pick` is false for such a record. |
 
-In Rust, Go and Java only the struct can hold them, so a write that would drop them [is refused](bug-unknown-fields-dropped.md).
+In Rust, Go and Java only the struct can hold them, so a write that would drop them [is refused](bugs/unknown-fields-dropped.md).
 
 **Keys.** A map hashed a key's bytes, which depend on the order of a dict, a `HashMap` or a struct's fields.
 The library now sorts them, for every language. Entries that were stored before are under the old hash, so

@@ -22,7 +22,7 @@ to 247 ms after a write that suits all, and the last rerun of any phase, across 
 The last wave was moved from 750 to 690 ms, because at 750 it missed the second on an overloaded machine. It still can:
 at a load average near 100, one run with `--seconds 3` ended at 879 ms, and four of 10 s at 1,056 to 1,345 ms.
 It is now 590 ms. Two runs of `dispatch --plain` in a closed loop on 80 machines had six wakes of 1,007 to 1,070 ms between them, each time on one machine.
-That leaves more slack, for 6% more attempts a claim, but it was a wrong guess at [their cause](bugs.md#not-explained): two more runs had nine.
+That leaves more slack, for 6% more attempts a claim, but it was a wrong guess at [their cause](bugs/README.md#not-explained): two more runs had nine.
 
 ## Bystanders
 

@@ -122,7 +122,7 @@ reruns are now put off by 8 ms, doubling to 512 (`gateway/scheduler/respite.rs`)
 
 That seed then passed once, on a quieter machine. Held to four busy cores, where a commit took 30 to 60 ms, the fix for moves alone
 **still failed**: takers waited over 2 s for a queue. Their line was moving, but the check makes no allowance for that one.
-[It fails still](bugs.md#a-fault-test-that-still-fails).
+[It fails still](bugs/README.md#a-fault-test-that-still-fails).
 
 ## What failed, and wrong guesses
 

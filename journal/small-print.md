@@ -9,16 +9,16 @@ that have no bug's file of their own. Each has been corrected, or is a known iss
 - **Closing a client gives `InDoubt`** in Go, Java and TypeScript. That is the caller's own cancellation, and the outcome
   really is unknown. P3 used to name only a deadline, and now names every way in which a caller can stop waiting.
 - **Torture excused a worker whose node was paused or cut off**, and put late wakeups down to the machine. It
-  [no longer does](bug-torture-excused-too-much.md). It still lists a slow call or eviction as `starved` if the machine
+  [no longer does](bugs/torture-excused-too-much.md). It still lists a slow call or eviction as `starved` if the machine
   stalled, but those limits are its own, and far shorter than any promise's.
 
 ## Known issues
 
-Each has a line in [the README](../README.md#known-issues). No fix was tried for any of them.
+Each has a line in [the README](../docs/known-issues.md). No fix was tried for any of them.
 
 | what | why | the expected failure |
 | --- | --- | --- |
-| Calls wait behind a large commit on a slow link. | A host has one log. A wakeup [goes ahead](bug-wakeups-behind-a-large-entry.md), except after a failover, but a commit cannot. The wait is 1.3 s at 50 Mbit/s and 6.7 s at 10. Commits that store references are not paced, so several can be ahead. | `known_issue_a_call_does_not_wait_for_a_large_commit_to_cross_a_slow_link` |
+| Calls wait behind a large commit on a slow link. | A host has one log. A wakeup [goes ahead](bugs/wakeups-behind-a-large-entry.md), except after a failover, but a commit cannot. The wait is 1.3 s at 50 Mbit/s and 6.7 s at 10. Commits that store references are not paced, so several can be ahead. | `known_issue_a_call_does_not_wait_for_a_large_commit_to_cross_a_slow_link` |
 | A large commit never crosses a link that keeps breaking. | A transfer starts again from its first piece. | `known_issue_a_large_commit_crosses_a_link_that_keeps_breaking`, and `known_issue_the_oldest_call_commits_though_its_link_keeps_standing_still` |
 | No run on 1,000 nodes has been checked to its end. | It needs hundreds of machines. | none |
 | Torture starts its limits afresh after lost messages or a fault of several nodes. | It does not work out which hosts kept a majority. | none, since the gap is in a check |
@@ -27,7 +27,7 @@ Each has a line in [the README](../README.md#known-issues). No fix was tried for
 ## What no fix can remove
 
 **A program that is itself the node cannot move.** If it has no link left, it is a worker that is cut off, and nothing can
-reach it. If it has some, [it goes round the broken ones](bug-parked-behind-a-broken-link.md). The README has what is
+reach it. If it has some, [it goes round the broken ones](bugs/parked-behind-a-broken-link.md). The README has what is
 still slow about that in a large cluster.
 
 **A killed worker's variables stay on disk until a node on its machine sees that it is dead.** From any other machine,
@@ -55,7 +55,7 @@ instead, until an operator passes `--accept-data-loss`.
 **A restarted replica waits for all the others, and only one disk at a time may be lost.** Suppose that node A has
 restarted, B is running and C is silent. Either A's disk is intact, or it is an old one, and A and C confirmed a commit that
 B missed. A and B look the same in both cases, so they cannot serve in the first without losing that commit in the second.
-[A clean stop changes nothing](bug-spent-stop-note.md). Likewise a commit may be on just two disks, so it cannot survive
+[A clean stop changes nothing](bugs/spent-stop-note.md). Likewise a commit may be on just two disks, so it cannot survive
 the loss of both. To wait for the third would stop the host whenever any one node was down.
 
 **A node that was once alone must keep its `--peers`.** Its folder from that time is the same as that of a cluster which
@@ -63,9 +63,9 @@ never grew, and which must serve. So [only something outside the folder](members
 that it is old.
 
 **Under overload, light callers can wait.** P6 says that overload makes callers wait, and sets no time for that. Twice a
-light caller was passed over, [behind a flood](bug-light-worker-behind-a-flood.md) and
-[in the budget's queue](bug-light-worker-behind-the-budgets-queue.md), and both are fixed. What remains is
-[a missed target](../docs/performance.md#targets-that-were-missed), and [a known issue](bug-standstills-on-starved-cores.md)
+light caller was passed over, [behind a flood](bugs/light-worker-behind-a-flood.md) and
+[in the budget's queue](bugs/light-worker-behind-the-budgets-queue.md), and both are fixed. What remains is
+[a missed target](../docs/performance.md#targets-that-were-missed), and [a known issue](bugs/standstills-on-starved-cores.md)
 on starved cores.
 
 **What a diverged replica served may have been wrong.** That takes a bug or faulty hardware, and none of the faults in
@@ -74,7 +74,7 @@ out every answer before it was sent, and even that would miss a bug that both ha
 
 **A slow machine's workers stay slow, and a worker can slow others.** A worker's bodies run on its own machine, so Tessel
 cannot speed them up. One that only connects through a slow node is slowed too, which breaks no promise unless a wakeup
-is late, and [that is a known issue](bug-late-wakes-under-overload.md). A worker that hogs a variable [cannot be told
+is late, and [that is a known issue](bugs/late-wakes-under-overload.md). A worker that hogs a variable [cannot be told
 from a slow body](security.md#not-solved), which P6 says must get its turn. A local program that tampers with the shared
 page could as well take its neighbours' cores, which only the operating system can prevent.
 
@@ -90,31 +90,31 @@ The numbers are those of the second table in [the list of promises](../lab/check
 
 | # | caveat | how it stands |
 | --- | --- | --- |
-| 1 | late wakeups under overload | [A known issue](bug-late-wakes-under-overload.md). |
-| 2 | late reclaiming under overload | [No promise was broken](bug-late-eviction-under-overload.md). |
-| 3 | light callers, and a hot queue | See above. The queue [is slow, and starves no one](bug-starved-on-a-hot-queue.md). |
+| 1 | late wakeups under overload | [A known issue](bugs/late-wakes-under-overload.md). |
+| 2 | late reclaiming under overload | [No promise was broken](bugs/late-eviction-under-overload.md). |
+| 3 | light callers, and a hot queue | See above. The queue [is slow, and starves no one](bugs/starved-on-a-hot-queue.md). |
 | 4 | 1,000 nodes | A known issue, with no test. |
-| 5 | a node that is cut off | Fixed, for [one link](bug-parked-behind-a-broken-link.md) and for [all](bug-parked-on-a-node-that-is-cut-off.md). |
-| 6 | what the checks excuse | [Corrected](bug-torture-excused-too-much.md) in part. The rest is a known issue, with no test. |
-| 7 | a program that is a node | It cannot be removed, and [a slow search](bug-distant-relay-is-not-found.md) is a known issue. |
-| 8 | needless reruns | Fixed in part. [A late pin](bug-late-pin-reruns-a-call.md) and [a failover](bug-rerun-after-a-failover.md) are known issues. |
+| 5 | a node that is cut off | Fixed, for [one link](bugs/parked-behind-a-broken-link.md) and for [all](bugs/parked-on-a-node-that-is-cut-off.md). |
+| 6 | what the checks excuse | [Corrected](bugs/torture-excused-too-much.md) in part. The rest is a known issue, with no test. |
+| 7 | a program that is a node | It cannot be removed, and [a slow search](bugs/distant-relay-is-not-found.md) is a known issue. |
+| 8 | needless reruns | Fixed in part. [A late pin](bugs/late-pin-reruns-a-call.md) and [a failover](bugs/rerun-after-a-failover.md) are known issues. |
 | 9 | verdicts on time | Corrected for wakeups. That the test suite asserts none is a known issue, with no test. |
-| 10 | batches | [A known issue](bug-batch-waits-for-another-host.md). |
-| 11 | others' garbage | Fixed in part. [A crash](bug-paused-worker-keeps-others-garbage.md), [an absent host](bug-absent-host-keeps-garbage.md) and [absent sponsors](bug-absent-sponsors-keep-garbage.md) are known issues. |
-| 12 | a dead worker's variables | It cannot be removed for a killed worker. [Go's exit](bug-exit-without-goodbye.md) is a known issue. |
-| 13 | pickles and ids | [Fixed](bug-unpickled-handle-keeps-nothing.md). |
+| 10 | batches | [A known issue](bugs/batch-waits-for-another-host.md). |
+| 11 | others' garbage | Fixed in part. [A crash](bugs/paused-worker-keeps-others-garbage.md), [an absent host](bugs/absent-host-keeps-garbage.md) and [absent sponsors](bugs/absent-sponsors-keep-garbage.md) are known issues. |
+| 12 | a dead worker's variables | It cannot be removed for a killed worker. [Go's exit](bugs/exit-without-goodbye.md) is a known issue. |
+| 13 | pickles and ids | [Fixed](bugs/unpickled-handle-keeps-nothing.md). |
 | 14 | `resolve` forgets | It cannot be removed. |
-| 15 | a second run after `tessel gone` | [Fixed](bug-call-applied-twice-after-gone.md). |
+| 15 | a second run after `tessel gone` | [Fixed](bugs/call-applied-twice-after-gone.md). |
 | 16 | `InDoubt` on closing | Corrected. |
 | 17 | `deduct`, and a batch's writes | It cannot be removed without removing `deduct`. |
-| 18 | a restart beside a dead node | It cannot be removed. It [now applies to a clean stop too](bug-spent-stop-note.md), which is a known issue. |
+| 18 | a restart beside a dead node | It cannot be removed. It [now applies to a clean stop too](bugs/spent-stop-note.md), which is a known issue. |
 | 19 | one lost disk at a time, and `--peers` | It cannot be removed. |
 | 20 | two lost replicas | It cannot be removed. |
-| 21 | the original of a copied folder | [Fixed](bug-copy-of-an-only-replica.md), except for the copies that no check can tell from the original. |
+| 21 | the original of a copied folder | [Fixed](bugs/copy-of-an-only-replica.md), except for the copies that no check can tell from the original. |
 | 22 | a diverged replica | It cannot be removed. |
-| 23 | early timers | [Fixed for small steps](bug-timers-a-little-early.md). The rest is a known issue. |
-| 24 | waiting behind a large commit | A known issue, for calls and for [wakeups after a failover](bug-wakeups-behind-a-large-entry.md). |
-| 25 | slow machines and slow workers | It cannot be removed. [Many connections](bug-many-calls-hold-one-lock.md) are a known issue. |
-| 26 | links in a large cluster | [Fixed in part](bug-slow-redial-in-a-large-cluster.md), and the rest is a known issue. No promise sets the time for a rebuild. |
-| 27 | unknown fields, and 2.0 | Fixed in part. The rest of [the first](bug-unknown-fields-dropped.md) and of [the second](bug-whole-float-rewritten.md) are known issues. |
+| 23 | early timers | [Fixed for small steps](bugs/timers-a-little-early.md). The rest is a known issue. |
+| 24 | waiting behind a large commit | A known issue, for calls and for [wakeups after a failover](bugs/wakeups-behind-a-large-entry.md). |
+| 25 | slow machines and slow workers | It cannot be removed. [Many connections](bugs/many-calls-hold-one-lock.md) are a known issue. |
+| 26 | links in a large cluster | [Fixed in part](bugs/slow-redial-in-a-large-cluster.md), and the rest is a known issue. No promise sets the time for a rebuild. |
+| 27 | unknown fields, and 2.0 | Fixed in part. The rest of [the first](bugs/unknown-fields-dropped.md) and of [the second](bugs/whole-float-rewritten.md) are known issues. |
 | 28 | where a variable lives | It cannot be removed. |

@@ -35,7 +35,7 @@ such a leader would have lasted a year under the next. That loses no item in the
 | A host clock that never goes back | One jump ahead would stay for good, and every timer with a fixed time would fire at once. |
 | **Store the delay and its start, and start it again if that is in the future** | No timer is then much further off than its delay. It costs a new leader one pass over the index, in slices. |
 
-A jump ahead fires timers early, unless [it takes at most a second off a delay](bug-timers-a-little-early.md). That is safe, since finishing checks the lease.
+A jump ahead fires timers early, unless [it takes at most a second off a delay](bugs/timers-a-little-early.md). That is safe, since finishing checks the lease.
 
 ## The work queue is library code
 
@@ -85,4 +85,4 @@ The first version enrolled a session without telling its gateway, so the session
 
 One window is left, and by the argument above only logging every read of a missing key could close it. A call may be held up for over 30 s between its read and the logging of its pin,
 while the map purges a later tombstone. It is not parked yet, and reruns as a `conflict`, unless the leader
-[remembers that purge](bug-late-pin-reruns-a-call.md).
+[remembers that purge](bugs/late-pin-reruns-a-call.md).

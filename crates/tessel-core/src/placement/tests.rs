@@ -366,7 +366,7 @@ fn a_join_is_not_refused_for_a_machine_that_is_drained_or_still_joining() {
     assert!(!is_refused(&mut map, "a", &[NodeId(4)]));
 }
 
-/// This is an open bug: `journal/bug-host-on-two-of-three-machines.md`.
+/// This is an open bug: `journal/bugs/host-on-two-of-three-machines.md`.
 #[test]
 #[should_panic(expected = "a machine has two replicas of a host")]
 fn known_issue_hosts_spread_to_a_third_machine_that_joins_during_an_outage() {

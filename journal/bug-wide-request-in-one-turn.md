@@ -1,25 +1,0 @@
-# Wide transactions stall a node
-
-**How it showed.** Nine programs each read 200,000 elements of an array in one transaction after another,
-which is within the limits. With no fault, nodes stood still and lost their leads, and calls that were parked
-on unrelated bags woke over a second late (P4). It does not show in every run.
-
-**The cause.** A leader attempts each request as a whole, so that its answer comes from one state
-(`host/mod.rs`), and a turn of the event loop served every request that had arrived. A turn of 300 ms outlasts an
-election. The gateway may also spend 690 ms of P4's second on purpose, which leaves little slack.
-
-**What is fixed.** [One part was quadratic](bug-locks-given-back-one-by-one.md). And a turn now takes no further
-request for its hosts once it has served 16,384 keys, so wide requests that arrive together each get a turn of their
-own. That costs a pass of the event loop for each, and changed no format. At load 130 the nine programs
-still made about 1 wake in 100 late, with or without this.
-
-**What is still open.** One request is still one turn, as are the retries of those that waited for the same key. On
-starved cores that is enough to move a lead. A leader would have to validate in slices, holding intents on what it
-has checked so far. That changes the commit kernel, and was not tried.
-
-Two rules that would instead excuse a busy leader were rejected. A leader could warn its followers before a long
-turn, but a pause just then would slow its failover. A second thread could vouch for a loop that is using CPU,
-but it would need connections of its own, and wakeups would be as late as before.
-
-**The tests.** `wide_requests_that_arrive_together_are_served_in_turns_of_their_own` in
-`lab/sim/tests/stories/large.rs`, and `known_issue_a_wide_commit_is_validated_over_several_turns` in `host/tests.rs`.
