@@ -3,6 +3,9 @@
 //! Where random faults soon expose a missing rule, the test searches seeds. The other tests are
 //! stories. Worker `i` starts on node `i + 1`, and hosts are led by their homes.
 
+use std::collections::HashSet;
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -549,10 +552,30 @@ fn answers_carry_all_runs() {
     seeds_with_options_need(Rule::AnswersCarryAllRuns, options);
 }
 
-#[test]
-fn the_documents_name_a_test_for_every_rule() {
-    let table = include_str!("../../../docs/testing.md");
-    for rule in Rule::ALL {
-        assert!(table.contains(&format!("| `{rule:?}` |")), "docs/testing.md lacks {rule:?}");
+/// The text of every test under `path`: whole files in a `tests` folder or module, and other files
+/// from their first `#[test]` on.
+fn tests_under(path: &Path, is_test: bool) -> String {
+    let is_test = is_test || path.file_stem().is_some_and(|stem| stem == "tests");
+    if path.is_dir() {
+        let entries = fs::read_dir(path).unwrap();
+        return entries.map(|entry| tests_under(&entry.unwrap().path(), is_test)).collect();
     }
+    if path.extension().is_none_or(|extension| extension != "rs") {
+        return String::new();
+    }
+    let text = fs::read_to_string(path).unwrap();
+    let start = if is_test { 0 } else { text.find("#[test]").unwrap_or(text.len()) };
+    text[start..].to_owned()
+}
+
+#[test]
+fn every_rule_is_switched_off_by_a_test() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let tests = ["crates", "lab"].map(|folder| tests_under(&root.join(folder), false)).concat();
+    let code = tests.lines().filter(|line| !line.trim_start().starts_with("//"));
+    let words: HashSet<_> =
+        code.flat_map(|line| line.split(|c: char| !c.is_alphanumeric())).collect();
+    let mut untested: Vec<_> = Rule::ALL.iter().map(|rule| format!("{rule:?}")).collect();
+    untested.retain(|name| !words.contains(name.as_str()));
+    assert!(untested.is_empty(), "no test shows that these rules are needed: {untested:?}");
 }
