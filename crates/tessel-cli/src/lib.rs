@@ -1,4 +1,4 @@
-//! What this package's two programs share.
+//! What `tessel` shares with `tessel-lab`, which is in `lab/program`.
 //!
 //! `tessel` is the server and the operator's commands. `tessel-lab` is the demo, the benchmarks and
 //! the fault tests, which `tessel` hands over to it so that a server carries none of their code.

@@ -4,6 +4,8 @@ mod addresses;
 mod backup;
 mod bad_input;
 mod browser;
+#[path = "../../../../lab/program/tests/built/mod.rs"]
+mod built;
 mod clocks;
 mod commands;
 mod divergence;
@@ -17,7 +19,6 @@ mod nonsense;
 mod outcomes;
 mod parking;
 mod paths;
-mod programs;
 mod raw;
 mod reclaiming;
 mod recovery;
@@ -28,5 +29,5 @@ mod starting;
 mod stranded;
 mod tls;
 mod twins;
-#[path = "../verdict/mod.rs"]
+#[path = "../../../../lab/program/tests/verdict/mod.rs"]
 mod verdict;

@@ -10,7 +10,7 @@ use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
 use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read};
-use crate::verdict;
+use crate::{built, verdict};
 
 fn add(rig: &mut Rig, flags: &[&str]) {
     rig.add_node(flags).unwrap();
@@ -58,6 +58,8 @@ fn snapshots(rig: &Rig, index: usize) -> usize {
 
 #[test]
 fn dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts() {
+    // The load is run by `tessel-lab`.
+    built::tessel();
     let mut rig = Rig::new(3);
     // However slow the machine, the load outlasts the changes: a run that ends is followed by
     // another.

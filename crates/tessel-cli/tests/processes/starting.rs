@@ -1,4 +1,4 @@
-//! `tessel demo`, `up`, `node` and `init`.
+//! `tessel up`, `node` and `init`.
 
 use std::fs;
 use std::io::{self, Write};
@@ -161,24 +161,6 @@ fn a_new_cluster_can_lose_a_node_as_soon_as_init_or_restore_has_returned() {
             tessel(&["backup", text(&backup), "--address", &a, "--timeout", "90"]).ok();
         }
     }
-}
-
-#[test]
-fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
-    let dir = tempfile::tempdir().unwrap();
-    let output = command(&["demo"]).env("TMPDIR", dir.path()).output().unwrap();
-    let words = String::from_utf8_lossy(&output.stdout);
-    let has = |start: &str, part: &str| {
-        words.lines().any(|line| line.starts_with(start) && line.contains(part))
-    };
-    // Some of its other checks are of speed, which a busy machine may fail.
-    let expected =
-        [("  >>", "kill -9"), ("  >>", "restarts"), ("ok", "every bin"), ("ok", "every job")];
-    assert!(expected.iter().all(|(start, part)| has(start, part)), "{output:?}");
-    // A backlog that grows is reported as `BEHIND`, and fails the run too.
-    let has_failed = has("FAILED", "") || has("BEHIND", "backlog");
-    assert_eq!(output.status.success(), !has_failed, "{output:?}");
-    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Runs every benchmark at a tiny size. Each must pass its own checks, however slowly.
 
+mod built;
 mod verdict;
 
 use std::io::{BufRead, BufReader, Read};
@@ -10,7 +11,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tessel_launch::{Claim, Plan};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_tessel");
 const TINY: &str = "--workers 6 --warm-up 0 --json";
 const EVERY_RESULT: &str =
     "seed tps p50_ms p99_ms p999_ms max_ms attempts_per_commit node_cpu_us_per_commit";
@@ -24,7 +24,7 @@ fn start(command: &mut Command, flags: &str) -> Child {
 }
 
 fn bench(dir: &Path, flags: &str) -> Child {
-    start(Command::new(BINARY).arg("bench"), &format!("{flags} --dir {}", dir.display()))
+    start(Command::new(built::tessel()).arg("bench"), &format!("{flags} --dir {}", dir.display()))
 }
 
 /// Waits for a run to pass its checks, and to report `figures` as well as the usual ones.
@@ -56,7 +56,8 @@ fn under_way(run: &mut Child) -> BufReader<ChildStderr> {
 fn churn() {
     let dir = tempfile::tempdir().unwrap();
     let flags = format!("churn --seconds 8 --hold 2 --rate 600 --dir {}", dir.path().display());
-    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    let run =
+        start(Command::new(built::tessel()).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
     let result = passes(run, "refs_per_minute freed_in_use leaked reclaim_max_s");
     assert!(
         result["refs_per_minute"].as_u64() > Some(0) && result["holders_killed"] != 0,
@@ -69,7 +70,8 @@ fn churn_beside_dispatch() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "churn --seconds 2 --hold 1 --rate 600 --beside-dispatch 6 --bins 5000";
     let flags = format!("{flags} --dispatch-rate 300 --faults none --dir {}", dir.path().display());
-    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    let run =
+        start(Command::new(built::tessel()).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
     passes(run, "leaked dispatch_p99_alone_ms dispatch_p99_ms dispatch_p99_ratio stolen_percent");
 }
 
@@ -78,7 +80,8 @@ fn heap() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "heap --variables 20000 --seconds 2 --restart-every 3 --dir";
     let flags = format!("{flags} {}", dir.path().display());
-    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    let run =
+        start(Command::new(built::tessel()).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
     assert_ne!(passes(run, "bytes_per_variable idle_cores reclaim_max_s")["restarts"], 0);
 }
 
@@ -122,7 +125,7 @@ fn a_crowd_is_pinned_if_there_are_cores_enough() {
     let cores = std::thread::available_parallelism().unwrap().get();
     let flags =
         "bench dispatch --pinned --nodes 2 --bins 5000 --rate 300 --seconds 1 --warm-up 0 --json";
-    let mut run = Command::new(BINARY);
+    let mut run = Command::new(built::tessel());
     run.args(flags.split(' ')).args(["--workers", &(17 * cores).to_string()]);
     assert_eq!(verdict::of_benchmark(&run.output().unwrap())["pinned"], cores >= 8);
 }
@@ -200,7 +203,7 @@ fn storm_with_commits() {
 #[test]
 fn a_node_that_is_killed_from_outside_is_noticed() {
     let dir = tempfile::tempdir().unwrap();
-    let mut cluster = Plan::new(BINARY, dir.path().join("cluster"), 3).start().unwrap();
+    let mut cluster = Plan::new(built::tessel(), dir.path().join("cluster"), 3).start().unwrap();
     let address = cluster.node(0).address();
     let flags = format!("dispatch --bins 5000 --rate 300 --seconds 6 --address {address}");
     let mut run = bench(dir.path(), &flags);
@@ -216,7 +219,7 @@ fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
     let ports = std::iter::repeat_with(|| Claim::any(4).unwrap()).find(in_a_row).unwrap();
     let machine = |place| {
         let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
-        fleet.env("TESSEL", BINARY).args(["--port", &ports[1].port().to_string()]);
+        fleet.env("TESSEL", built::tessel()).args(["--port", &ports[1].port().to_string()]);
         fleet.args(["127.0.0.1,127.0.0.1,127.0.0.1", place]).arg(dir.path().join(place));
         start(&mut fleet, flags)
     };

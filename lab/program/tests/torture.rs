@@ -3,6 +3,8 @@
 //! A test may share two cores with others, so a verdict on how long something took is printed and
 //! not asserted. Every other verdict is, including that all calls end once the faults stop.
 
+mod built;
+
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -10,10 +12,8 @@ use std::{env, fs, thread};
 use serde_json::Value;
 use tessel_launch::Plan;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_tessel");
-
 fn start(flags: &[&str]) -> Child {
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(built::tessel());
     command.args(["torture", "--json", "--workers", "4"]).args(flags);
     // A run that fails keeps its folder.
     command.env("TMPDIR", env!("CARGO_TARGET_TMPDIR"));
@@ -59,7 +59,7 @@ fn an_overloaded_run_under_faults_gives_no_wrong_answer() {
 #[test]
 fn a_running_cluster_is_driven_through_faults_from_outside() {
     let folder = tempfile::tempdir().unwrap();
-    let mut cluster = Plan::new(BINARY, folder.path(), 3).start().unwrap();
+    let mut cluster = Plan::new(built::tessel(), folder.path(), 3).start().unwrap();
     let run = start(&["--address", &cluster.addresses().join(","), "--seconds", "6"]);
     thread::sleep(Duration::from_secs(3));
     cluster.node_mut(0).restart().unwrap();

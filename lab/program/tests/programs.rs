@@ -1,11 +1,19 @@
-//! The two programs, `tessel` and `tessel-lab`: what each contains, and how one finds the other.
+//! The two programs, `tessel` and `tessel-lab`: what each contains, how one finds the other, and
+//! the demo.
+
+mod built;
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
-use crate::rig::{BINARY, command};
-
 const LAB: &str = env!("CARGO_BIN_EXE_tessel-lab");
+
+fn command(args: &[&str]) -> Command {
+    let mut command = Command::new(built::tessel());
+    command.args(args).env_clear();
+    command
+}
 
 fn printed(command: &mut Command) -> String {
     let output = command.output().unwrap();
@@ -14,12 +22,16 @@ fn printed(command: &mut Command) -> String {
 
 #[test]
 fn the_server_holds_no_benchmark_fault_shim_or_allocator_switch() {
-    let holds = |program, text| {
-        let search = Command::new("grep").args(["--quiet", "-F", text, program]).status();
+    let holds = |program: &Path, text| {
+        let search = Command::new("grep").args(["--quiet", "-F", text]).arg(program).status();
         search.unwrap().success()
     };
     for text in ["tessel-bench-", "TESSEL_SKEW_FOLDER", "TESSEL_BENCH_WORKER"] {
-        assert_eq!([holds(BINARY, text), holds(LAB, text)], [false, true], "{text}");
+        assert_eq!(
+            [holds(built::tessel(), text), holds(LAB.as_ref(), text)],
+            [false, true],
+            "{text}"
+        );
     }
 }
 
@@ -37,7 +49,7 @@ fn a_program_that_was_copied_alone_names_the_one_that_it_needs() {
     // A hard link, since a file that this process had just written could still be open in a fork.
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let [server, lab] = ["new", "old-lab"].map(|name| folder.path().join(name));
-    fs::hard_link(BINARY, &server).unwrap();
+    fs::hard_link(built::tessel(), &server).unwrap();
     fs::hard_link(LAB, &lab).unwrap();
     let error = printed(Command::new(&server).arg("demo"));
     assert!(error.contains(&format!("needs {}-lab", server.display())), "{error}");
@@ -50,4 +62,22 @@ fn both_programs_name_their_commit() {
     let version = format!("{} ({})\n", env!("CARGO_PKG_VERSION"), tessel_cli::COMMIT);
     assert_eq!(printed(&mut command(&["--version"])), format!("tessel {version}"));
     assert_eq!(printed(Command::new(LAB).arg("--version")), format!("tessel-lab {version}"));
+}
+
+#[test]
+fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = command(&["demo"]).env("TMPDIR", dir.path()).output().unwrap();
+    let words = String::from_utf8_lossy(&output.stdout);
+    let has = |start: &str, part: &str| {
+        words.lines().any(|line| line.starts_with(start) && line.contains(part))
+    };
+    // Some of its other checks are of speed, which a busy machine may fail.
+    let expected =
+        [("  >>", "kill -9"), ("  >>", "restarts"), ("ok", "every bin"), ("ok", "every job")];
+    assert!(expected.iter().all(|(start, part)| has(start, part)), "{output:?}");
+    // A backlog that grows is reported as `BEHIND`, and fails the run too.
+    let has_failed = has("FAILED", "") || has("BEHIND", "backlog");
+    assert_eq!(output.status.success(), !has_failed, "{output:?}");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
