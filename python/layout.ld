@@ -3,9 +3,9 @@
    A pattern that matches too much or too little costs only memory. */
 SECTIONS {
   .text.node : {
-    *(.text.*tessel_node* .text.*tessel_store* .text.*raft* .text.*protobuf* .text.*imbl*)
-    *(.text.*tessel_core*gateway* .text.*tessel_core*host* .text.*tessel_core*node*)
-    *(.text.*tessel_core*reclaim* .text.*tessel_core*replica* .text.*tessel_core*state*)
+    *(.text.*tessel_server* .text.*tessel_store* .text.*raft* .text.*protobuf* .text.*imbl*)
+    *(.text.*tessel_gateway* .text.*tessel_host* .text.*tessel_node*)
+    *(.text.*tessel_reclaim* .text.*tessel_replica* .text.*tessel_state*)
   }
   .text.tls : { *(.text.*rustls* .text.*webpki* .text._ZN4ring*) *libring*:*(.text .text.*) }
   .text.sorts : { *(.text.*slice*sort*) }

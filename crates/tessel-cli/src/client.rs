@@ -99,7 +99,7 @@ fn a_doubt_is_not_blamed_on_the_time() {
 
     let (cluster, hosts) = (ClusterId(1), vec![HostId(1)]);
     let id = TxId::new(Timestamp::NEVER.next(), SessionId(1), hosts.clone());
-    let id = tessel_core::worker::InDoubt { cluster, id, hosts }.to_string();
+    let id = tessel_worker::InDoubt { cluster, id, hosts }.to_string();
     let said = explain(Failure::InDoubt(id.parse().unwrap())).to_string();
     assert!(said.contains(&format!("tessel resolve {id}")) && !said.contains("time"), "{said}");
 }

@@ -29,7 +29,7 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let map = tessel_node::found_cluster(&self.nodes, self.timeout)?;
+        let map = tessel_server::found_cluster(&self.nodes, self.timeout)?;
         wait_until_whole(&map, &self.nodes, self.timeout);
         if map.hosts.values().any(|replicas| replicas.len() == 1) {
             note("With fewer than three nodes each host has one replica, whose disk must survive.");

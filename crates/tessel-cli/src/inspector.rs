@@ -8,13 +8,13 @@ use std::ops::ControlFlow;
 use std::time::Instant;
 
 use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
-use tessel_core::worker::WorkQueue;
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{
     Answer, Ask, Found, HostId, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
 };
+use tessel_worker::WorkQueue;
 
 use crate::json::to_json;
 use crate::path::{DEAD_LETTERS, Path, Root, Step};

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tessel_core::placement;
 use tessel_launch::Survey;
+use tessel_placement as placement;
 use tessel_wire::status::Role;
 use tessel_wire::{ClusterMap, HostId, NodeId, Standing};
 

@@ -15,7 +15,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel::NodeOptions;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_node::{Config, Listener, NodeError, Pace, Retention};
+use tessel_server::{Config, Listener, NodeError, Pace, Retention};
 use tessel_store::Folder;
 use tessel_tls::FOLDER_VARIABLE;
 
@@ -44,7 +44,7 @@ impl Node {
         let mut settings = self.settings.or(from_file.unwrap_or_default());
         settings.check_addresses()?;
         let sibling = Sibling::of_this_process(&mut settings)?;
-        settings.core.map(tessel_node::check_core).transpose()?;
+        settings.core.map(tessel_server::check_core).transpose()?;
         if let (None, None, Some(folder)) =
             (tls, env::var_os(FOLDER_VARIABLE), &settings.tls_folder)
         {
@@ -66,7 +66,7 @@ impl Node {
 }
 
 fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
-    tessel_node::raise_file_limit();
+    tessel_server::raise_file_limit();
 
     let (node, console) = start(settings, sibling)?;
     let node = Arc::new(node);
@@ -100,7 +100,7 @@ fn cuts_handover_short(signal: i32, is_sibling: bool) -> bool {
 fn start(
     settings: Settings,
     sibling: Option<Sibling>,
-) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
+) -> Result<(tessel_server::Node, Option<Arc<Console>>)> {
     let dir = settings.dir()?.to_owned();
     if let Some(seeds) = &settings.join {
         join(&dir, seeds, &settings)?;
@@ -133,7 +133,7 @@ fn start(
     let retention = settings.keep_outcomes.map(Retention).unwrap_or_default();
     let Settings { machine, core, .. } = settings;
     let config = Config { listener: Some(listener), machine, zone, seeds, pace, retention, core };
-    Ok((tessel_node::Node::start(folder, config)?, console))
+    Ok((tessel_server::Node::start(folder, config)?, console))
 }
 
 fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {

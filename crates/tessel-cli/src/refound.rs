@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
-use tessel_core::placement::{self, enrolment};
 use tessel_launch::Survey;
+use tessel_placement::{self as placement, enrolment};
 use tessel_store::{Folder, Identity};
 use tessel_wire::status::ReplicaStatus;
 use tessel_wire::{HostId, NodeId, Term};

@@ -179,7 +179,7 @@ fn period(text: &str) -> Result<f64, String> {
 }
 
 fn check_period(seconds: f64) -> Result<f64, String> {
-    let least = tessel_node::Pace::QUICKEST.0.as_secs_f64();
+    let least = tessel_server::Pace::QUICKEST.0.as_secs_f64();
     if !(least..=LONGEST_PERIOD).contains(&seconds) {
         return Err(format!(
             "the time between collections must be {least} to {LONGEST_PERIOD} seconds"

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_node::Listener;
+use tessel_server::Listener;
 use tessel_store::Folder;
 
 use crate::settings::{DEFAULT_ADDRESS, Settings};

@@ -39,7 +39,7 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        tessel_node::raise_file_limit();
+        tessel_server::raise_file_limit();
         let binary = std::env::current_exe().context("could not find the `tessel` program")?;
         let mut plan = Plan::new(binary, &self.dir, self.nodes.into());
         (plan.first_port, plan.pages) = (self.port, true);

@@ -281,7 +281,7 @@ fn report(survey: &Survey, node: NodeId) -> Result<&NodeStatus> {
 mod tests {
     use std::cell::RefCell;
 
-    use tessel_core::placement;
+    use tessel_placement as placement;
     use tessel_wire::status::{CopyStatus, Release, ReplicaStatus};
     use tessel_wire::{ClusterId, Member, Standing};
 

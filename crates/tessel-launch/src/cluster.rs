@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use tessel_node::FoundError;
+use tessel_server::FoundError;
 use tessel_wire::{HostId, NodeId};
 
 use crate::folder::{Folder, Layout};
@@ -68,7 +68,7 @@ impl Cluster {
         self.claims.push(claim);
         self.nodes[index].restart()?;
         self.wait(self.timeout, |_| {
-            tessel_node::fetch_map(&address, SURVEY_TIMEOUT).map_err(|why| why.to_string())
+            tessel_server::fetch_map(&address, SURVEY_TIMEOUT).map_err(|why| why.to_string())
         })?;
         Ok(index)
     }
@@ -145,7 +145,7 @@ impl Cluster {
     fn found(&mut self) -> Result<(), Error> {
         // Make one short attempt at a time, so that a node that cannot start is noticed at once.
         self.wait(self.timeout, |cluster| {
-            match tessel_node::found_cluster(&cluster.addresses(), Duration::from_secs(1)) {
+            match tessel_server::found_cluster(&cluster.addresses(), Duration::from_secs(1)) {
                 // An earlier run founded the cluster, and was killed before it could record that.
                 Ok(_) | Err(FoundError::AlreadyFounded { .. }) => Ok(()),
                 Err(error) => Err(error.to_string()),

@@ -217,7 +217,7 @@ impl Node {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let last = log.lines().last().unwrap_or_default();
         let complaint = ["error: ", "taskset: "].iter().find_map(|who| last.strip_prefix(who));
-        if complaint == Some(&tessel_node::NodeError::Dismissed(self.id).to_string()) {
+        if complaint == Some(&tessel_server::NodeError::Dismissed(self.id).to_string()) {
             // The node was removed in an earlier run, and the others continue without it.
             return Ok(());
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessel_node::in_parallel;
+use tessel_server::in_parallel;
 use tessel_wire::reclaim::{Progress, Why};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
 use tessel_wire::{ClusterMap, HostId, NodeId, VarId};
@@ -166,7 +166,7 @@ fn takes_part(role: &Role) -> bool {
 /// The newest map that any of `addresses` has, of the cluster that the first to answer is in.
 /// The others are asked too, since a node that is cut off may have an old one.
 pub fn newest_map(addresses: &[String], timeout: Duration) -> Result<Arc<ClusterMap>, Error> {
-    let answers = in_parallel(addresses, |address| tessel_node::fetch_map(address, timeout));
+    let answers = in_parallel(addresses, |address| tessel_server::fetch_map(address, timeout));
     let maps = || answers.iter().flatten();
     let ours = maps().filter(|map| maps().next().is_some_and(|first| first.cluster == map.cluster));
     ours.max_by_key(|map| map.epoch).cloned().ok_or_else(|| {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 
-use tessel_core::state::{Bundle, Spilled};
+use tessel_state::{Bundle, Spilled};
 
 use crate::error::{Doing, Result};
 use crate::file::{self, STEP_BYTES, UNFINISHED};

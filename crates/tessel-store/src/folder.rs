@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_core::disk::{DiskEvent, Snapshot, Stored};
+use tessel_io::disk::{DiskEvent, Snapshot, Stored};
 use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
 
 use crate::error::{Doing, Result, StoreError, survivable};

@@ -1,4 +1,4 @@
-//! A node's data folder. It carries out the core's [`DiskJob`](tessel_core::disk::DiskJob)s, and
+//! A node's data folder. It carries out the core's [`DiskJob`](tessel_io::disk::DiskJob)s, and
 //! reads back what they left.
 //!
 //! ```text

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, thread};
 
-use tessel_core::disk::{Snapshot, Stored, StoredReplica};
+use tessel_io::disk::{Snapshot, Stored, StoredReplica};
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 

@@ -1,7 +1,7 @@
 //! A host's snapshot: a chunk with its host and point, chunks of mutations, and an empty chunk.
 
-use tessel_core::disk::Snapshot;
-use tessel_core::state::State;
+use tessel_io::disk::Snapshot;
+use tessel_state::State;
 use tessel_wire::log::Point;
 use tessel_wire::{HostId, frame};
 

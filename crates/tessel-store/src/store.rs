@@ -15,8 +15,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
-use tessel_core::state::{Bundle, Fetch, State};
+use tessel_io::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
+use tessel_state::{Bundle, Fetch, State};
 use tessel_wire::activity::Histogram;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId, Runs};

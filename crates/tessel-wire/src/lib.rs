@@ -11,7 +11,7 @@
 //! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
-//! - [`limits`]: how large any of it may be.
+//! - [`limits`] and [`demand`]: how large any of it may be.
 //!
 //! The encoding is `postcard`, which goes by position, so read [`format`](mod@format) before changing a type.
 //! No type here is recursive, so no input can exhaust a decoder's stack.
@@ -24,6 +24,7 @@ pub mod backup;
 mod block;
 mod codec;
 pub mod consistency;
+pub mod demand;
 pub mod format;
 pub mod frame;
 pub mod handshake;

@@ -92,6 +92,14 @@ pub struct Ask {
     pub lock: Lock,
 }
 
+impl Ask {
+    /// Whether it takes a lock or reserves an item, and so may have to wait for another call.
+    pub fn wants_lock(&self) -> bool {
+        self.lock != Lock::None
+            || matches!(self.want, Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Want {
     /// The value, or the exact count or length.

@@ -135,6 +135,13 @@ pub enum Content {
 }
 
 impl Content {
+    /// A digest by which a worker and a host can tell that they have the same content.
+    pub fn digest(&self) -> u64 {
+        twox_hash::XxHash64::oneshot(0, &crate::frame::encode(self))
+    }
+}
+
+impl Content {
     /// About how many bytes it takes to store or send.
     pub fn weight(&self) -> usize {
         match self {

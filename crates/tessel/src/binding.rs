@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use tessel_core::worker::{self, Forking, Stop};
-pub use tessel_node::LivenessLock;
+pub use tessel_server::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
+use tessel_worker::{self as worker, Forking, Stop};
 
 use crate::handle::EXTENSION;
 pub use crate::handle::holding::Opaque;

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessel_core::worker::Stop;
+use tessel_worker::Stop;
 use tokio::time::{Sleep, sleep_until};
 
 use crate::{Attempt, Tx};

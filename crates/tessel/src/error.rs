@@ -5,8 +5,8 @@ use std::error::Error as StdError;
 use std::fmt;
 use std::str::FromStr;
 
-use tessel_core::worker::{self, Stop};
 use tessel_wire::{ClusterId, HostId, Key};
+use tessel_worker::{self as worker, Stop};
 
 use crate::{Id, Kind, export};
 

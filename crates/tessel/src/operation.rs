@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use pin_project_lite::pin_project;
-use tessel_core::worker::{self, OperationId};
+use tessel_worker::{self as worker, OperationId};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{Attempt, Tx};

@@ -1,6 +1,6 @@
 //! The `tracing` spans of a call and its attempts. The crate's documentation lists their fields.
 
-use tessel_core::worker::Stop;
+use tessel_worker::Stop;
 use tracing::field::{Empty, display};
 use tracing::{Span, debug_span};
 

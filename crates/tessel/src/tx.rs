@@ -11,9 +11,9 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_core::worker;
 use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value, VarId};
+use tessel_worker as worker;
 
 use crate::handle::holding;
 use crate::kinds::Directories;

@@ -6,10 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::detector::Detector;
-use tessel_core::gateway::{Gateway, Outgoing};
-use tessel_core::node::ConnId;
+use tessel_base::detector::Detector;
+use tessel_base::{ConnId, Time};
+use tessel_gateway::{Gateway, Outgoing};
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Request::Identify;

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::detector::Detector;
-use tessel_core::host::{self, Leader, Step};
-use tessel_core::state::{SpeculativeState, State};
+use tessel_base::Time;
+use tessel_base::detector::Detector;
+use tessel_host::{self as host, Leader, Step};
+use tessel_state::{SpeculativeState, State};
 use tessel_wire::host::{FromHost, Reply, Request, ToHost, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::*;

@@ -9,6 +9,7 @@ mod interned;
 mod leader_model;
 mod message;
 mod promises;
+pub mod rules;
 mod scenario;
 mod script;
 mod worker;
@@ -17,7 +18,7 @@ mod world;
 use std::fmt;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 
 use self::interned::Table;
 pub use self::promises::Promise;

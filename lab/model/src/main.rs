@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
+use tessel_model::rules;
 use tessel_model::{Budget, Check, Fault, Workload};
 
 /// Checks every run of some transactions, with every order of messages and placing of faults.
@@ -26,8 +27,8 @@ struct Options {
 }
 
 fn rule(name: &str) -> Result<Rule, String> {
-    let rule = Rule::ALL.iter().find(|rule| format!("{rule:?}") == name);
-    rule.copied().ok_or_else(|| format!("the rules are {:?}", Rule::ALL))
+    let rule = rules::ALL.concat().into_iter().find(|rule| format!("{rule:?}") == name);
+    rule.ok_or_else(|| format!("the rules are {:?}", rules::ALL.concat()))
 }
 
 fn main() -> ExitCode {

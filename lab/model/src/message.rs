@@ -3,7 +3,7 @@
 //! The clocks that messages carry only keep hosts' timestamps close together, so the model erases
 //! them. Otherwise every order of delivery would lead to a different state.
 
-use tessel_core::node::ConnId;
+use tessel_base::ConnId;
 use tessel_wire::host::{FromHost, ToHost};
 use tessel_wire::worker::Request;
 use tessel_wire::{HostId, NodeId, Term, Timestamp};

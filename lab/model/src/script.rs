@@ -3,7 +3,7 @@
 //! Each host has one value for transactions to conflict over, and for each transaction a *tally*:
 //! a counter that it adds one to if it writes there, and so says how often it was applied.
 
-use tessel_core::state::State;
+use tessel_state::State;
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
 

@@ -1,7 +1,7 @@
 //! A worker's side of one commit. The worker sends the commit once, asks for its outcome on each
 //! new connection until it is answered, and then releases it.
 
-use tessel_core::node::ConnId;
+use tessel_base::ConnId;
 use tessel_wire::worker::{Receipt, Request};
 use tessel_wire::{NodeId, Timestamp};
 

@@ -1,8 +1,9 @@
 //! The checks that are small enough to run every time, and proof that they can fail.
 
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_model::Fault::*;
 use tessel_model::Workload::*;
+use tessel_model::rules;
 use tessel_model::{Budget, Check, Fault, Promise, Workload};
 
 fn holds(workload: Workload, budget: Budget) {
@@ -49,23 +50,23 @@ fn batches_survive_any_fault() {
 
 /// Each rule, with the smallest scenario that needs it and a promise that is broken without it.
 const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
-    (Rule::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
-    (Rule::ConfirmWaitsForIntents, TwoHosts, &[], Promise::Fresh),
-    (Rule::DecisionRaisesClock, Overtaken, &[Failover], Promise::Serializable),
-    (Rule::ClockUnderBound, TwoHosts, &[Failover], Promise::ShownWhole),
-    (Rule::VoteWaitsForDisk, TwoHosts, &[Failover], Promise::Truthful),
-    (Rule::ConfirmUsesReadIndex, TwoHosts, &[Failover], Promise::Fresh),
-    (Rule::ReadsLeaveIntents, WriteSkew, &[], Promise::Serializable),
-    (Rule::FenceBeforeNo, TwoHosts, &[Move], Promise::Truthful),
-    (Rule::PrepareOnce, TwoHosts, &[Timeout], Promise::Atomic),
-    (Rule::DeposedSaysUnknown, TwoHosts, &[Failover, Resignation], Promise::Truthful),
-    (Rule::WatermarkRefuses, TwoHosts, &[Move, Sweep], Promise::Truthful),
-    (Rule::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
-    (Rule::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
-    (Rule::AbsenceUsesReadIndex, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
-    (Rule::MembersAreFenced, OneHostBatch, &[Move], Promise::Truthful),
-    (Rule::MembersAwaitBatch, Batch, &[Move], Promise::Truthful),
-    (Rule::MembersOutliveBatch, OneHostBatch, &[Sweep, Timeout], Promise::Truthful),
+    (rules::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
+    (rules::ConfirmWaitsForIntents, TwoHosts, &[], Promise::Fresh),
+    (rules::DecisionRaisesClock, Overtaken, &[Failover], Promise::Serializable),
+    (rules::ClockUnderBound, TwoHosts, &[Failover], Promise::ShownWhole),
+    (rules::VoteWaitsForDisk, TwoHosts, &[Failover], Promise::Truthful),
+    (rules::ConfirmUsesReadIndex, TwoHosts, &[Failover], Promise::Fresh),
+    (rules::ReadsLeaveIntents, WriteSkew, &[], Promise::Serializable),
+    (rules::FenceBeforeNo, TwoHosts, &[Move], Promise::Truthful),
+    (rules::PrepareOnce, TwoHosts, &[Timeout], Promise::Atomic),
+    (rules::DeposedSaysUnknown, TwoHosts, &[Failover, Resignation], Promise::Truthful),
+    (rules::WatermarkRefuses, TwoHosts, &[Move, Sweep], Promise::Truthful),
+    (rules::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
+    (rules::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
+    (rules::AbsenceUsesReadIndex, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
+    (rules::MembersAreFenced, OneHostBatch, &[Move], Promise::Truthful),
+    (rules::MembersAwaitBatch, Batch, &[Move], Promise::Truthful),
+    (rules::MembersOutliveBatch, OneHostBatch, &[Sweep, Timeout], Promise::Truthful),
 ];
 
 #[test]

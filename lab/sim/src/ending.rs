@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::worker::Error;
+use tessel_base::Time;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Timestamp, VarId};
+use tessel_worker::Error;
 
 use crate::check::residue::Fences;
 use crate::check::{Serial, reclaimed, residue, saved, timers, woken};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tessel_core::placement;
+use tessel_placement as placement;
 use tessel_wire::{NodeId, Standing};
 
 use crate::dice::{Dice, ms, us};

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_core::Time;
-use tessel_core::worker::{Error, Resolution};
+use tessel_base::Time;
 use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
+use tessel_worker::{Error, Resolution};
 
 use crate::model::Op;
 use crate::timer_events::TimerEvent;

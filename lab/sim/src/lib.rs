@@ -16,6 +16,7 @@ mod plan;
 mod play;
 mod report;
 mod restore;
+pub mod rules;
 mod timer_events;
 mod timer_load;
 mod verdict;
@@ -25,8 +26,8 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
-use tessel_core::gateway::with_stuck_limit;
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
+use tessel_gateway::with_stuck_limit;
 
 pub use self::dice::{ms, us};
 pub use self::report::{Probes, Report};

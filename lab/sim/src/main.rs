@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::check::Violation;
+use tessel_sim::rules;
 use tessel_sim::{Options, Probes, Report, run};
 
 /// Runs Tessel's protocols under seeded faults, and checks every promise.
@@ -98,8 +99,9 @@ fn main() -> ExitCode {
 }
 
 fn rule(name: &str) -> Result<Rule, String> {
-    let found = Rule::ALL.iter().find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
-    found.copied().ok_or_else(|| format!("the rules are {:?}", Rule::ALL))
+    let found =
+        rules::ALL.concat().into_iter().find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
+    found.ok_or_else(|| format!("the rules are {:?}", rules::ALL.concat()))
 }
 
 fn run_watched(seed: u64, options: Options) -> Report {

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tessel_core::Time;
-use tessel_core::worker::{InDoubt, Items};
+use tessel_base::Time;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
+use tessel_worker::{InDoubt, Items};
 
 use crate::dice::{Dice, ms, us};
 use crate::model::{SLOTS, Thing};

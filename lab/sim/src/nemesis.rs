@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::NodeId;
 
 use crate::dice::{Dice, ms};

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::{Pace, Retention};
+use tessel_base::Pace;
+use tessel_reclaim::Retention;
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;

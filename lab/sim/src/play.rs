@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tessel_core::host::RandomScheduler;
+use tessel_host::RandomScheduler;
 
 use crate::check::residue::Fences;
 use crate::dice::Dice;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
-use tessel_core::Time;
+use tessel_base::Time;
 
 use crate::verdict::Violation;
 

@@ -5,9 +5,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::worker::{Error, Hold, Items, Lease, Stop, Tx, WorkQueue};
+use tessel_base::Time;
 use tessel_wire::{Content, Delivery, Due, HostId, Key, Shape, Value, VarId};
+use tessel_worker::{Error, Hold, Items, Lease, Stop, Tx, WorkQueue};
 
 use crate::check::timers;
 use crate::dice::{Dice, ms, us};

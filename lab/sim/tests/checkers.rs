@@ -1,7 +1,6 @@
 //! Each checker passes a small correct history, and fails the same history with a planted flaw.
 
-use tessel_core::Time;
-use tessel_core::worker::Error;
+use tessel_base::Time;
 use tessel_sim::check::residue::{self, Fences};
 use tessel_sim::check::{self, Promise, Serial, saved};
 use tessel_sim::history::{Attempt, Call, Commit, Draw, End, History};
@@ -9,6 +8,7 @@ use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Timestamp, TxId, VarId};
+use tessel_worker::Error;
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);

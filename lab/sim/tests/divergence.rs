@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::Pace;
+use tessel_base::Pace;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;

@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::Pace;
-use tessel_core::rules::Rule;
-use tessel_core::worker::Resolution::{self, Committed, Forgotten, NotApplied};
+use tessel_base::{Pace, Rule};
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::{HostId, Key, NodeId, Query, TxId, VarId};
+use tessel_worker::Resolution::{self, Committed, Forgotten, NotApplied};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
@@ -81,7 +81,7 @@ fn commit_unheard(world: &mut World) -> Verdict {
 
 #[test]
 fn forgotten_is_not_refused() {
-    needs(Rule::ForgottenIsNotRefused, |world| {
+    needs(rules::ForgottenIsNotRefused, |world| {
         let id = commit_and_die(world, 0, &[Append(A), Append(B)])?;
         world.run_for(PROMISED / 2);
         assert!(matches!(resolve(world, 1, id)?, Committed(_)));
@@ -95,7 +95,7 @@ fn forgotten_is_not_refused() {
 /// A worker's request to enrol at host 2 arrives when host 1 has long dropped the record of its commit.
 #[test]
 fn late_enrolment_proves_nothing() {
-    needs(Rule::LateEnrolmentProvesNothing, |world| {
+    needs(rules::LateEnrolmentProvesNothing, |world| {
         world.hold(|packet| matches!(packet.request(), Some(Request::Query(..))));
         world.call_with(0, [Make(HostId(2))], Patience::Deadline(ms(10)));
         world.run_for(ms(20));
@@ -112,7 +112,7 @@ fn late_enrolment_proves_nothing() {
 
 #[test]
 fn nor_does_one_that_its_own_worker_sent() {
-    needs(Rule::LateEnrolmentProvesNothing, |world| {
+    needs(rules::LateEnrolmentProvesNothing, |world| {
         world.hold(|packet| match packet.request() {
             Some(Request::Query(_, query)) => {
                 packet.to == TWO && matches!(**query, Query::Enrol(..))
@@ -146,7 +146,7 @@ fn what_was_forgotten_is_still_called_so_after_a_snapshot() {
 
 #[test]
 fn only_the_gone_are_forgotten() {
-    needs(Rule::OnlyTheGoneAreForgotten, |world| {
+    needs(rules::OnlyTheGoneAreForgotten, |world| {
         commit_unheard(world)?;
         world.run_for(4 * PROMISED);
         Ok(())
@@ -179,7 +179,7 @@ fn forgotten_is_not_rerun() {
         let reruns = history.commits.iter().filter(|(other, _)| **other != id);
         1 + reruns.filter(|(_, commit)| commit.timestamp().is_some()).count()
     };
-    assert_eq!([times_applied(), Rule::ForgottenIsNotRerun.broken_in(times_applied)], [1, 2]);
+    assert_eq!([times_applied(), rules::ForgottenIsNotRerun.broken_in(times_applied)], [1, 2]);
 }
 
 /// Worker 0 is enrolled only at host 1. Its commit never reaches host 2, which forgets a later one.
@@ -210,7 +210,7 @@ fn a_worker_that_was_only_paused_reruns_a_commit_that_was_never_applied() {
 /// The worker has never held a reference, so nothing else would have enrolled it.
 #[test]
 fn committers_enrol() {
-    needs(Rule::CommittersEnrol, |world| {
+    needs(rules::CommittersEnrol, |world| {
         commit_unheard(world)?;
         world.run_for(PROMISED);
         Ok(())
@@ -236,7 +236,7 @@ fn restart_both(world: &mut World) {
 
 #[test]
 fn forgetting_waits_for_decisions() {
-    needs(Rule::ForgettingWaitsForDecisions, |world| {
+    needs(rules::ForgettingWaitsForDecisions, |world| {
         leave_prepared(world)?;
         world.run_for(2 * PROMISED);
         restart_both(world);
@@ -246,7 +246,7 @@ fn forgetting_waits_for_decisions() {
 
 #[test]
 fn forgetting_needs_every_host() {
-    needs(Rule::ForgettingNeedsEveryHost, |world| {
+    needs(rules::ForgettingNeedsEveryHost, |world| {
         leave_prepared(world)?;
         world.inflict(Fault::Kill(TWO));
         world.run_for(2 * PROMISED);
@@ -307,7 +307,7 @@ fn nothing_is_forgotten_during_a_backup() {
     };
     for seed in 0..3 {
         assert_eq!(is_kept(seed), Ok(true), "seed {seed}");
-        assert_eq!(Rule::BackupKeepsRecords.broken_in(|| is_kept(seed)), Ok(false), "seed {seed}");
+        assert_eq!(rules::BackupKeepsRecords.broken_in(|| is_kept(seed)), Ok(false), "seed {seed}");
     }
 }
 

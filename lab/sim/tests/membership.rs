@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::End;
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Order, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
@@ -101,7 +102,7 @@ fn a_gateway_that_slept_finds_a_host_whose_replicas_all_moved() {
 
 #[test]
 fn a_disk_from_when_it_was_the_only_replica_is_discarded() {
-    story_needs(Rule::LoneReplicaGivesWay, 1, |world| {
+    story_needs(rules::LoneReplicaGivesWay, 1, |world| {
         world.complete(0, [Append(A)])?;
         world.inflict(Fault::BackUp(ONE));
         for _ in 0..2 {
@@ -152,7 +153,7 @@ fn outgrow(world: &mut World, node: NodeId, key: Key) -> Verdict {
 fn a_disk_from_when_it_was_the_only_replica_serves_nothing_while_cut_off() {
     // Node 1 had the directory too, and node 2 did not.
     for (nodes, node, key) in [(1, ONE, A), (2, ONE, A), (2, NodeId(2), B)] {
-        story_needs(Rule::LoneReplicaAsksWitnesses, nodes, |world| outgrow(world, node, key));
+        story_needs(rules::LoneReplicaAsksWitnesses, nodes, |world| outgrow(world, node, key));
     }
 }
 
@@ -160,7 +161,7 @@ fn a_disk_from_when_it_was_the_only_replica_serves_nothing_while_cut_off() {
 /// it is the witnesses that keep the read from being stale, whatever the relay knows.
 #[test]
 fn nor_does_such_a_disk_serve_anything_through_a_relay() {
-    story_needs(Rule::LoneReplicaAsksWitnesses, 2, |world| {
+    story_needs(rules::LoneReplicaAsksWitnesses, 2, |world| {
         let [two, three, four] = [2, 3, 4].map(NodeId);
         world.complete(0, [Append(B)])?;
         world.inflict(Fault::BackUp(two));
@@ -191,12 +192,12 @@ fn nor_does_such_a_disk_serve_anything_through_a_relay() {
 
 #[test]
 fn a_lone_node_grows_only_once_it_has_seeds() {
-    story_needs(Rule::GrowthNeedsSeeds, 1, |world| outgrow(world, ONE, A));
+    story_needs(rules::GrowthNeedsSeeds, 1, |world| outgrow(world, ONE, A));
 }
 
 #[test]
 fn a_lone_replica_grows_only_once_its_witnesses_know() {
-    story_needs(Rule::GrowthIsWitnessed, 2, |world| {
+    story_needs(rules::GrowthIsWitnessed, 2, |world| {
         let asleep = NodeId(2);
         world.restart_with_seeds(ONE);
         world.run_for(ms(500));
@@ -222,7 +223,7 @@ fn a_lone_replica_grows_only_once_its_witnesses_know() {
 
 #[test]
 fn a_node_declared_gone_is_not_listened_to() {
-    story_needs(Rule::DismissedAreIgnored, 5, |world| {
+    story_needs(rules::DismissedAreIgnored, 5, |world| {
         let (gone, worker) = (NodeId(4), world.start_worker(NodeId(4)));
         world.keep_in_place(worker);
         world.complete(worker, [Append(A)])?;
@@ -239,7 +240,7 @@ fn a_node_declared_gone_is_not_listened_to() {
 
 #[test]
 fn a_controller_on_the_small_side_moves_nothing() {
-    story_needs(Rule::MinorityMovesNothing, 6, |world| {
+    story_needs(rules::MinorityMovesNothing, 6, |world| {
         let nodes = world.nodes();
         let (few, most) = nodes.split_at(2);
         world.inflict(Fault::Cut(few.into(), most.into()));

@@ -7,16 +7,15 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::reclaim::Pace;
-use tessel_core::rules::Rule;
-use tessel_core::worker::Items;
+use tessel_base::{Pace, Rule, Time};
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::history::End;
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Costs, Fault, Hardware, Step, World, ms, us};
 use tessel_wire::reclaim::Residence;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+use tessel_worker::Items;
 
 const NODES: usize = 24;
 /// The workers that carry the load. One more makes a few calls of its own.
@@ -434,7 +433,7 @@ fn assert_needed(rule: Rule, story: fn()) {
 #[test]
 fn resolves_await_admission() {
     assert_needed(
-        Rule::ResolvesAwaitAdmission,
+        rules::ResolvesAwaitAdmission,
         a_floods_backlog_delays_no_one_after_its_node_restarts,
     );
 }
@@ -442,7 +441,7 @@ fn resolves_await_admission() {
 #[test]
 fn held_commits_await_admission() {
     assert_needed(
-        Rule::HeldCommitsAwaitAdmission,
+        rules::HeldCommitsAwaitAdmission,
         a_backlog_of_commits_that_store_references_delays_no_one,
     );
 }

@@ -7,7 +7,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
@@ -16,6 +15,7 @@ use tessel_sim::{Comeback, Fault, Packet, Patience, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, NodeId, Shape, VarId};
+use tessel_worker::Items;
 
 const HOST: HostId = HostId(1);
 const A: Key = VarId::root(HOST).at(0);

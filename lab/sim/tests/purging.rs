@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::model::SLOTS;
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, World, ms};
 use tessel_wire::host::Request;
 use tessel_wire::{HostId, Key, NodeId, Shape, VarId};
@@ -72,7 +73,7 @@ fn every_replica_frees_what_was_removed_even_under_an_earlier_leader() {
 /// the slot was filled.
 #[test]
 fn empty_since_purge() {
-    story_needs(Rule::EmptySincePurge, Promise::Consistent, |world, [slot, _]| {
+    story_needs(rules::EmptySincePurge, Promise::Consistent, |world, [slot, _]| {
         world.call(2, [Read(slot), Sleep(ms(50)), Read(ELSEWHERE)]);
         world.run_for(ms(20));
         world.complete(0, [Insert(slot), Set(ELSEWHERE)])?;
@@ -91,7 +92,7 @@ fn empty_since_purge() {
 /// The parked call hears nothing of the removal until its tombstone has gone.
 #[test]
 fn purge_wakes_who_saw_value() {
-    story_needs(Rule::PurgeWakesWhoSawValue, Promise::Woken, |world, [slot, _]| {
+    story_needs(rules::PurgeWakesWhoSawValue, Promise::Woken, |world, [slot, _]| {
         world.complete(0, [Insert(slot)])?;
         world.call(2, [AwaitChange(slot)]);
         world.run_for(ms(100));
@@ -139,18 +140,18 @@ fn come_and_go_unseen(world: &mut World, [slot, _]: [Key; 2]) -> Verdict {
 
 #[test]
 fn purge_reruns_earlier_readers() {
-    story_needs(Rule::PurgeRerunsEarlierReaders, Promise::Woken, come_and_go_unseen);
+    story_needs(rules::PurgeRerunsEarlierReaders, Promise::Woken, come_and_go_unseen);
 }
 
 #[test]
 fn purge_drops_older_pins() {
-    story_needs(Rule::PurgeDropsOlderPins, Promise::Woken, come_and_go_unseen);
+    story_needs(rules::PurgeDropsOlderPins, Promise::Woken, come_and_go_unseen);
 }
 
 /// Another slot is purged, by another leader, while the call is cut off.
 #[test]
 fn a_call_that_is_cut_off_does_not_rerun_for_another_key() {
-    story_needs(Rule::PurgeSparesWhoSawNothing, Promise::Woken, |world, [other, awaited]| {
+    story_needs(rules::PurgeSparesWhoSawNothing, Promise::Woken, |world, [other, awaited]| {
         let call = park_and_cut_off(world, awaited);
         restart(world, NodeId(1))?;
         fill_and_empty(world, other)?;
@@ -206,7 +207,7 @@ fn a_pin_ends_with_its_park_or_its_session() {
 /// One call parks on a slot that was never written, and another on one whose tombstone goes.
 #[test]
 fn purge_spares_who_saw_nothing() {
-    story_needs(Rule::PurgeSparesWhoSawNothing, Promise::Woken, |world, [removed, unused]| {
+    story_needs(rules::PurgeSparesWhoSawNothing, Promise::Woken, |world, [removed, unused]| {
         let first = world.call(2, [AwaitChange(unused)]);
         fill_and_empty(world, removed)?;
         let second = world.call(2, [AwaitChange(removed)]);

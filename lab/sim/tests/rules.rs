@@ -9,11 +9,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::model::{Act, Op};
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Options, Packet, Step, Weather, World, ms, run};
 use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
@@ -122,19 +123,19 @@ fn overtaken_commit(world: &mut World) -> Verdict<Packet> {
 
 #[test]
 fn read_waits_for_intents() {
-    seeds_need(Rule::ReadWaitsForIntents);
+    seeds_need(rules::ReadWaitsForIntents);
 }
 
 #[test]
 fn confirm_waits_for_intents() {
-    seeds_need(Rule::ConfirmWaitsForIntents);
+    seeds_need(rules::ConfirmWaitsForIntents);
 }
 
 /// One commit creates an array at host 1 and sets `B`, and host 1 is slow to hear that it is decided. A
 /// reader that had found one of the array's elements missing goes on to read the new `B`.
 #[test]
 fn missing_reads_the_head() {
-    story_needs(Rule::MissingReadsTheHead, 2, |world| {
+    story_needs(rules::MissingReadsTheHead, 2, |world| {
         let array = Shape::Array { len: 2, fill: Content::Value(Value::default()) };
         transact(world, 1, [Make(A.host())])?;
         let last = world.history().handles.last().expect("one was made").var;
@@ -186,18 +187,18 @@ fn a_call_that_waits_beyond_the_end_of_an_array_is_never_woken() {
 #[test]
 fn item_read_waits_for_intents() {
     let options = Options { random_scheduler: true, ..Options::default() };
-    seeds_with_options_need(Rule::ItemReadWaitsForIntents, options);
+    seeds_with_options_need(rules::ItemReadWaitsForIntents, options);
 }
 
 #[test]
 fn intervals_overlap() {
-    seeds_need(Rule::IntervalsOverlap);
+    seeds_need(rules::IntervalsOverlap);
 }
 
 /// Host 1 confirms `A` up to `B`'s far later version, and then accepts a commit below that.
 #[test]
 fn confirm_raises_clock() {
-    story_needs(Rule::ConfirmRaisesClock, 2, |world| {
+    story_needs(rules::ConfirmRaisesClock, 2, |world| {
         set_host_two_ahead(world)?;
         transact(world, 1, [Set(B)])?;
         begin(world, 1, [Read(A), Read(B), Sleep(ms(100)), Read(A2)]);
@@ -211,7 +212,7 @@ fn confirm_raises_clock() {
 /// see the write without that commit.
 #[test]
 fn decision_raises_clock() {
-    story_needs(Rule::DecisionRaisesClock, 3, |world| {
+    story_needs(rules::DecisionRaisesClock, 3, |world| {
         // A worker's first commit also enrols it, and that query would carry its clock to host 1.
         [0, 2].into_iter().try_for_each(|worker| transact(world, worker, [Set(A2)]))?;
         set_host_two_ahead(world)?;
@@ -226,7 +227,7 @@ fn decision_raises_clock() {
 /// Host 1 confirms `A` up to a high timestamp, restarts with a low clock, and commits below it.
 #[test]
 fn clock_under_bound() {
-    story_needs(Rule::ClockUnderBound, 2, |world| {
+    story_needs(rules::ClockUnderBound, 2, |world| {
         world.inflict(Fault::Skew(ONE, FAR, 1000));
         transact(world, 0, [Read(A)])?;
         begin(world, 0, [Read(A), Sleep(ms(2000)), Read(B)]);
@@ -238,7 +239,7 @@ fn clock_under_bound() {
 /// One half of a commit is read before a crash drops it, and the other half after.
 #[test]
 fn one_term_per_host() {
-    story_needs(Rule::OneTermPerHost, 1, |world| {
+    story_needs(rules::OneTermPerHost, 1, |world| {
         commit_ahead_of_disk(world)?;
         begin(world, 1, [Read(A), Sleep(ms(100)), Read(A2)]);
         world.inflict(Fault::KillWorker(0));
@@ -270,7 +271,7 @@ fn shared_reads_are_fresh() {
             Ok(world.history().calls[late].attempts.iter().flat_map(|it| &it.ops).any(is_stale))
         };
         assert!(!reads_stale_value().unwrap(), "with the rule on, seed {seed}");
-        let with_rule_off = Rule::SharedReadsAreFresh.broken_in(reads_stale_value);
+        let with_rule_off = rules::SharedReadsAreFresh.broken_in(reads_stale_value);
         assert!(with_rule_off.unwrap(), "with the rule off, seed {seed}");
     }
 }
@@ -279,12 +280,12 @@ fn shared_reads_are_fresh() {
 
 #[test]
 fn vote_waits_for_disk() {
-    seeds_need(Rule::VoteWaitsForDisk);
+    seeds_need(rules::VoteWaitsForDisk);
 }
 
 #[test]
 fn confirm_waits_for_disk() {
-    story_needs(Rule::ConfirmWaitsForDisk, 1, |world| {
+    story_needs(rules::ConfirmWaitsForDisk, 1, |world| {
         commit_ahead_of_disk(world)?;
         begin(world, 1, [Read(A)]);
         power_cycle(world, ONE);
@@ -294,7 +295,7 @@ fn confirm_waits_for_disk() {
 
 #[test]
 fn wake_waits_for_disk() {
-    story_needs(Rule::WakeWaitsForDisk, 1, |world| {
+    story_needs(rules::WakeWaitsForDisk, 1, |world| {
         begin(world, 1, [AwaitChange(A)]);
         commit_ahead_of_disk(world)?;
         power_cycle(world, ONE);
@@ -305,7 +306,7 @@ fn wake_waits_for_disk() {
 /// The watch comes from a node that is not yet a subscriber, while the host's log is making no progress.
 #[test]
 fn durable_versions_go_ahead() {
-    story_needs(Rule::DurableVersionsGoAhead, 3, |world| {
+    story_needs(rules::DurableVersionsGoAhead, 3, |world| {
         world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
         let call = world.call(1, [AwaitChange(A)]);
         world.run_for(ms(50));
@@ -323,7 +324,7 @@ fn durable_versions_go_ahead() {
 #[test]
 fn confirm_uses_read_index() {
     for reads in [&[Read(A), Read(A2)][..], &[Read(A)]] {
-        story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
+        story_needs(rules::ConfirmUsesReadIndex, 3, |world| {
             depose_unawares(world, reads)?;
             begin(world, 0, [Read(A)]);
             Ok(())
@@ -333,13 +334,13 @@ fn confirm_uses_read_index() {
 
 #[test]
 fn error_is_confirmed() {
-    story_needs(Rule::ErrorIsConfirmed, 3, |world| {
+    story_needs(rules::ErrorIsConfirmed, 3, |world| {
         depose_unawares(world, &[Read(A), Read(A2)])?;
         begin(world, 0, [Read(A), Fail]);
         Ok(())
     });
     // Here the read arrives already confirmed, so the error depends on that confirmation instead.
-    story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
+    story_needs(rules::ConfirmUsesReadIndex, 3, |world| {
         depose_unawares(world, &[Read(A)])?;
         begin(world, 0, [Read(A), Fail]);
         Ok(())
@@ -348,12 +349,12 @@ fn error_is_confirmed() {
 
 #[test]
 fn reads_leave_intents() {
-    seeds_need(Rule::ReadsLeaveIntents);
+    seeds_need(rules::ReadsLeaveIntents);
 }
 
 #[test]
 fn fence_before_no() {
-    story_needs(Rule::FenceBeforeNo, 2, |world| {
+    story_needs(rules::FenceBeforeNo, 2, |world| {
         let slow = overtaken_commit(world)?;
         world.pass(slow);
         Ok(())
@@ -363,7 +364,7 @@ fn fence_before_no() {
 /// As above, but it arrives after its fence has been swept.
 #[test]
 fn watermark_refuses() {
-    story_needs(Rule::WatermarkRefuses, 2, |world| {
+    story_needs(rules::WatermarkRefuses, 2, |world| {
         let slow = overtaken_commit(world)?;
         world.run_for(ms(30_000));
         world.pass(slow);
@@ -373,41 +374,41 @@ fn watermark_refuses() {
 
 #[test]
 fn prepare_once() {
-    seeds_need(Rule::PrepareOnce);
+    seeds_need(rules::PrepareOnce);
 }
 
 #[test]
 fn only_unsent_are_handed_back() {
     let options = Options { hand_backs: true, ..Options::default() };
-    seeds_with_options_need(Rule::OnlyUnsentAreHandedBack, options);
+    seeds_with_options_need(rules::OnlyUnsentAreHandedBack, options);
 }
 
 #[test]
 fn stuck_is_no_outcome() {
     let options = Options { hand_backs: true, ..Options::default() };
-    seeds_with_options_need(Rule::StuckIsNoOutcome, options);
+    seeds_with_options_need(rules::StuckIsNoOutcome, options);
 }
 
 #[test]
 fn deposed_says_unknown() {
-    seeds_need(Rule::DeposedSaysUnknown);
+    seeds_need(rules::DeposedSaysUnknown);
 }
 
 #[test]
 fn remember_for_worker() {
-    seeds_need(Rule::RememberForWorker);
+    seeds_need(rules::RememberForWorker);
 }
 
 #[test]
 fn remember_for_hosts() {
-    seeds_need(Rule::RememberForHosts);
+    seeds_need(rules::RememberForHosts);
 }
 
 /// A deposed leader still holds a prepare that has long been committed and forgotten. It asks, is
 /// told that there is no record, and would drop its intents and show `A` without the commit.
 #[test]
 fn absence_uses_read_index() {
-    story_needs(Rule::AbsenceUsesReadIndex, 3, |world| {
+    story_needs(rules::AbsenceUsesReadIndex, 3, |world| {
         transact(world, 2, [Set(A), Set(B)])?;
         world.run_for(ms(1200));
         slow_node_one(world, ms(0));
@@ -424,7 +425,7 @@ fn absence_uses_read_index() {
         // by itself.
         world.hold(|it| it.to == ONE && it.from == NodeId(3) && it.reply().is_none());
         for _ in 0..2 {
-            slow_node_one(world, tessel_core::timing::MAX_TIMEOUT);
+            slow_node_one(world, tessel_base::timing::MAX_TIMEOUT);
             world.run_for(ms(20));
         }
         begin(world, 0, [Read(B), Read(A)]);
@@ -434,7 +435,7 @@ fn absence_uses_read_index() {
 
 #[test]
 fn escrow() {
-    seeds_need(Rule::Escrow);
+    seeds_need(rules::Escrow);
 }
 
 // Batches. The model check has the rules for their members.
@@ -462,7 +463,7 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
 #[test]
 fn snapshot_is_one_state() {
     const C: Key = VarId::root(HostId(3)).at(0);
-    story_needs(Rule::SnapshotIsOneState, 3, |world| {
+    story_needs(rules::SnapshotIsOneState, 3, |world| {
         transact(world, 1, [Set(A2), Set(C)])?;
         // Its age counts only once it has lost a first attempt, on something else.
         let first = OrElse(vec![AwaitChange(B), Fail], vec![Sleep(ms(10)), Append(B)]);
@@ -483,7 +484,7 @@ fn snapshot_is_one_state() {
 /// The third call sees `B` beside the others' new `A`, and leaves. `B` changes while the batch is on its way.
 #[test]
 fn batch_validates_what_it_shows() {
-    story_needs(Rule::BatchValidatesWhatItShows, 3, |world| {
+    story_needs(rules::BatchValidatesWhatItShows, 3, |world| {
         world.hold(
             |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
         );
@@ -501,7 +502,7 @@ fn batch_validates_what_it_shows() {
 /// The second call reads on after its speculative value, whose batch never arrives.
 #[test]
 fn speculative_values_come_alone() {
-    story_needs(Rule::SpeculativeValuesComeAlone, 3, |world| {
+    story_needs(rules::SpeculativeValuesComeAlone, 3, |world| {
         world.hold(
             |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
         );
@@ -517,7 +518,7 @@ fn speculative_values_come_alone() {
 /// The second call is too slow for its batch, and the third goes ahead of it.
 #[test]
 fn speculative_value_is_checked() {
-    story_needs(Rule::SpeculativeValueIsChecked, 3, |world| {
+    story_needs(rules::SpeculativeValueIsChecked, 3, |world| {
         let slow = vec![Read(A), Sleep(ms(45)), Append(A)];
         line_up(world, &[vec![Append(A)], slow, vec![Append(A)]])
     });
@@ -527,29 +528,32 @@ fn speculative_value_is_checked() {
 
 #[test]
 fn ask_before_voting() {
-    seeds_need(Rule::AskBeforeVoting);
+    seeds_need(rules::AskBeforeVoting);
 }
 
 #[test]
 fn back_no_one_behind() {
-    seeds_need(Rule::BackNoOneBehind);
+    seeds_need(rules::BackNoOneBehind);
 }
 
 #[test]
 fn earlier_runs_are_ignored() {
     let options = Options { twins: true, ..Options::default() };
-    seeds_with_options_need(Rule::EarlierRunsAreIgnored, options);
+    seeds_with_options_need(rules::EarlierRunsAreIgnored, options);
 }
 
 #[test]
 fn runs_are_saved_first() {
-    seeds_with_options_need(Rule::RunsAreSavedFirst, Options { twins: true, ..Options::default() });
+    seeds_with_options_need(
+        rules::RunsAreSavedFirst,
+        Options { twins: true, ..Options::default() },
+    );
 }
 
 #[test]
 fn answers_carry_all_runs() {
     let options = Options { twins: true, ..Options::default() };
-    seeds_with_options_need(Rule::AnswersCarryAllRuns, options);
+    seeds_with_options_need(rules::AnswersCarryAllRuns, options);
 }
 
 /// The text of every test under `path`: whole files in a `tests` folder or module, and other files
@@ -575,7 +579,7 @@ fn every_rule_is_switched_off_by_a_test() {
     let code = tests.lines().filter(|line| !line.trim_start().starts_with("//"));
     let words: HashSet<_> =
         code.flat_map(|line| line.split(|c: char| !c.is_alphanumeric())).collect();
-    let mut untested: Vec<_> = Rule::ALL.iter().map(|rule| format!("{rule:?}")).collect();
+    let mut untested: Vec<_> = rules::ALL.concat().iter().map(|rule| format!("{rule:?}")).collect();
     untested.retain(|name| !words.contains(name.as_str()));
     assert!(untested.is_empty(), "no test shows that these rules are needed: {untested:?}");
 }

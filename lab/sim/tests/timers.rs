@@ -1,11 +1,11 @@
 //! Timers and leases under seeded faults.
 
 use rayon::prelude::*;
-use tessel_core::Time;
-use tessel_core::rules::Rule;
+use tessel_base::{Rule, Time};
 use tessel_sim::check::timers::{self, CommittedEvent, MAX_TRIES, Payload, TimerEvent};
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::history::History;
+use tessel_sim::rules;
 use tessel_sim::{Options, Probes, ms, run};
 use tessel_wire::Timestamp;
 
@@ -49,37 +49,37 @@ const DOUBLED: &str = "armed 1 times and ended 2";
 
 #[test]
 fn delays_start_at_commit() {
-    seeds_need(Rule::DelaysStartAtCommit, "fired early");
+    seeds_need(rules::DelaysStartAtCommit, "fired early");
 }
 
 #[test]
 fn delays_restart() {
-    seeds_need(Rule::DelaysRestart, LOST);
+    seeds_need(rules::DelaysRestart, LOST);
 }
 
 #[test]
 fn firing_waits_for_intents() {
-    seeds_need(Rule::FiringWaitsForIntents, DOUBLED);
+    seeds_need(rules::FiringWaitsForIntents, DOUBLED);
 }
 
 #[test]
 fn timers_are_inherited() {
-    seeds_need(Rule::TimersAreInherited, LOST);
+    seeds_need(rules::TimersAreInherited, LOST);
 }
 
 #[test]
 fn armed_timers_are_roots() {
-    seeds_need(Rule::ArmedTimersAreRoots, LOST);
+    seeds_need(rules::ArmedTimersAreRoots, LOST);
 }
 
 #[test]
 fn finish_needs_lease() {
-    seeds_need(Rule::FinishNeedsLease, DOUBLED);
+    seeds_need(rules::FinishNeedsLease, DOUBLED);
 }
 
 #[test]
 fn last_try_is_dead_lettered() {
-    seeds_need(Rule::LastTryIsDeadLettered, "one try too many");
+    seeds_need(rules::LastTryIsDeadLettered, "one try too many");
 }
 
 /// Each timer event takes a millisecond, from the time in milliseconds that comes with it.

@@ -1,9 +1,10 @@
 //! Stories in which a node is replaced while its first process lives, or cannot save its map.
 
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Serial, Verdict, order};
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Hardware, Order, Packet, World, catching, ms};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
@@ -69,7 +70,7 @@ fn read_on(world: &mut World, node: NodeId) {
 #[test]
 fn an_original_that_wakes_makes_no_majority() {
     for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
-        story_needs(Rule::EarlierRunsAreIgnored, |world| {
+        story_needs(rules::EarlierRunsAreIgnored, |world| {
             world.complete(1, [Set(A)])?;
             world.inflict(Fault::Replace(ONE, comeback));
             world.run_for(ms(2000));
@@ -109,7 +110,7 @@ fn peers_that_restart_still_refuse_the_original() {
             !world.has_twin(ONE)
         };
         assert!(is_refused());
-        assert!(!Rule::RunsAreSavedFirst.broken_in(is_refused));
+        assert!(!rules::RunsAreSavedFirst.broken_in(is_refused));
     }
 }
 
@@ -117,7 +118,7 @@ fn peers_that_restart_still_refuse_the_original() {
 /// the original itself.
 #[test]
 fn a_peer_that_lost_its_disk_learns_of_the_replacement_from_the_other() {
-    story_needs(Rule::AnswersCarryAllRuns, |world| {
+    story_needs(rules::AnswersCarryAllRuns, |world| {
         replace_and_write(world, Comeback::Intact)?;
         world.inflict(Fault::Kill(TWO));
         world.inflict(Fault::Swap(ONE));
@@ -208,7 +209,7 @@ fn a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run() {
 /// followers have not saved the map that has the host when all three lose power.
 #[test]
 fn a_replica_outlives_a_crash_before_its_host_is_in_the_saved_map() {
-    story_needs(Rule::UnmappedReplicasAreKept, |world| {
+    story_needs(rules::UnmappedReplicasAreKept, |world| {
         let (four, key) = (NodeId(4), VarId::root(HostId(4)).at(0));
         for node in [ONE, TWO, THREE] {
             world.inflict(Fault::StallMap(node, ms(60_000)));
@@ -257,7 +258,7 @@ fn a_dropped_node_is_not_awaited_after_a_power_cut_and_an_old_disk() {
         story(seed).unwrap_or_else(|it| panic!("with the rule on, seed {seed}: {it}"));
     }
     let is_stuck = |seed| {
-        let verdict = Rule::DepartureIsSavedTwice.broken_in(|| story(seed));
+        let verdict = rules::DepartureIsSavedTwice.broken_in(|| story(seed));
         verdict.is_err_and(|it| it.evidence.contains("waited in vain for a leader"))
     };
     assert!((0..16).any(is_stuck), "the rule made no difference");
@@ -350,7 +351,7 @@ fn replace_unseen(world: &mut World, node: NodeId) {
 
 #[test]
 fn a_newcomer_makes_no_majority_with_the_original() {
-    newcomer_needs(Rule::LaterRunsTakeLinksDown, || {
+    newcomer_needs(rules::LaterRunsTakeLinksDown, || {
         let world = &mut begin_move(4, &[FOUR])?;
         replace_unseen(world, THREE);
         world.release();
@@ -361,7 +362,7 @@ fn a_newcomer_makes_no_majority_with_the_original() {
 /// The newcomer hears of the replacement in no answer, and its own answers date from before that.
 #[test]
 fn a_newcomer_that_asks_no_more_questions_is_told_of_the_replacement() {
-    newcomer_needs(Rule::NewcomersAreBriefed, || {
+    newcomer_needs(rules::NewcomersAreBriefed, || {
         let world = &mut begin_move(4, &[FOUR])?;
         world.hold(could_tell_newcomer);
         replace_unseen(world, THREE);
@@ -374,7 +375,7 @@ fn a_newcomer_that_asks_no_more_questions_is_told_of_the_replacement() {
 /// other, and no log names either of them when node 5 is replaced.
 #[test]
 fn a_newcomer_is_told_that_another_newcomer_was_replaced() {
-    newcomer_needs(Rule::NewcomersAreBriefed, || {
+    newcomer_needs(rules::NewcomersAreBriefed, || {
         let world = &mut begin_move(5, &[FOUR, THREE])?;
         world.hold(could_tell_newcomer);
         replace_unseen(world, FIVE);
@@ -388,7 +389,7 @@ fn a_newcomer_is_told_that_another_newcomer_was_replaced() {
 /// If the move can end without one more question to the newcomer, none gets through.
 #[test]
 fn a_newcomer_that_an_earlier_leader_added_is_told_of_the_replacement() {
-    newcomer_needs(Rule::NewcomersAreBriefed, || {
+    newcomer_needs(rules::NewcomersAreBriefed, || {
         let world = &mut begin_move(4, &[FOUR])?;
         world.hold(could_tell_newcomer);
         cut_between(world, THREE, &[TWO]);
@@ -513,7 +514,7 @@ fn move_away_and_back(world: &mut World, twin: NodeId) -> Verdict {
 
 #[test]
 fn a_host_that_has_moved_away_from_a_replaced_voter_still_refuses_the_original() {
-    newcomer_needs(Rule::RunsOutliveReplicas, || {
+    newcomer_needs(rules::RunsOutliveReplicas, || {
         let world = &mut World::ready(7, 7, 1)?;
         world.complete(1, [Set(B)])?;
         hear_of_runs_from_one_host(world);
@@ -526,7 +527,7 @@ fn a_host_that_has_moved_away_from_a_replaced_voter_still_refuses_the_original()
 /// The replacement joins, but the move that was to add it is called off before it has a vote.
 #[test]
 fn a_host_that_has_moved_away_from_a_replaced_newcomer_still_refuses_the_original() {
-    newcomer_needs(Rule::RunsOutliveReplicas, || {
+    newcomer_needs(rules::RunsOutliveReplicas, || {
         let world = &mut World::ready(7, 7, 1)?;
         world.complete(1, [Set(B)])?;
         hear_of_runs_from_one_host(world);
@@ -611,7 +612,7 @@ fn a_node_starts_while_others_restart_faster_than_runs_are_saved() {
         copies.iter().all(|it| matches!(it.replica.role, Role::Follower | Role::Leader))
     };
     assert!(has_started());
-    assert!(!Rule::LaterRunsAreNotAwaited.broken_in(has_started));
+    assert!(!rules::LaterRunsAreNotAwaited.broken_in(has_started));
 }
 
 /// Each later run that the leader hears of begins the briefing again.

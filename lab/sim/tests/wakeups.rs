@@ -5,16 +5,17 @@
 
 use std::panic::{UnwindSafe, catch_unwind};
 
-use tessel_core::rules::Rule;
-use tessel_core::worker::Items;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::history::End;
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Packet, Patience, Step, Weather, World, ms};
 use tessel_wire::host::Request;
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, Term, VarId, worker};
+use tessel_worker::Items;
 
 const HOST: HostId = HostId(2);
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -113,13 +114,13 @@ fn broken_links_are_gone_round() {
         assert_woken_by_a_commit(world, call);
     };
     story();
-    assert_needed(Rule::BrokenLinksAreGoneRound, "was not woken", story);
+    assert_needed(rules::BrokenLinksAreGoneRound, "was not woken", story);
 }
 
 #[test]
 fn turn_is_a_broken_link() {
     let story = a_parked_call_wakes_behind_a_broken_link;
-    assert_needed(Rule::TurnIsABrokenLink, "was not woken", story);
+    assert_needed(rules::TurnIsABrokenLink, "was not woken", story);
 }
 
 #[test]
@@ -336,7 +337,7 @@ fn a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers() {
 #[test]
 fn cut_off_workers_are_told() {
     let story = a_parked_call_wakes_though_its_node_is_cut_off_from_all_its_peers;
-    assert_needed(Rule::CutOffWorkersAreTold, "was not woken", story);
+    assert_needed(rules::CutOffWorkersAreTold, "was not woken", story);
 }
 
 /// Runs `story` with the last node's worker, and each cut between that node and all its peers: one way,
@@ -479,7 +480,7 @@ fn inherited_changes_are_awaited() {
         assert_woken_by_a_commit(world, call);
     };
     story();
-    assert_needed(Rule::InheritedChangesAreAwaited, "rerun for nothing", story);
+    assert_needed(rules::InheritedChangesAreAwaited, "rerun for nothing", story);
 }
 
 #[test]
@@ -603,7 +604,7 @@ fn inherited_decisions_are_told() {
         assert!(has_rerun(world, call), "the call sleeps on a write that was lost");
     };
     story();
-    assert_needed(Rule::InheritedDecisionsAreTold, "a write that was lost", story);
+    assert_needed(rules::InheritedDecisionsAreTold, "a write that was lost", story);
 }
 
 /// The call finds a counter short, because of a write that is then lost with the leader. The next leader
@@ -636,7 +637,7 @@ fn inherited_counts_are_awaited_briefly() {
         assert!(is_done, "the call sleeps on a write that was lost");
     };
     story();
-    assert_needed(Rule::InheritedCountsAreAwaitedBriefly, "a write that was lost", story);
+    assert_needed(rules::InheritedCountsAreAwaitedBriefly, "a write that was lost", story);
 }
 
 /// Has host 2 go through some elections, parks a call through node 7, and then brings the host back
@@ -733,7 +734,7 @@ fn known_issue_so_does_one_whose_host_is_overridden_as_soon_as_its_power_is_cut(
 #[test]
 fn parked_hosts_are_probed() {
     let story = a_parked_call_wakes_after_a_power_cut_and_an_override;
-    assert_needed(Rule::ParkedHostsAreProbed, "was not woken", story);
+    assert_needed(rules::ParkedHostsAreProbed, "was not woken", story);
 }
 
 /// Node 3 misses some commits, and then hears its leader's heartbeats before it has their entries.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::{Context, Result, anyhow, bail};
-use tessel_core::backup::{self, Leaders, Spoilt};
+use tessel_hosted::backup::{self, Leaders, Spoilt};
 use tessel_launch::{Line, Probe, Survey, in_plain_words, newest_map};
 use tessel_store::archive::Part;
 use tessel_wire::backup::{Order, Report};

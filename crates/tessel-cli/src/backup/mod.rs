@@ -13,7 +13,7 @@ use std::{io, iter, thread};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tessel_node::Restoring;
+use tessel_server::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
 use tessel_wire::{ClusterMap, HostId};

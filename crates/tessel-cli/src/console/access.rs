@@ -101,7 +101,7 @@ async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<
             continue;
         };
         visitors.retain(|visitor| !visitor.task.is_finished());
-        if tessel_node::is_reserved(&socket) {
+        if tessel_server::is_reserved(&socket) {
             drop(socket);
             turn_one_away(&mut visitors).await;
             continue;

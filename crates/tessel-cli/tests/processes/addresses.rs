@@ -14,7 +14,7 @@ use crate::rig::{PATIENCE, Process, Rig, eventually, tessel, text};
 pub fn await_record(rig: &Rig, node: NodeId, address: &str) {
     for asked in rig.nodes().iter().filter(|it| it.pid().is_some()) {
         eventually("the address is recorded", || {
-            let map = tessel_node::fetch_map(asked.address(), PATIENCE).ok()?;
+            let map = tessel_server::fetch_map(asked.address(), PATIENCE).ok()?;
             (map.members[&node].address == address && map.unrecorded.is_empty()).then_some(())
         });
     }

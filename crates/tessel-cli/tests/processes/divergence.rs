@@ -7,9 +7,9 @@ use std::sync::mpsc;
 use serde_json::Value;
 use tempfile::TempDir;
 use tessel::{HostId, TVar, Tessel};
-use tessel_core::disk::{DiskEvent, DiskJob, Snapshot};
-use tessel_core::state::State;
+use tessel_io::disk::{DiskEvent, DiskJob, Snapshot};
 use tessel_launch::{Cluster, Plan};
+use tessel_state::State;
 use tessel_store::Folder;
 
 use crate::inside::get;

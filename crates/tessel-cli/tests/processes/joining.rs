@@ -4,8 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use tessel::{HostId, NodeId, NodeOptions, Tessel};
-use tessel_core::placement;
 use tessel_launch::Claim;
+use tessel_placement as placement;
 use tessel_wire::Member;
 use tessel_wire::status::Role;
 
@@ -161,7 +161,7 @@ fn a_join_that_would_share_a_machine_is_refused_until_the_lost_machine_is_given_
     });
     let _joiner = join();
     eventually("node 4 has joined", || {
-        let map = tessel_node::fetch_map(&addresses[3], Duration::from_secs(1)).ok()?;
+        let map = tessel_server::fetch_map(&addresses[3], Duration::from_secs(1)).ok()?;
         map.members.contains_key(&NodeId(4)).then_some(())
     });
 }

@@ -1,6 +1,6 @@
 //! A log entry that is larger than any frame, such as earlier versions could write.
 
-use tessel_core::disk::DiskJob;
+use tessel_io::disk::DiskJob;
 use tessel_store::Folder;
 use tessel_wire::log::{Entry, Mutation, Point, Record};
 use tessel_wire::{Content, HostId, Shape, Timestamp, Value, VarId, frame, limits};

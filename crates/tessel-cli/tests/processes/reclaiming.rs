@@ -221,7 +221,7 @@ fn a_holder_in_a_container_is_kept_while_paused_and_proven_gone_once_killed() {
     let (id, address) = (var.id(), rig.node(1).address());
     let watch = format!("hostname elsewhere && exec {BINARY} watch {id} --address {address}");
     let mut command = container();
-    command.args(["sh", "-c", &watch]).env("TESSEL_MACHINE_ID", tessel_node::machine_identity());
+    command.args(["sh", "-c", &watch]).env("TESSEL_MACHINE_ID", tessel_server::machine_identity());
     let mut holder = Process::start(&mut command);
     assert_eq!(holder.line(), json!("held").to_string());
     drop(var);
@@ -253,7 +253,7 @@ fn an_operator_can_give_up_a_silent_machine() {
     let (holder, id) = sole_holder(&rig, &tessel, 0, "held");
     freeze(holder.pid());
     becomes(&rig, id, Dormant);
-    let machine = tessel_node::machine_identity();
+    let machine = tessel_server::machine_identity();
     eventually("status advises it", || rig.tessel(&["status"]).ok().find("tessel gone"));
     rig.tessel(&["gone", &machine]).fails_with("--for-good");
     rig.tessel(&["gone", "elsewhere", "--for-good"]).fails_with("no worker of elsewhere");

@@ -28,7 +28,7 @@ async fn a_node_replaced_under_its_own_address_stops_when_it_wakes_and_stays_sto
         if !has_taken_part {
             rig.kill_all();
             rig.node_mut(0).restart().unwrap();
-            eventually("it is up", || tessel_node::fetch_map(&addresses[0], PATIENCE).ok());
+            eventually("it is up", || tessel_server::fetch_map(&addresses[0], PATIENCE).ok());
         }
         freeze(rig.node(0).pid().unwrap());
         if !has_taken_part {
@@ -115,7 +115,7 @@ async fn an_old_folder_can_take_a_new_address_before_its_peers_are_up() {
     fs::rename(&old, rig.node(0).dir()).unwrap();
     rig.node_mut(0).set_flag("--listen", &addresses[0]);
     rig.node_mut(0).restart().unwrap();
-    eventually("it has claimed", || tessel_node::fetch_map(&addresses[0], PATIENCE).ok());
+    eventually("it has claimed", || tessel_server::fetch_map(&addresses[0], PATIENCE).ok());
     rig.start().unwrap();
     crate::addresses::await_record(&rig, NodeId(1), &addresses[0]);
     ledger.audit(&rig.worker(0).await).await;
@@ -131,7 +131,7 @@ fn an_original_that_restarts_at_its_old_address_does_not_stop_the_node_that_has_
     copy(rig.node(0).dir(), &folder);
     let peers = addresses[1..].join(",");
     let mut moved = tessel(&["node", "--dir", text(&folder), "--listen", &new, "--peers", &peers]);
-    eventually("it has moved", || tessel_node::fetch_map(&new, PATIENCE).ok());
+    eventually("it has moved", || tessel_server::fetch_map(&new, PATIENCE).ok());
     freeze(moved.pid());
 
     [0, 2].into_iter().for_each(|index| rig.node_mut(index).restart().unwrap());

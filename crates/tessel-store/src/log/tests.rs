@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tessel_core::disk::{Snapshot, StoredReplica};
+use tessel_io::disk::{Snapshot, StoredReplica};
 use tessel_wire::log::{Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term, frame};
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tessel_core::disk::{DiskJob, Stored};
-use tessel_core::placement;
+use tessel_io::disk::{DiskJob, Stored};
+use tessel_placement as placement;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
 use super::disk::Disk;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredReplica};
+use tessel_io::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredReplica};
 use tessel_wire::log::{Ballot, Entry, Mutation, Point, Record};
 use tessel_wire::{HostId, NodeId, Term, Timestamp};
 

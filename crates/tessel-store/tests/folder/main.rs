@@ -11,8 +11,8 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored};
-use tessel_core::placement;
+use tessel_io::disk::{DiskEvent, DiskJob, Snapshot, Stored};
+use tessel_placement as placement;
 use tessel_store::{Folder, Identity, Store, StoreError};
 use tessel_wire::log::{Ballot, Entry, Point, Record};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId, Term};

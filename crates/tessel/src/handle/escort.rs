@@ -9,8 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessel_core::worker::{Hold, Worker};
 use tessel_wire::{ClusterId, VarId};
+use tessel_worker::{Hold, Worker};
 use tokio::runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 

@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak};
 use std::{mem, process};
 
 use parking_lot::Mutex;
-use tessel_core::worker::{Hold, Worker};
 use tessel_wire::{ClusterId, VarId};
+use tessel_worker::{Hold, Worker};
 
 use super::escort::Escort;
 use crate::link::Routes;

@@ -16,8 +16,8 @@ pub use id::{Id, Kind};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteArray;
-use tessel_core::worker::Worker;
 use tessel_wire::{ClusterId, HostId, VarId};
+use tessel_worker::Worker;
 
 use crate::{Dynamic, Error, Result};
 

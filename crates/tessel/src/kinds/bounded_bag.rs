@@ -5,8 +5,8 @@ use std::marker::PhantomData;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_core::worker::Items;
 use tessel_wire::Shape;
+use tessel_worker::Items;
 
 use super::queue::as_count;
 use crate::handle::typed_handle;

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_core::worker::{self, Items};
 use tessel_wire::Due;
+use tessel_worker::{self as worker, Items};
 
 use crate::handle::sealed::Wrap;
 use crate::handle::typed_handle;

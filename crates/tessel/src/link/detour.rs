@@ -9,7 +9,7 @@ use std::io;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tessel_core::timing;
+use tessel_base::timing;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{HostId, Priority, Query, RequestId, Timestamp, frame};
 use tokio::select;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tessel_node::{Node, with_advice};
+use tessel_server::{Node, with_advice};
 use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout};
 

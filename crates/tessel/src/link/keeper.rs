@@ -12,7 +12,7 @@ use std::sync::{LazyLock, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use std::{process, thread};
 
-use tessel_core::Time;
+use tessel_base::Time;
 
 use super::Link;
 
@@ -117,5 +117,5 @@ fn tend(link: &Link) -> Time {
         return Time::NEVER;
     }
     runtime.block_on(tokio::task::yield_now());
-    Time(link.started.elapsed().as_micros() as u64) + tessel_core::timing::KEEPALIVE
+    Time(link.started.elapsed().as_micros() as u64) + tessel_base::timing::KEEPALIVE
 }

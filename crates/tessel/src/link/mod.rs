@@ -34,12 +34,12 @@ use parking_lot::Mutex;
 use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
 use socket2::Socket;
-use tessel_core::Time;
-use tessel_core::worker::{self, Driver, Worker};
-use tessel_node::LivenessLock;
+use tessel_base::Time;
+use tessel_server::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
 use tessel_wire::{HostId, Secret, SessionId, frame};
+use tessel_worker::{self as worker, Driver, Worker};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, broadcast};
 use tokio::task::AbortHandle;
@@ -95,7 +95,7 @@ impl Link {
     pub(crate) fn new() -> Arc<Self> {
         let (seed, started) = (random(), Instant::now());
         let session = Secret(seed).session();
-        let (process, liveness) = tessel_node::worker_process(session);
+        let (process, liveness) = tessel_server::worker_process(session);
         Arc::new_cyclic(|link| Self {
             worker: Worker::new(seed, Arc::new(Hooks { link: link.clone(), started, process })),
             session,

@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use socket2::Socket;
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::RequestId;
 use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;

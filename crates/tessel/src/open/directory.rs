@@ -11,9 +11,9 @@
 
 use std::time::{Duration, Instant};
 
-use tessel_core::placement;
-use tessel_core::placement::enrolment::{self, Enrolment, Refusal};
-use tessel_node::fetch_map;
+use tessel_placement as placement;
+use tessel_placement::enrolment::{self, Enrolment, Refusal};
+use tessel_server::fetch_map;
 use tessel_wire::{ClusterMap, Member, NodeId, Standing, Value, frame};
 use tokio::task::spawn_blocking;
 
@@ -91,7 +91,7 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
         if map.has_dismissed(node) {
-            return Err(Abort::new(tessel_node::NodeError::Dismissed(node).to_string()));
+            return Err(Abort::new(tessel_server::NodeError::Dismissed(node).to_string()));
         }
         let is_applicant = enrolment::is_applicant(map, node, member.token);
         let entry = (map.members.get_mut(&node))

@@ -6,7 +6,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tessel_node::{Probe, in_parallel};
+use tessel_server::{Probe, in_parallel};
 use tessel_wire::status::{NodeStatus, ReplicaStatus, Role};
 use tessel_wire::{ClusterMap, HostId};
 

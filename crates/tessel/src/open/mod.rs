@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessel_core::placement;
-use tessel_core::placement::enrolment::{self, Enrolment};
-use tessel_node::{Config, Listener, Node, Pace, Retention};
+use tessel_placement as placement;
+use tessel_placement::enrolment::{self, Enrolment};
+use tessel_server::{Config, Listener, Node, Pace, Retention};
 use tessel_store::{Folder, Identity};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
@@ -184,7 +184,7 @@ impl NodeOptions {
     }
 
     fn check_seeds(&self, cluster: ClusterId) -> Step<()> {
-        let ask = |seed| Some((seed, tessel_node::fetch_map(seed, SEED_CHECK).ok()?.cluster));
+        let ask = |seed| Some((seed, tessel_server::fetch_map(seed, SEED_CHECK).ok()?.cluster));
         match self.seeds.iter().map(String::as_str).find_map(ask) {
             Some((seed, other)) if other != cluster => Err(format!(
                 "it belongs to cluster {cluster}, but {seed} is in cluster {other}; \
@@ -221,7 +221,7 @@ impl Start {
         let permanent = options.permanent.or(before.map(|before| before.permanent));
         let member = Member {
             address: listener.as_ref().map_or("", Listener::address).into(),
-            machine: machine.cloned().unwrap_or_else(tessel_node::machine_identity),
+            machine: machine.cloned().unwrap_or_else(tessel_server::machine_identity),
             zone: zone.cloned().unwrap_or_default(),
             permanent: permanent.unwrap_or(options.seeds.is_empty()),
             token: folder.token()?,

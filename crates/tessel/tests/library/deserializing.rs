@@ -1,7 +1,7 @@
 //! A handle that arrives outside any transaction keeps its variable, or is refused.
 
 use tessel::{AnyHandle, Dynamic, Error, TVar, Tessel};
-use tessel_node::Probe;
+use tessel_server::Probe;
 use tessel_wire::reclaim::Residence;
 use tokio::runtime::{self, Runtime};
 
@@ -22,14 +22,14 @@ impl Scene {
     fn new() -> Self {
         let (folder, ports) = (tempfile::tempdir().unwrap(), tessel_launch::Claim::any(1).unwrap());
         let address = ports[0].address();
-        let config = tessel_node::Config {
-            listener: Some(tessel_node::Listener::bind(&address).unwrap()),
-            pace: tessel_node::Pace::QUICKEST,
+        let config = tessel_server::Config {
+            listener: Some(tessel_server::Listener::bind(&address).unwrap()),
+            pace: tessel_server::Pace::QUICKEST,
             ..Default::default()
         };
         let store = tessel_store::Folder::open(folder.path()).unwrap();
-        let node = tessel_node::Node::start(store, config).unwrap();
-        tessel_node::found_cluster(std::slice::from_ref(&address), PATIENCE).unwrap();
+        let node = tessel_server::Node::start(store, config).unwrap();
+        tessel_server::found_cluster(std::slice::from_ref(&address), PATIENCE).unwrap();
 
         let network = Runtime::new().unwrap();
         let cable = network.block_on(Cable::to(address.clone()));

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tessel::status::Role;
 use tessel::{TVar, Tessel};
 use tessel_launch::Claim;
-use tessel_node::{Config, Listener, Node};
+use tessel_server::{Config, Listener, Node};
 use tessel_store::Folder;
 use tessel_wire::handshake::{self, Greeting};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,7 +38,7 @@ impl Cluster {
         let mut cluster = Self { nodes: vec![None, None, None], ports, folder };
         (0..3).for_each(|node| cluster.restart(node));
         let addresses: Vec<_> = cluster.ports.iter().map(Claim::address).collect();
-        tessel_node::found_cluster(&addresses, PATIENCE).unwrap();
+        tessel_server::found_cluster(&addresses, PATIENCE).unwrap();
         cluster
     }
 

@@ -5,7 +5,7 @@
 //! transactions conflict. A history passes only if an order is found and replayed.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::{Access, Key, Timestamp};
 
 use super::serial::Serial;

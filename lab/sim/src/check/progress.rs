@@ -2,7 +2,7 @@
 //!
 //! The end of each run also waits for every call to end, once the faults have stopped.
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::worker::Reason;
 
 use crate::history::{Attempt, Call, Draw, History};

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::{Timestamp, VarId};
 
 use super::serial::Serial;

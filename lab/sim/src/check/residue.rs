@@ -1,7 +1,7 @@
 //! Checks that once the cluster is quiet, a host's replicas are equal and no transaction state is
 //! left.
 
-use tessel_core::state::State;
+use tessel_state::State;
 use tessel_wire::TxId;
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::NodeStatus;

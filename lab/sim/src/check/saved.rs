@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tessel_core::Time;
-use tessel_core::worker::{Error, Items, Resolution};
+use tessel_base::Time;
 use tessel_wire::{Timestamp, VarId};
+use tessel_worker::{Error, Items, Resolution};
 
 use super::reclaimed;
 use super::serial::Serial;

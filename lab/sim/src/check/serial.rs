@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::{Key, Timestamp, VarId};
 
 use crate::history::{AttemptId, Commit, History};

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::Timestamp;
 
 use super::woken::SECOND;

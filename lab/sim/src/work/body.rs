@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
-use tessel_core::worker::{Error, Items, Stop, Tx};
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
+use tessel_worker::{Error, Items, Stop, Tx};
 
 use super::context::Context;
 use super::kept_handles::HandleUse;

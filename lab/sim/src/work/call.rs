@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use tessel_core::Time;
-use tessel_core::worker::{Failure, InDoubt, Stop, Tx};
+use tessel_base::Time;
 use tessel_wire::VarId;
+use tessel_worker::{Failure, InDoubt, Stop, Tx};
 
 use super::body::{Body, Halt};
 use super::context::Context;

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::worker::{Hold, Worker};
+use tessel_base::Time;
 use tessel_wire::VarId;
+use tessel_worker::{Hold, Worker};
 
 use super::kept_handles::{HandleUse, KeptHandles};
 use crate::history::History;

@@ -2,9 +2,9 @@
 
 use std::cell::RefCell;
 
-use tessel_core::Time;
-use tessel_core::worker::Hold;
+use tessel_base::Time;
 use tessel_wire::VarId;
+use tessel_worker::Hold;
 
 use crate::history::{Handle, History};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tessel_core::worker::Items;
 use tessel_wire::{HostId, Key, Shape, VarId};
+use tessel_worker::Items;
 
 /// One step of a transaction's body. Every value that it writes or puts is unique in the run.
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tessel_core::Time;
+use tessel_base::Time;
 
 use crate::dice::Dice;
 

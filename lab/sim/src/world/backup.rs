@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::backup::{self, Leaders, Spoilt};
-use tessel_core::disk::Snapshot;
-use tessel_core::node::{ConnId, Input};
-use tessel_core::placement::{self, enrolment};
-use tessel_core::state::State;
+use tessel_base::{ConnId, Time};
+use tessel_hosted::backup::{self, Leaders, Spoilt};
+use tessel_io::Input;
+use tessel_io::disk::Snapshot;
+use tessel_placement::{self as placement, enrolment};
+use tessel_state::State;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::log::Mutation;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};

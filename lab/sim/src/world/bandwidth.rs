@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use tessel_core::Time;
-use tessel_core::pieces::Pieces;
+use tessel_base::Time;
+use tessel_base::pieces::Pieces;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, frame, limits};
 

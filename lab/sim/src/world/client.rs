@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
-use tessel_core::Time;
-use tessel_core::node::ConnId;
-use tessel_core::worker::{Driver, Hold, Next, Worker};
+use tessel_base::{ConnId, Time};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Response, ToWorker};
 use tessel_wire::{NodeId, RequestId, VarId};
+use tessel_worker::{Driver, Hold, Next, Worker};
 
 use super::agenda::{LocalClock, Schedule};
 use super::search::Search;

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use tessel_core::Time;
-use tessel_core::node::{ConnId, Input};
+use tessel_base::{ConnId, Time};
+use tessel_io::Input;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{NodeId, frame};
 

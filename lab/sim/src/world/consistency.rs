@@ -1,8 +1,8 @@
 //! Hashes states for the consistency check, and can make a replica diverge to test that check.
 
 use rustc_hash::FxHashMap;
-use tessel_core::disk::{CheckId, DiskEvent};
-use tessel_core::state::State;
+use tessel_io::disk::{CheckId, DiskEvent};
+use tessel_state::State;
 use tessel_wire::consistency::Digest;
 use tessel_wire::log::Mutation;
 use tessel_wire::{HostId, NodeId};

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::NodeId;
 
 /// What work costs. By default it is free.

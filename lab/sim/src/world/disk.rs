@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
-use tessel_core::state::State;
+use tessel_io::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
+use tessel_state::State;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId, Runs, frame};
 

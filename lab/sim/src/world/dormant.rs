@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tessel_core::node::Input;
-use tessel_core::state::{Bundle, Spilled};
+use tessel_io::Input;
+use tessel_state::{Bundle, Spilled};
 use tessel_wire::log::{Mutation, Record};
 use tessel_wire::reclaim::{Holder, Residence};
 use tessel_wire::worker::{Request, Response};

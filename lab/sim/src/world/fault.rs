@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tessel_core::node::{ConnId, Input};
+use tessel_base::ConnId;
+use tessel_io::Input;
 use tessel_wire::{ClusterMap, NodeId};
 
 use super::disk::Disk;

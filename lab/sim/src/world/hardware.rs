@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::{Pace, Retention};
+use tessel_base::Pace;
+use tessel_reclaim::Retention;
 
 use super::costs::Costs;
 use crate::dice::us;

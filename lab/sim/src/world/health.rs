@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_core::Time;
+use tessel_base::Time;
 use tessel_wire::NodeId;
 use tessel_wire::status::Role;
 

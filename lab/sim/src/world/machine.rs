@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_core::disk::{DiskEvent, DiskJob};
-use tessel_core::node::{Effect, Fence, Input, Node};
-use tessel_core::{Time, WallClock};
+use tessel_base::{Time, WallClock};
+use tessel_io::disk::{DiskEvent, DiskJob};
+use tessel_io::{Effect, Input};
+use tessel_node::{Fence, Node};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, WallTime};
 

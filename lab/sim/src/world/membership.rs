@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
-use tessel_core::node::{ConnId, Input, Seeds};
-use tessel_core::placement;
+use tessel_base::ConnId;
+use tessel_io::Input;
+use tessel_node::Seeds;
+use tessel_placement as placement;
 use tessel_wire::status::Hindrance;
 use tessel_wire::worker::{FromWorker, Request};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, RequestId, Role, Standing};

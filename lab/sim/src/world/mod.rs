@@ -27,12 +27,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_core::disk::{DiskEvent, Snapshot};
-use tessel_core::node::{ConnId, Input, Node};
-use tessel_core::reclaim::Pace;
-use tessel_core::worker::InDoubt;
-use tessel_core::{Time, placement};
+use tessel_base::{ConnId, Pace, Time};
+use tessel_io::Input;
+use tessel_io::disk::{DiskEvent, Snapshot};
+use tessel_node::Node;
+use tessel_placement as placement;
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId, VarId};
+use tessel_worker::InDoubt;
 
 use self::agenda::Agenda;
 pub use self::backup::Backup;

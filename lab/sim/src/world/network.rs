@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_core::Time;
-use tessel_core::node::Input;
+use tessel_base::Time;
+use tessel_io::Input;
 use tessel_wire::host::{Reply, Request, ToHost, Vote};
 use tessel_wire::log::{Entry, Mutation};
 use tessel_wire::peer::{Carried, PeerMessage};

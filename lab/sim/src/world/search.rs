@@ -1,8 +1,7 @@
 //! A worker's search for a node that reaches a host which its own node cannot. It follows the library's
 //! `link/detour.rs`, except that it asks its few other nodes all at once.
 
-use tessel_core::node::ConnId;
-use tessel_core::{Time, timing};
+use tessel_base::{ConnId, Time, timing};
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{HostId, NodeId, Priority, Query, RequestId, Timestamp};
 

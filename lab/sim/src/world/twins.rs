@@ -8,7 +8,8 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use tessel_core::node::{ConnId, Input};
+use tessel_base::ConnId;
+use tessel_io::Input;
 use tessel_wire::NodeId;
 
 use super::agenda::Schedule;

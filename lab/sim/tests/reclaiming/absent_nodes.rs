@@ -4,7 +4,7 @@ use crate::*;
 
 #[test]
 fn absent_referrer_keeps() {
-    needs(Rule::AbsentReferrerKeeps, 2, |world| {
+    needs(rules::AbsentReferrerKeeps, 2, |world| {
         make(world, 0, 1)?;
         transact(world, 0, [Pass(0, B), Discard(0)])?;
         world.inflict(Fault::PowerOff(TWO));

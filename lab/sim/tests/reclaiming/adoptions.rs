@@ -1,6 +1,6 @@
 //! Handles that come from no transaction: by a pickle, a fork or an import.
 
-use tessel_core::worker::WorkQueue;
+use tessel_worker::WorkQueue;
 
 use crate::*;
 
@@ -20,15 +20,15 @@ fn use_pickled_handle(world: &mut World, steps: &[Step]) -> Verdict {
 
 #[test]
 fn a_call_enrols_what_was_adopted() {
-    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0)]));
-    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0), Set(B)]));
+    needs(rules::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0)]));
+    needs(rules::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0), Set(B)]));
 }
 
 /// Worker 2 gets a handle in a pickle and uses it, while one of its calls is parked with the same
 /// reference. That call read it from `B` without enrolling there, and will never be confirmed.
 #[test]
 fn a_hold_of_a_discarded_attempt_does_not_stand_in_for_an_adoption() {
-    needs(Rule::UnconfirmedHoldsAreAdopted, 3, |world| {
+    needs(rules::UnconfirmedHoldsAreAdopted, 3, |world| {
         transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
         make(world, 0, 1)?;
         transact(world, 0, [Pass(0, B)])?;
@@ -45,7 +45,7 @@ fn a_hold_of_a_discarded_attempt_does_not_stand_in_for_an_adoption() {
 /// As above, but worker 2 never uses the handle, and the sender keeps its own for only a second.
 #[test]
 fn a_pickle_is_adopted_though_a_parked_call_holds_its_variable() {
-    needs(Rule::OutsideHandlesAreAdopted, 3, |world| {
+    needs(rules::OutsideHandlesAreAdopted, 3, |world| {
         transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
         make(world, 0, 1)?;
         transact(world, 0, [Pass(0, B)])?;
@@ -85,8 +85,8 @@ fn send_before_commit(world: &mut World, meanwhile: Story) -> Verdict {
 
 #[test]
 fn a_handle_that_is_sent_before_its_variable_is_committed_keeps_it() {
-    needs(Rule::EarlyAdoptionsDateBirths, 3, |world| send_before_commit(world, |_| Ok(())));
-    needs(Rule::EarlyAdoptionsDateBirths, 3, |world| {
+    needs(rules::EarlyAdoptionsDateBirths, 3, |world| send_before_commit(world, |_| Ok(())));
+    needs(rules::EarlyAdoptionsDateBirths, 3, |world| {
         send_before_commit(world, |world| {
             world.inflict(Fault::Kill(TWO));
             world.inflict(Fault::Restart(TWO, Comeback::Intact));
@@ -113,7 +113,7 @@ fn an_early_handle_keeps_its_variable_behind_a_flood_of_missing_ones() {
 /// of that adoption is held up.
 #[test]
 fn a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters() {
-    needs(Rule::QueueWaitsForDeadLetters, 3, |world| {
+    needs(rules::QueueWaitsForDeadLetters, 3, |world| {
         let [dead_letters, _, root] = [make(world, 0, 1)?, make(world, 0, 1)?, make(world, 0, 1)?];
         assert_eq!(WorkQueue::root_of(dead_letters), root);
         transact(world, 0, [Tie(0, 2), Pass(2, B), Discard(1), Discard(2)])?;
@@ -134,7 +134,7 @@ fn a_work_queue_is_held_until_its_host_has_heard_of_its_dead_letters() {
 /// them, as a claim of a job's last try does. That call is parked, and is never confirmed.
 #[test]
 fn a_work_queue_is_held_for_dead_letters_that_a_parked_call_held_first() {
-    needs(Rule::QueueWaitsForDeadLetters, 3, |world| {
+    needs(rules::QueueWaitsForDeadLetters, 3, |world| {
         let elsewhere = VarId::root(HostId(3)).at(0);
         let [_, _, root] = [make(world, 0, 1)?, make(world, 0, 1)?, make(world, 0, 1)?];
         transact(world, 0, [Tie(0, 2), Pass(2, B), Pass(0, elsewhere), Discard(1), Discard(2)])?;
@@ -183,13 +183,13 @@ fn a_work_queue_is_held_for_dead_letters_that_a_child_inherits() {
         world.release();
         Ok(())
     }
-    needs(Rule::QueueWaitsForDeadLetters, 3, |world| story(world, true));
-    needs(Rule::QueueWaitsForDeadLetters, 3, |world| story(world, false));
+    needs(rules::QueueWaitsForDeadLetters, 3, |world| story(world, true));
+    needs(rules::QueueWaitsForDeadLetters, 3, |world| story(world, false));
 }
 
 #[test]
 fn fork_keeps_holds() {
-    needs(Rule::ForkKeepsHolds, 2, |world| {
+    needs(rules::ForkKeepsHolds, 2, |world| {
         make(world, 1, 1)?;
         fork_and_stop(world);
         let later = make(world, 1, 1)?;
@@ -202,7 +202,7 @@ fn fork_keeps_holds() {
 
 #[test]
 fn goodbye_waits_for_children() {
-    needs(Rule::GoodbyeWaitsForChildren, 2, |world| {
+    needs(rules::GoodbyeWaitsForChildren, 2, |world| {
         make(world, 1, 1)?;
         fork_and_stop(world);
         let later = make(world, 1, 1)?;
@@ -239,7 +239,7 @@ fn a_stopped_child_outlives_its_parent_and_their_node_and_then_holds_its_own() {
 /// collection has been validated at the export's host and before it sweeps.
 #[test]
 fn host_confirms_import() {
-    needs(Rule::HostConfirmsImport, 2, |world| {
+    needs(rules::HostConfirmsImport, 2, |world| {
         let (voucher, var) = (make(world, 0, 2)?, make(world, 0, 1)?);
         world.export(0, voucher, 2 * MINUTE);
         transact(world, 0, [Tie(1, 0), Discard(0), Discard(1)])?;

@@ -36,7 +36,7 @@ fn drop_and_finish(world: &mut World) -> Verdict {
 /// A reference moves from a worker that is yet to be asked to a host that has taken its snapshot.
 #[test]
 fn barrier_records_commits() {
-    needs(Rule::BarrierRecordsCommits, 2, |world| {
+    needs(rules::BarrierRecordsCommits, 2, |world| {
         collect_while_only_worker_1_holds(world)?;
         transact(world, 1, [Pass(0, B)])?;
         drop_and_finish(world)
@@ -46,7 +46,7 @@ fn barrier_records_commits() {
 /// A worker that has been asked already reads a variable by its id, while another still holds it.
 #[test]
 fn barrier_records_reads() {
-    needs(Rule::BarrierRecordsReads, 2, |world| {
+    needs(rules::BarrierRecordsReads, 2, |world| {
         let outer = collect_while_only_worker_1_holds(world)?;
         transact(world, 0, [Grab(outer.head())])?;
         drop_and_finish(world)
@@ -56,7 +56,7 @@ fn barrier_records_reads() {
 /// A child inherits the handle, and has enrolled by the time that its parent is asked.
 #[test]
 fn barrier_records_adoptions() {
-    needs(Rule::BarrierRecordsAdoptions, 2, |world| {
+    needs(rules::BarrierRecordsAdoptions, 2, |world| {
         collect_while_only_worker_1_holds(world)?;
         world.fork_worker(1, ms(1));
         world.run_for(ms(20));
@@ -79,19 +79,19 @@ fn slow_answer(world: &mut World, steps: Vec<Step>) -> Verdict {
 
 #[test]
 fn refs_are_confirmed() {
-    needs(Rule::RefsAreConfirmed, 2, |world| slow_answer(world, vec![Grab(B)]));
+    needs(rules::RefsAreConfirmed, 2, |world| slow_answer(world, vec![Grab(B)]));
 }
 
 /// The attempt is bound to rerun, but its body would first see a reference that leads nowhere.
 #[test]
 fn missing_since_sweep() {
-    needs(Rule::MissingSinceSweep, 2, |world| slow_answer(world, vec![Follow(B)]));
+    needs(rules::MissingSinceSweep, 2, |world| slow_answer(world, vec![Follow(B)]));
 }
 
 /// The only reference is in a commit that its host has not heard the outcome of.
 #[test]
 fn undecided_are_roots() {
-    needs(Rule::UndecidedAreRoots, 2, |world| {
+    needs(rules::UndecidedAreRoots, 2, |world| {
         make(world, 0, 1)?;
         world.hold(|packet| {
             matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
@@ -106,7 +106,7 @@ fn undecided_are_roots() {
 /// collection and one from this. Each takes a new snapshot, whose barrier has missed a read.
 #[test]
 fn one_snapshot_per_host() {
-    needs(Rule::OneSnapshotPerHost, 2, |world| {
+    needs(rules::OneSnapshotPerHost, 2, |world| {
         let collection = Rc::new(Cell::new(0));
         let noted = collection.clone();
         world.hold(move |packet| {
@@ -135,7 +135,7 @@ fn one_snapshot_per_host() {
 /// leader stores a reference, while the old one still answers another host's collector.
 #[test]
 fn validation_proves_lead() {
-    needs(Rule::ValidationProvesLead, 5, |world| {
+    needs(rules::ValidationProvesLead, 5, |world| {
         let replicas = world.map().hosts[&HostId(3)].clone();
         let followers: Vec<_> = replicas.iter().copied().filter(|&node| node != THREE).collect();
         let outsider = world.nodes().into_iter().find(|node| !replicas.contains(node));

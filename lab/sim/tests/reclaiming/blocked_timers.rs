@@ -1,8 +1,8 @@
 //! Timers that wait for room. No checker knows of these timers, so the stories look at the host's state.
 
-use tessel_core::state::State;
-use tessel_core::worker::Items;
+use tessel_state::State;
 use tessel_wire::{Delivery, Due, Shape, Value};
+use tessel_worker::Items;
 
 use crate::*;
 
@@ -45,7 +45,7 @@ fn targets_keep_blocked_timers() {
         [meanwhile, world.residence(parcel)]
     };
     assert_eq!(story(), [Residence::Dormant, Residence::Live]);
-    assert_eq!(Rule::TargetsKeepBlockedTimers.broken_in(story), [Residence::Gone; 2]);
+    assert_eq!(rules::TargetsKeepBlockedTimers.broken_in(story), [Residence::Gone; 2]);
 }
 
 /// There are several pages of timers. Their queue is dropped before they come due, or long after, or

@@ -30,7 +30,7 @@ fn a_paused_worker_keeps_just_what_it_held_through_two_rolling_restarts() {
 /// A worker asks for a reference while its node waits for a deposit to arrive, and is then paused.
 #[test]
 fn deposit_ends_connections() {
-    needs(Rule::DepositEndsConnections, 3, |world| {
+    needs(rules::DepositEndsConnections, 3, |world| {
         make(world, 0, 2)?;
         plant(world, 1, 2, B)?;
         world.inflict(Fault::Retire(ONE));
@@ -50,7 +50,7 @@ fn deposit_ends_connections() {
 /// long after its node has restarted.
 #[test]
 fn deposit_waits_for_commits() {
-    needs(Rule::DepositWaitsForCommits, 3, |world| {
+    needs(rules::DepositWaitsForCommits, 3, |world| {
         make(world, 0, 2)?;
         world.hold(|packet| {
             matches!(packet.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))

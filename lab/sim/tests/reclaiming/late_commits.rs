@@ -19,14 +19,14 @@ fn late_commit(world: &mut World, host: u32) -> Verdict {
 
 #[test]
 fn late_refs_are_refused() {
-    needs(Rule::LateRefsAreRefused, 2, |world| late_commit(world, 2));
+    needs(rules::LateRefsAreRefused, 2, |world| late_commit(world, 2));
     holds(2, |world| late_commit(world, 1));
 }
 
 /// A worker gives up on a commit that is slow to reach a host, and drops the reference in it.
 #[test]
 fn commits_in_flight_are_roots() {
-    needs(Rule::CommitsInFlightAreRoots, 2, |world| {
+    needs(rules::CommitsInFlightAreRoots, 2, |world| {
         make(world, 0, 2)?;
         world.hold(|packet| {
             matches!(packet.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
@@ -44,7 +44,7 @@ fn commits_in_flight_are_roots() {
 /// the reference. Long after the variable has gone, the gateway comes back and reads it.
 #[test]
 fn a_commit_from_an_earlier_connection_stores_no_reference() {
-    needs(Rule::LateRefsAreRefused, 3, |world| {
+    needs(rules::LateRefsAreRefused, 3, |world| {
         let var = make(world, 2, 1)?;
         let unstalled = world.now() + 20 * MINUTE;
         world.inflict(Fault::StallConnection(2, 20 * MINUTE));
@@ -109,7 +109,7 @@ pub fn outlive_silent_worker(world: &mut World) -> Verdict {
 
 #[test]
 fn silent_are_revoked() {
-    needs(Rule::SilentAreRevoked, 3, outlive_silent_worker);
+    needs(rules::SilentAreRevoked, 3, outlive_silent_worker);
 }
 
 /// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives up
@@ -139,13 +139,13 @@ fn late_enrolment(world: &mut World) -> Verdict {
 
 #[test]
 fn late_enrolments_are_revoked() {
-    needs(Rule::LateEnrolmentsAreRevoked, 3, late_enrolment);
+    needs(rules::LateEnrolmentsAreRevoked, 3, late_enrolment);
 }
 
 #[test]
 fn firm_registrations_keep() {
     let hardware = Hardware { firm_after: Some(0), ..Hardware::plain(3, 3) };
-    needs_on(Rule::FirmRegistrationsKeep, &hardware, late_enrolment);
+    needs_on(rules::FirmRegistrationsKeep, &hardware, late_enrolment);
 }
 
 /// Node 3 answers no collector, so each collection revokes its worker's registration. Each of that

@@ -1,9 +1,9 @@
 //! Garbage that is kept for longer than is promised, or that costs too much to delete.
 
-use tessel_core::reclaim::Pace;
-use tessel_core::worker::Items;
+use tessel_base::Pace;
 use tessel_wire::log::{Entry, Mutation};
 use tessel_wire::{Content, Delivery, Due, Shape, Value, frame, replica};
+use tessel_worker::Items;
 
 use crate::*;
 

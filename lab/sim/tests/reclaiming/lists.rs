@@ -4,13 +4,13 @@ use crate::*;
 
 #[test]
 fn referrers_are_listed() {
-    needs(Rule::ReferrersAreListed, 2, |world| plant(world, 0, 1, B).map(drop));
+    needs(rules::ReferrersAreListed, 2, |world| plant(world, 0, 1, B).map(drop));
 }
 
 /// A backup has no lists, so in the restored cluster only host 2 knows that it refers to the variable.
 #[test]
 fn unlisted_asks_every_host() {
-    needs(Rule::UnlistedAsksEveryHost, 2, |world| {
+    needs(rules::UnlistedAsksEveryHost, 2, |world| {
         plant(world, 0, 1, B)?;
         let backup = world.back_up(|_| {}).expect("nothing spoils it");
         *world = World::restored(Hardware::plain(2, 3), 100, &backup);

@@ -22,10 +22,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_core::rules::Rule;
+use tessel_base::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Hardware, Packet, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;

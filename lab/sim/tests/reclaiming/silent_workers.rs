@@ -33,7 +33,7 @@ fn enrol_in_each_term() {
         Verdict::Ok(world.residence(var))
     };
     assert_eq!(story().unwrap(), Residence::Live);
-    assert_eq!(Rule::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
+    assert_eq!(rules::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
 }
 
 fn hands_over(packet: &Packet) -> bool {
@@ -86,7 +86,7 @@ fn overrides_void_horizons() {
         [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
     {
         assert_eq!(story(case).unwrap(), Residence::Dormant, "{case:?}");
-        let broken = Rule::OverridesVoidHorizons.broken_in(|| story(case));
+        let broken = rules::OverridesVoidHorizons.broken_in(|| story(case));
         assert_eq!(broken.unwrap(), Residence::Gone);
     }
 }
@@ -104,17 +104,17 @@ fn outlive_node(world: &mut World) -> Verdict {
 
 #[test]
 fn enrol_first() {
-    needs(Rule::EnrolFirst, 2, outlive_node);
+    needs(rules::EnrolFirst, 2, outlive_node);
 }
 
 #[test]
 fn silent_keeps_horizon() {
-    needs(Rule::SilentKeepsHorizon, 2, outlive_node);
+    needs(rules::SilentKeepsHorizon, 2, outlive_node);
 }
 
 #[test]
 fn quiet_keeps_holds() {
-    needs(Rule::QuietKeepsHolds, 2, |world| {
+    needs(rules::QuietKeepsHolds, 2, |world| {
         make(world, 1, 1)?;
         world.inflict(Fault::PauseWorker(1));
         world.inflict(Fault::Disconnect(1));
@@ -126,7 +126,7 @@ fn quiet_keeps_holds() {
 /// Node 3 answers no collector, but its worker goes on making variables on host 2.
 #[test]
 fn contact_moves_horizon() {
-    needs(Rule::ContactMovesHorizon, 3, |world| {
+    needs(rules::ContactMovesHorizon, 3, |world| {
         make(world, 2, 2)?;
         world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
         world.run_for(2 * MINUTE);
@@ -140,7 +140,7 @@ fn contact_moves_horizon() {
 /// reference there, and the host's leader dies at once.
 #[test]
 fn contact_withdraws_horizon() {
-    needs_on(Rule::ContactWithdrawsHorizon, &Hardware::plain(4, 4), |world| {
+    needs_on(rules::ContactWithdrawsHorizon, &Hardware::plain(4, 4), |world| {
         make(world, 3, 1)?;
         world.hold(|packet| is_request(packet, Party::Gateway(NodeId(4)), |_| true));
         world.run_for(2 * MINUTE);

@@ -51,12 +51,12 @@ fn depose_unawares(world: &mut World, node: NodeId) {
 
 #[test]
 fn sponsors_are_listed() {
-    needs_on(Rule::SponsorsAreListed, &hardware(), |world| {
+    needs_on(rules::SponsorsAreListed, &hardware(), |world| {
         hand_over(world, 2)?;
         world.run_for(2 * MINUTE);
         Ok(())
     });
-    needs_on(Rule::SponsorsAreListed, &hardware(), |world| {
+    needs_on(rules::SponsorsAreListed, &hardware(), |world| {
         transact(world, 2, [Set(B)])?;
         plant(world, 0, 1, A)?;
         transact(world, 2, [Grab(A)])?;
@@ -69,7 +69,7 @@ fn sponsors_are_listed() {
 /// The second sponsor never hears of the worker, and collectors never hear from the first.
 #[test]
 fn sponsors_come_first() {
-    needs_on(Rule::SponsorsComeFirst, &hardware(), |world| {
+    needs_on(rules::SponsorsComeFirst, &hardware(), |world| {
         let enrols = |it: &reclaim::Request| matches!(it, reclaim::Request::Enrol(_));
         world.hold(move |it| is_request(it, Party::Host(HostId(6)), enrols) || asks_sponsor(it, 3));
         hand_over(world, 2)?;
@@ -81,7 +81,7 @@ fn sponsors_come_first() {
 /// The worker moves to another node, which only the first sponsor's new leader knows.
 #[test]
 fn sponsor_proves_lead() {
-    needs_on(Rule::SponsorProvesLead, &hardware(), |world| {
+    needs_on(rules::SponsorProvesLead, &hardware(), |world| {
         hand_over(world, 2)?;
         depose_unawares(world, THREE);
         world.direct(2, NodeId(4));
@@ -109,12 +109,12 @@ fn adoption_proves_lead() {
         Verdict::Ok(!world.held().is_empty())
     };
     assert!(!is_acknowledged().unwrap());
-    assert!(Rule::AdoptionProvesLead.broken_in(is_acknowledged).unwrap());
+    assert!(rules::AdoptionProvesLead.broken_in(is_acknowledged).unwrap());
 }
 
 #[test]
 fn absent_sponsors_keep() {
-    needs_on(Rule::AbsentSponsorsKeep, &hardware(), |world| {
+    needs_on(rules::AbsentSponsorsKeep, &hardware(), |world| {
         world.hold(|packet| asks_sponsor(packet, 3) || asks_sponsor(packet, 6));
         let var = hand_over(world, 2)?;
         world.run_for(PROMISED);
@@ -126,7 +126,7 @@ fn absent_sponsors_keep() {
 /// The worker is paused while its node restarts. Others with the same sponsors go on using host 1.
 #[test]
 fn a_silent_sponsored_worker_keeps_what_it_held_but_no_later_garbage() {
-    needs_on(Rule::SilentSponsoredKeep, &hardware(), |world| {
+    needs_on(rules::SilentSponsoredKeep, &hardware(), |world| {
         let held = hand_over(world, 2)?;
         world.inflict(Fault::PauseWorker(2));
         world.inflict(Fault::Kill(THREE));
@@ -145,7 +145,7 @@ fn a_silent_sponsored_worker_keeps_what_it_held_but_no_later_garbage() {
 /// A worker that has been found silent gets a second reference at host 1, whose leader then dies.
 #[test]
 fn contact_withdraws_horizon() {
-    needs_on(Rule::ContactWithdrawsHorizon, &hardware(), |world| {
+    needs_on(rules::ContactWithdrawsHorizon, &hardware(), |world| {
         world.hold(|it| asks_sponsor(it, 3) || is_request(it, Party::Gateway(THREE), |_| true));
         hand_over(world, 2)?;
         world.run_for(PROMISED);
@@ -160,7 +160,7 @@ fn contact_withdraws_horizon() {
 /// Node 3 answers no collector, but its worker goes on getting references at host 1.
 #[test]
 fn contact_moves_the_horizon_of_a_silent_sponsored_worker() {
-    needs_on(Rule::ContactMovesHorizon, &hardware(), |world| {
+    needs_on(rules::ContactMovesHorizon, &hardware(), |world| {
         world.hold(|it| asks_sponsor(it, 3) || is_request(it, Party::Gateway(THREE), |_| true));
         for _ in 0..2 {
             hand_over(world, 2)?;
@@ -173,7 +173,7 @@ fn contact_moves_the_horizon_of_a_silent_sponsored_worker() {
 /// A worker enrols after its sponsors have said that they have no sessions, and before host 1 is told so.
 #[test]
 fn sponsors_in_use_stay() {
-    needs_on(Rule::SponsorsInUseStay, &hardware(), |world| {
+    needs_on(rules::SponsorsInUseStay, &hardware(), |world| {
         hand_over(world, 2)?;
         make(world, 0, 1)?;
         world.inflict(Fault::PauseWorker(2));

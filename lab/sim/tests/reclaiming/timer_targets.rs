@@ -1,11 +1,11 @@
 //! Timers whose targets do not exist yet. No checker knows of these timers, so the stories look at the
 //! host's state.
 
-use tessel_core::state::State;
-use tessel_core::worker::Error;
 use tessel_sim::history::End;
+use tessel_state::State;
 use tessel_wire::log::Outcome;
 use tessel_wire::{Delivery, Due, Shape, Value};
+use tessel_worker::Error;
 
 use crate::*;
 
@@ -30,7 +30,7 @@ fn firing_waits_for_target() {
         state.variable(queue).unwrap().items().unwrap().items.len()
     };
     assert_eq!(delivered(), 1);
-    assert_eq!(Rule::FiringWaitsForTarget.broken_in(delivered), 0);
+    assert_eq!(rules::FiringWaitsForTarget.broken_in(delivered), 0);
 }
 
 /// A handle can be sent to another process before the commit that creates its variable.
@@ -48,7 +48,7 @@ fn timers_need_targets() {
         }
     };
     assert!(is_refused());
-    assert!(!Rule::TimersNeedTargets.broken_in(is_refused));
+    assert!(!rules::TimersNeedTargets.broken_in(is_refused));
 }
 
 /// Leaves a firing waiting for its queue, whose creation is saved. Decisions are held back.

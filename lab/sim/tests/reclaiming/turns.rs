@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tessel_core::state::{HOLDERS_AT_ONCE, State};
-use tessel_core::worker::Items;
+use tessel_state::{HOLDERS_AT_ONCE, State};
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Holder, Process, Sponsors};
 use tessel_wire::{SessionId, Shape};
+use tessel_worker::Items;
 
 use crate::*;
 
@@ -123,7 +123,7 @@ fn no_message_of_a_collection_names_every_silent_worker() {
 /// ahead of the validation.
 #[test]
 fn every_silent_worker_is_reported() {
-    needs(Rule::EverySilentWorkerIsReported, 3, |world| {
+    needs(rules::EverySilentWorkerIsReported, 3, |world| {
         world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
         let process = Arc::<Process>::default();
         for node in [ONE, TWO, THREE] {
@@ -151,7 +151,7 @@ fn every_silent_worker_is_reported() {
 fn reports_prove_lead() {
     use reclaim::Request::{Examine, Report};
 
-    needs(Rule::ReportsProveLead, 5, |world| {
+    needs(rules::ReportsProveLead, 5, |world| {
         let (host, followers) = (HostId(3), vec![NodeId(4), NodeId(5)]);
         world.nodes().into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
         let process = Arc::<Process>::default();
@@ -252,7 +252,7 @@ fn every_enrolment_is_read() {
         world.residence(var)
     };
     assert_eq!(story(), Residence::Dormant);
-    assert_eq!(Rule::EveryEnrolmentIsRead.broken_in(story), Residence::Gone);
+    assert_eq!(rules::EveryEnrolmentIsRead.broken_in(story), Residence::Gone);
 }
 
 const ITEMS: u64 = 40_000;
@@ -319,7 +319,7 @@ fn snapshots_wait_for_recounts() {
         world.residence(last)
     };
     assert_eq!(story(), Residence::Live);
-    assert_eq!(Rule::SnapshotsWaitForRecounts.broken_in(story), Residence::Gone);
+    assert_eq!(rules::SnapshotsWaitForRecounts.broken_in(story), Residence::Gone);
 }
 
 /// Only its sponsors know the worker with the last handle, and it is not on their first page.

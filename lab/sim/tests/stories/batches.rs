@@ -1,9 +1,9 @@
 //! Batches, and the calls that they leave behind.
 
-use tessel_core::rules::Rule;
-use tessel_core::timing::FENCE_LIFETIME;
+use tessel_base::timing::FENCE_LIFETIME;
 use tessel_sim::Weather;
 use tessel_sim::model::SLOTS;
+use tessel_sim::rules;
 
 use super::*;
 
@@ -272,7 +272,7 @@ fn a_batch_validates_every_kind_of_answer_that_it_shows() {
             world.judge(Fences::MustGo)
         };
         story().unwrap_or_else(|violation| panic!("seed {seed}, kind {kind}: {violation}"));
-        let verdict = Rule::BatchValidatesWhatItShows.broken_in(story);
+        let verdict = rules::BatchValidatesWhatItShows.broken_in(story);
         assert!(verdict.is_err(), "seed {seed}, kind {kind}: the change came too late to matter");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessel_core::rules::Rule;
+use tessel_sim::rules;
 use tessel_sim::{Costs, Hardware, us};
 
 use super::*;
@@ -130,7 +130,7 @@ fn front_holder_goes_first() {
     for rest in rests {
         let (attempts, wait) = meet_at_the_front(rest);
         assert!(attempts == 1 && wait < ms(50), "{attempts} attempts, and a wait of {wait:?}");
-        let (attempts, _) = Rule::FrontHolderGoesFirst.broken_in(|| meet_at_the_front(rest));
+        let (attempts, _) = rules::FrontHolderGoesFirst.broken_in(|| meet_at_the_front(rest));
         assert!(attempts > 1, "the rule made no difference");
     }
 }

@@ -356,7 +356,7 @@ fn a_node_that_is_cut_off_from_many_hosts_says_little_and_is_soon_back() -> Verd
 }
 
 /// A restarted replica waits for all the others, even after a clean stop. The journal's
-/// `bug-spent-stop-note.md` shows why no short cut is safe.
+/// `journal/bugs/spent-stop-note.md` shows why no short cut is safe.
 #[test]
 #[should_panic(expected = "waited in vain for every host to be led")]
 fn known_issue_with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {

@@ -1,9 +1,8 @@
 //! The largest legal values and transactions, on links of limited speed.
 
-use tessel_core::Time;
-use tessel_core::reclaim::Pace;
-use tessel_core::rules::Rule;
+use tessel_base::{Pace, Time};
 use tessel_sim::Hardware;
+use tessel_sim::rules;
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::{Term, limits};
 
@@ -183,7 +182,7 @@ fn decisions_go_ahead() {
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
     assert!(delay_of_wakeup() < ms(1000));
-    assert!(Rule::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+    assert!(rules::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
 }
 
 /// A small commit across hosts is decided just behind a large entry, and only then is its key watched.
@@ -218,7 +217,7 @@ fn new_watches_hear_of_decisions() {
     };
     for is_consumer in [false, true] {
         let story = || delay_of_wakeup(is_consumer);
-        let delays = [story(), Rule::NewWatchesHearOfDecisions.broken_in(story)];
+        let delays = [story(), rules::NewWatchesHearOfDecisions.broken_in(story)];
         assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{is_consumer}: {delays:?}");
     }
 }
@@ -281,7 +280,7 @@ fn large_parts_start_an_entry() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    let delays = [delay_of_wakeup(), Rule::LargePartsStartAnEntry.broken_in(delay_of_wakeup)];
+    let delays = [delay_of_wakeup(), rules::LargePartsStartAnEntry.broken_in(delay_of_wakeup)];
     assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
 }
 
@@ -309,7 +308,7 @@ fn a_new_watch_waits_only_for_its_keys_first_change() {
         world.run_for(ms(4000));
         the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
     };
-    let delays = [delay_of_wakeup(), Rule::DurableVersionsGoAhead.broken_in(delay_of_wakeup)];
+    let delays = [delay_of_wakeup(), rules::DurableVersionsGoAhead.broken_in(delay_of_wakeup)];
     assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
 }
 
@@ -347,7 +346,7 @@ fn probe_is_sent_once() {
         world.held().len()
     };
     assert_eq!(copies_resent(), 0);
-    assert!(Rule::ProbeIsSentOnce.broken_in(copies_resent) > 0);
+    assert!(rules::ProbeIsSentOnce.broken_in(copies_resent) > 0);
 }
 
 fn term_if_large(packet: &Packet) -> Option<Term> {
@@ -385,7 +384,7 @@ fn elections_wait_for_large_entries() {
     };
     for is_leader_slow in [true, false] {
         assert!(commits(is_leader_slow));
-        assert!(!Rule::ElectionsWaitForLargeEntries.broken_in(|| commits(is_leader_slow)));
+        assert!(!rules::ElectionsWaitForLargeEntries.broken_in(|| commits(is_leader_slow)));
     }
 }
 

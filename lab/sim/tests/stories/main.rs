@@ -17,7 +17,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_core::worker::Items;
 use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
@@ -27,6 +26,7 @@ use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+use tessel_worker::Items;
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);

@@ -1,6 +1,6 @@
 //! A commit that has two timestamps, because a new leader voted afresh.
 
-use tessel_core::rules::Rule;
+use tessel_sim::rules;
 use tessel_wire::host::Vote;
 
 use super::*;
@@ -63,7 +63,7 @@ fn a_commit_that_is_reported_with_a_later_timestamp_keeps_its_place() {
         };
         story().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         if writes_to_both {
-            let verdict = Rule::ReadWaitsForIntents.broken_in(story);
+            let verdict = rules::ReadWaitsForIntents.broken_in(story);
             assert!(verdict.is_err(), "the reader is in time to see half of the commit");
         }
     }

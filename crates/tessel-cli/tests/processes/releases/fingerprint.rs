@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessel_core::Time;
-use tessel_core::pieces::Pieces;
+use tessel_base::Time;
+use tessel_base::pieces::Pieces;
 use tessel_store::Folder;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{Format, HostId, Secret, Timestamp, TxId, frame, limits};

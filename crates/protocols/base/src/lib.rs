@@ -1,0 +1,20 @@
+//! What every protocol needs: time, timeouts, the failure detector and the switch for safety rules.
+//!
+//! The crates in `crates/protocols` are state machines, with no socket, file, thread, clock or
+//! unseeded randomness inside. A server drives them with real I/O, and the simulator with seeded
+//! faults. `docs/architecture.md` follows a transaction through them.
+
+pub mod detector;
+mod pace;
+pub mod pieces;
+pub mod rules;
+mod time;
+pub mod timing;
+
+pub use self::pace::Pace;
+pub use self::rules::Rule;
+pub use self::time::{Clock, Time, WallClock};
+
+/// One connection from a worker. The driver never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);

@@ -1,0 +1,83 @@
+//! The safety rules that a test can switch off, to show that breaking each one is noticed.
+//!
+//! Each protocol names its own rules in its `rules` module. Those that several protocols keep
+//! together are here. Without the `sabotage` feature [`Rule::kept`] is the constant `true`.
+
+use std::fmt;
+
+/// Declares a constant for each rule, and `ALL`, which lists them.
+#[macro_export]
+macro_rules! rules {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        $(
+            $(#[$doc])*
+            #[allow(non_upper_case_globals)]
+            pub const $name: $crate::Rule = $crate::Rule(stringify!($name));
+        )*
+
+        /// The rules that this module declares.
+        pub const ALL: &[$crate::Rule] = &[$($name,)*];
+    };
+}
+
+rules! {
+    /// A commit or prepare is sent at most once.
+    PrepareOnce,
+    /// An armed timer is a root, since it will fire even if nothing refers to it.
+    ArmedTimersAreRoots,
+    /// Each connection is enrolled in a host's log before it gets or stores a reference there.
+    EnrolFirst,
+    /// A host acknowledges an adoption only once it has shown that it still leads.
+    AdoptionProvesLead,
+}
+
+/// A rule that some promise rests on, by its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Rule(pub &'static str);
+
+impl fmt::Debug for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+impl Rule {
+    /// Whether the code is to follow this rule.
+    #[inline]
+    pub fn kept(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        if BROKEN.get() == Some(self) {
+            return false;
+        }
+        true
+    }
+
+    /// Whether the code is to follow every rule. An assertion that rests on several rules holds only
+    /// then.
+    #[inline]
+    pub fn all_kept() -> bool {
+        #[cfg(feature = "sabotage")]
+        if BROKEN.get().is_some() {
+            return false;
+        }
+        true
+    }
+
+    /// Runs `test` with this rule switched off on this thread.
+    #[cfg(feature = "sabotage")]
+    pub fn broken_in<T>(self, test: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Rule>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                BROKEN.set(self.0);
+            }
+        }
+        let _restore = Restore(BROKEN.replace(Some(self)));
+        test()
+    }
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static BROKEN: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}

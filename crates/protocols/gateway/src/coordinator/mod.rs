@@ -1,0 +1,365 @@
+//! The commit coordinator: it takes a transaction from its parts to an outcome, and then out of the
+//! hosts' memory. This is part of the kernel, on which the safety promises rest.
+//!
+//! ```text
+//! Unsent ──► Voting ──► Deciding ──► Decided ──(released by the worker)──► forgotten
+//!              └──► aborted
+//! InBatch ──────────► Deciding, aborted or Voting, as its batch's round goes
+//! ```
+//!
+//! The protocol is parallel commit, as in Sinfonia and CockroachDB. A transaction is committed
+//! exactly when every participant has durably voted yes. The coordinator therefore logs nothing:
+//! any gateway can work out the outcome by asking the participants ([`recovery`]), and all that do
+//! so agree on it. A transaction on one host is committed by that host's vote alone.
+//!
+//! - A worker is told of a failure only if no prepare was sent, or a participant has said that it
+//!   will never vote yes.
+//! - Hosts are told to [forget](forgetting) a commit only once it is released, and every
+//!   participant has durably recorded the decision.
+//!
+//! The coordinator passes priorities on to the hosts, but no decision here depends on one.
+
+mod batch;
+mod forgetting;
+mod recovery;
+mod round;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_wire::activity::{Histogram, Stage};
+use tessel_wire::host::{Decision, Proposal, Request, Vote};
+use tessel_wire::worker::Response;
+use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
+
+pub use self::batch::BatchCommit;
+use self::forgetting::Forgetting;
+use self::round::{Origin, Phase, Round};
+use super::activity::CallSummary;
+use super::ids::Caller;
+use super::transport::{Purpose, Transport};
+use crate::rules;
+use crate::timing;
+
+const CONFLICT: Response = Response::Refused(Refusal::Conflict);
+
+/// A worker's request to commit.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub caller: Caller,
+    pub id: TxId,
+    /// The priority that the worker gave, which identifies its call.
+    pub call: Priority,
+    pub parts: Vec<(HostId, Part)>,
+}
+
+/// How a transaction ended, and the requests that are waiting to hear.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Committed {
+        callers: Vec<Caller>,
+        timestamp: Timestamp,
+        /// The call that has now finished, if it sent its commit to this gateway.
+        call: Option<Priority>,
+        /// The participants, which release that call's locks without being asked.
+        hosts: Arc<[HostId]>,
+    },
+    Failed {
+        callers: Vec<Caller>,
+        response: Response,
+    },
+}
+
+/// What the coordinator has to tell the rest of the gateway.
+#[derive(Clone, Debug)]
+pub enum Event {
+    Outcome(Outcome),
+    /// A participant of this unsent commit is lost, so thousands may come to wait for it. The commit
+    /// stays unsent until the gateway has admitted it again and calls [`Coordinator::try_prepare`].
+    Held {
+        caller: Caller,
+        id: TxId,
+        call: Priority,
+        hosts: Arc<[HostId]>,
+        lost: HostId,
+    },
+}
+
+/// Counts of the commits that workers sent to this gateway, for an operator.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    pub commits: u64,
+    pub conflicts: u64,
+    pub latency: Histogram,
+}
+
+/// See the [module](self). After each call that takes the transport, drain [`Self::next_event`].
+#[derive(Clone, Debug, Default)]
+pub struct Coordinator {
+    rounds: FxHashMap<TxId, Round>,
+    /// The rounds in [`Phase::Unsent`] that are not [held](Event::Held), and when they were last checked.
+    unsent: Vec<TxId>,
+    unsent_checked: Time,
+    /// The rounds that recover a transaction for a participant. Some may have ended.
+    recoveries: Vec<TxId>,
+    /// The commit decisions that are to be sent once their outcomes have been reported.
+    decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
+    forgetting: Forgetting,
+    events: VecDeque<Event>,
+    stats: Stats,
+}
+
+impl Coordinator {
+    pub fn len(&self) -> usize {
+        self.rounds.len()
+    }
+
+    pub fn has_round(&self, id: TxId) -> bool {
+        self.rounds.contains_key(&id)
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.stats
+    }
+
+    /// Whether the coordinator has nothing left to send to any host. Releases that have not arrived
+    /// do not count, since a worker can send them through any gateway.
+    pub fn is_idle(&self) -> bool {
+        let mut phases = self.rounds.values().map(|round| &round.phase);
+        phases.all(|phase| matches!(phase, Phase::Decided { .. })) && self.forgetting.is_sent()
+    }
+
+    /// The calls whose commits are under way.
+    pub fn summaries(&self) -> impl Iterator<Item = CallSummary<'_>> {
+        self.rounds.values().filter_map(|Round { hosts, callers, origin, .. }| {
+            let &Origin::Call { priority, since } = origin else { return None };
+            let conn = callers.first().map(|caller| caller.conn);
+            Some(CallSummary { priority, conn, since, attempt: 1, stage: Stage::Committing, hosts })
+        })
+    }
+
+    /// Begins a commit that has no round yet. Its prepares carry `priority`.
+    pub fn commit(
+        &mut self,
+        commit: Commit,
+        priority: Priority,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let Commit { caller, id, call, parts } = commit;
+        let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
+        let proposal =
+            |(_, part)| Proposal { id, priority, hosts: hosts.to_vec(), part, members: Vec::new() };
+        // Report every variable that a part which stores references uses, and not only those
+        // references. The part may arm a timer, which makes the timer a root for garbage
+        // collection.
+        let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
+        let refs = storing.flat_map(|(_, part)| part.used()).collect();
+        let proposals = parts.into_iter().map(proposal).collect();
+        let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals }, now);
+        let earlier = self.rounds.insert(id, Round { refs, ..round });
+        assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
+        self.try_prepare(id, transport, now);
+    }
+
+    /// The variables named by the commits that store references and whose outcome is not known yet.
+    pub fn undecided_refs(&self) -> impl Iterator<Item = VarId> {
+        let undecided = self.rounds.values().filter(|round| round.phase.committed_at().is_none());
+        undecided.flat_map(|round| &round.refs).copied()
+    }
+
+    /// Counts a participant's answer to a prepare or to a status query.
+    pub fn on_vote(&mut self, id: TxId, vote: Vote, transport: &mut Transport, now: Time) {
+        let Some(Round { phase: Phase::Voting { missing, timestamp }, .. }) =
+            self.rounds.get_mut(&id)
+        else {
+            return;
+        };
+        match vote {
+            Vote::Yes(proposed) => {
+                (*missing, *timestamp) = (*missing - 1, proposed.max(*timestamp));
+                if let (0, timestamp) = (*missing, *timestamp) {
+                    self.succeed(id, timestamp, transport, now);
+                }
+            }
+            Vote::Committed(timestamp) => self.succeed(id, timestamp, transport, now),
+            Vote::No(refusal) => {
+                self.fail(id, Some(Decision::Refused), Response::Refused(refusal), transport, now)
+            }
+            Vote::Absent => self.fail(id, Some(Decision::Absent), CONFLICT, transport, now),
+            Vote::PerhapsForgotten => {
+                let response = Response::Refused(Refusal::PerhapsForgotten);
+                self.fail(id, Some(Decision::Absent), response, transport, now)
+            }
+        }
+    }
+
+    pub fn poll(&mut self, transport: &mut Transport, now: Time) {
+        if now >= self.unsent_checked + timing::SWEEP_INTERVAL {
+            self.unsent_checked = now;
+            for id in std::mem::take(&mut self.unsent) {
+                self.try_prepare(id, transport, now);
+            }
+        }
+        self.poll_forgetting(transport, now);
+    }
+
+    /// Fails a commit with `response`, unless it may have been sent. Returns whether it did.
+    pub fn hand_back(
+        &mut self,
+        id: TxId,
+        response: Response,
+        transport: &mut Transport,
+        now: Time,
+    ) -> bool {
+        let is_unsent =
+            matches!(self.rounds.get(&id), Some(Round { phase: Phase::Unsent { .. }, .. }));
+        if is_unsent {
+            self.fail(id, None, response, transport, now);
+        }
+        is_unsent
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
+        check.unwrap_or(Time::NEVER).min(self.forgetting.next_timer())
+    }
+
+    /// Returns the next event. Once none is left, sends the decisions of the commits just reported.
+    ///
+    /// The clock reaches a commit's timestamp before the commit is reported, so whatever its worker
+    /// does next is ordered after it.
+    pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
+        if let Some(event) = self.events.pop_front() {
+            if let Event::Outcome(Outcome::Committed { timestamp, .. }) = event {
+                transport.clock.observe(timestamp, now);
+            }
+            return Some(event);
+        }
+        while let Some((id, timestamp, hosts)) = self.decisions.pop_front() {
+            for &host in hosts.iter() {
+                let decide = Request::Decide(id, Decision::Commit(timestamp));
+                transport.ask(host, decide, Purpose::Decide(id), now);
+            }
+        }
+        None
+    }
+
+    /// Sends an unsent round's prepares, unless a participant seems to be down. Prepares sent then
+    /// would leave intents on the other participants until the missing one came back.
+    pub fn try_prepare(&mut self, id: TxId, transport: &mut Transport, now: Time) {
+        let Some(round) = self.rounds.get_mut(&id) else { return };
+        let Phase::Unsent { proposals } = &mut round.phase else { return };
+        let down: Vec<_> =
+            round.hosts.iter().filter(|&&host| !transport.is_sound(host, now)).collect();
+        if down.is_empty() {
+            let send = |(proposal, &host): (Proposal, _)| {
+                transport.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
+            };
+            round.requests = proposals.drain(..).zip(round.hosts.iter()).map(send).collect();
+            assert_eq!(round.requests.len(), round.hosts.len(), "every participant must vote");
+            round.phase = Phase::voting(&round.hosts);
+            return;
+        }
+        let lost = down.into_iter().copied().find(|&host| transport.is_lost(host, now));
+        let lost = lost.filter(|_| rules::HeldCommitsAwaitAdmission.kept());
+        match (lost, &round.origin, &round.callers[..]) {
+            (Some(lost), &Origin::Call { priority: call, .. }, &[caller]) => self
+                .events
+                .push_back(Event::Held { caller, id, call, hosts: round.hosts.clone(), lost }),
+            _ => self.unsent.push(id),
+        }
+    }
+
+    /// The votes show that the transaction is committed. No worker releases a batch, so a batch
+    /// counts as released from the start.
+    fn succeed(&mut self, id: TxId, timestamp: Timestamp, transport: &mut Transport, now: Time) {
+        let is_batch = matches!(self.rounds[&id].origin, Origin::Batch { .. });
+        self.decide(id, timestamp, is_batch || !rules::RememberForWorker.kept(), transport, now);
+    }
+
+    /// Reports a commit, and queues its decision. The worker does not wait for the decision.
+    fn decide(
+        &mut self,
+        id: TxId,
+        timestamp: Timestamp,
+        released: bool,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let mut round = self.report_commit(id, timestamp, transport, now);
+        if let Origin::Batch { members, .. } = &mut round.origin {
+            self.commit_members(members, timestamp, transport, now);
+        }
+        if round.hosts.len() > 1 {
+            self.decisions.push_back((id, timestamp, round.hosts.clone()));
+            round.phase = Phase::Deciding { missing: round.hosts.len(), timestamp, released };
+            self.rounds.insert(id, round);
+        } else if released {
+            self.forgetting.add(id, &round.hosts);
+        }
+    }
+
+    /// Removes the round of a committed transaction, reports its outcome, and returns the round.
+    fn report_commit(
+        &mut self,
+        id: TxId,
+        timestamp: Timestamp,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Round {
+        let mut round = self.rounds.remove(&id).expect("a transaction that commits has a round");
+        assert!(round.phase.committed_at().is_none(), "a round commits once");
+        round.cancel_requests(transport);
+        let mut call = None;
+        if let Origin::Call { priority, since } = round.origin {
+            self.stats.commits += 1;
+            self.stats.latency.record((now - since).as_micros() as u64);
+            (call, round.origin) = (Some(priority), Origin::Other);
+        }
+        let (callers, hosts) = (std::mem::take(&mut round.callers), round.hosts.clone());
+        self.report(Outcome::Committed { callers, timestamp, call, hosts });
+        round
+    }
+
+    /// Ends a round without committing. `decision` is set if a participant has voted against it.
+    ///
+    /// The decision is sent only once, because a participant that misses it asks for it.
+    fn fail(
+        &mut self,
+        id: TxId,
+        decision: Option<Decision>,
+        response: Response,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let mut round = self.rounds.remove(&id).expect("a transaction that fails has a round");
+        assert!(round.phase.committed_at().is_none(), "a committed transaction never fails");
+        assert!(
+            decision.is_some()
+                || round.callers.is_empty()
+                || matches!(round.phase, Phase::Unsent { .. } | Phase::InBatch),
+            "once prepares may be out, only a participant's vote fails a worker's commit"
+        );
+        round.cancel_requests(transport);
+        let Round { hosts, callers, origin, .. } = round;
+        self.report(Outcome::Failed { callers, response });
+        if let Some(decision) = decision.filter(|_| hosts.len() > 1) {
+            hosts.iter().for_each(|&host| transport.tell(host, Request::Decide(id, decision)));
+        }
+        match origin {
+            Origin::Call { .. } => self.stats.conflicts += u64::from(decision.is_some()),
+            Origin::Batch { priority, members } => {
+                hosts.iter().for_each(|&host| transport.tell(host, Request::Leave(priority)));
+                self.fail_batch(members, decision, transport, now);
+            }
+            Origin::Other => {}
+        }
+    }
+
+    fn report(&mut self, outcome: Outcome) {
+        self.events.push_back(Event::Outcome(outcome));
+    }
+}

@@ -1,0 +1,106 @@
+//! What the coordinator remembers about one transaction.
+
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_wire::host::{Proposal, Request};
+use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
+
+use crate::ids::Caller;
+use crate::transport::{Purpose, Transport};
+
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// The participants.
+    pub hosts: Arc<[HostId]>,
+    pub phase: Phase,
+    pub origin: Origin,
+    /// The variables named by the parts that store references. It is empty unless the worker sent
+    /// the commit to this gateway.
+    pub refs: Vec<VarId>,
+    /// The workers' requests that are waiting for the outcome.
+    pub callers: Vec<Caller>,
+    /// The prepares or status queries that have been sent in this phase.
+    pub requests: Vec<RequestId>,
+    /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
+    pub seek_help_at: Time,
+}
+
+/// Why this gateway runs a round.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// A worker's call sent its commit here at `since`, and has not been told the outcome.
+    Call { priority: Priority, since: Time },
+    /// This gateway combined the commits of `members` into one [batch](super::batch).
+    Batch { priority: Priority, members: Vec<TxId> },
+    /// No call here depends on the round, which recovers, releases or finishes a transaction.
+    Other,
+}
+
+#[derive(Clone, Debug)]
+pub enum Phase {
+    /// A participant seems to be down. No prepare has been sent, so the commit can safely fail.
+    Unsent { proposals: Vec<Proposal> },
+    /// The transaction is a member of a batch, whose outcome is not known yet.
+    InBatch,
+    /// `missing` participants have yet to vote. `timestamp` is the highest proposed so far.
+    Voting { missing: usize, timestamp: Timestamp },
+    /// The transaction is committed, and `missing` participants have yet to record that durably.
+    Deciding { missing: usize, timestamp: Timestamp, released: bool },
+    /// Every participant has recorded the commit. The worker has not released it yet.
+    Decided { timestamp: Timestamp },
+}
+
+impl Phase {
+    /// The phase in which none of `hosts` has voted yet.
+    pub fn voting(hosts: &[HostId]) -> Self {
+        Self::Voting { missing: hosts.len(), timestamp: Timestamp::NEVER }
+    }
+
+    /// The commit timestamp, if the transaction is known to be committed.
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        match *self {
+            Self::Deciding { timestamp, .. } | Self::Decided { timestamp } => Some(timestamp),
+            Self::Unsent { .. } | Self::InBatch | Self::Voting { .. } => None,
+        }
+    }
+}
+
+impl Round {
+    pub fn new(hosts: Arc<[HostId]>, phase: Phase, origin: Origin) -> Self {
+        let (callers, requests, seek_help_at) = Default::default();
+        Self { hosts, phase, origin, refs: Vec::new(), callers, requests, seek_help_at }
+    }
+
+    /// The round for a commit that a worker has just sent.
+    pub fn of_call(
+        caller: Caller,
+        priority: Priority,
+        hosts: Arc<[HostId]>,
+        phase: Phase,
+        now: Time,
+    ) -> Self {
+        let round = Self::new(hosts, phase, Origin::Call { priority, since: now });
+        Self { callers: vec![caller], ..round }
+    }
+
+    /// A round for a transaction that this gateway knows only by its id and its participants.
+    pub fn unknown(hosts: Vec<HostId>) -> Self {
+        let phase = Phase::voting(&hosts);
+        Self::new(hosts.into(), phase, Origin::Other)
+    }
+
+    /// Starts the vote afresh, by asking every participant for its vote. A participant that has no
+    /// record of the transaction logs a fence, so that it can never vote yes.
+    pub fn query_and_fence(&mut self, id: TxId, transport: &mut Transport, now: Time) {
+        assert!(self.phase.committed_at().is_none(), "a committed transaction has no more votes");
+        self.cancel_requests(transport);
+        let ask = |&host| transport.ask(host, Request::QueryAndFence(id), Purpose::Vote(id), now);
+        self.requests = self.hosts.iter().map(ask).collect();
+        self.phase = Phase::voting(&self.hosts);
+    }
+
+    pub fn cancel_requests(&mut self, transport: &mut Transport) {
+        self.requests.drain(..).for_each(|request| transport.cancel(request));
+    }
+}

@@ -1,0 +1,55 @@
+//! This crate's safety rules, each of which a test can switch off.
+
+tessel_base::rules! {
+    // Reading.
+
+    /// A woken call shares only a read that was sent after its own last answer arrived.
+    SharedReadsAreFresh,
+
+    // Committing.
+
+    /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
+    InheritedChangesAreAwaited,
+    /// A gateway checks on the leaders of the hosts that its workers are parked on.
+    ParkedHostsAreProbed,
+    /// A gateway tells its workers when a host that they may need is out of its reach.
+    CutOffWorkersAreTold,
+    /// A commit is handed back as having had no effect only if it has been sent to no host.
+    OnlyUnsentAreHandedBack,
+    /// A request for a commit's outcome waits for admission, unless the gateway has a round for that commit.
+    ResolvesAwaitAdmission,
+    /// An unsent commit that has waited for a lost host waits for admission again.
+    HeldCommitsAwaitAdmission,
+    /// A commit is remembered until its worker has released it.
+    RememberForWorker,
+    /// A commit is remembered until every participant has durably decided it.
+    RememberForHosts,
+
+    // Batches.
+
+    /// A batch shows nothing until its hosts' answers share a timestamp.
+    SnapshotIsOneState,
+    /// A batch validates all that it has shown beside a speculative value, even to a call that left it.
+    BatchValidatesWhatItShows,
+    /// If the hosts have no record of a batch, each member is recovered by itself.
+    MembersOutliveBatch,
+
+    // Purging the emptied elements of tables.
+
+    /// A park that saw an element filled is woken by news that it may have been purged.
+    PurgeWakesWhoSawValue,
+    /// A park that saw an element empty reruns if it may since have been filled and emptied again.
+    PurgeRerunsEarlierReaders,
+
+    // Reclaiming.
+
+    /// A variable that a commit stores is a root for as long as the commit's gateway does not know
+    /// the outcome.
+    CommitsInFlightAreRoots,
+    /// A quiet worker keeps what it holds, even with its connection closed.
+    QuietKeepsHolds,
+    /// A node that is stopping ends its workers' connections before it deposits their holds.
+    DepositEndsConnections,
+    /// A node deposits no holds while a commit of its own that stores a reference is undecided.
+    DepositWaitsForCommits,
+}

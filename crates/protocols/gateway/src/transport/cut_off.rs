@@ -1,0 +1,106 @@
+//! Noticing that a host is out of this node's reach, and telling the workers that need it.
+//!
+//! A parked call sends no requests, so its gateway would never notice a partition, or a leader whose
+//! machine has gone without a word. The gateway therefore listens for the nodes that lead the hosts
+//! which its workers are parked on, and pings any that is silent. While one of the node's own replicas
+//! has no leader, it probes those hosts instead, at once and then often.
+//!
+//! A worker that is told of a host looks for a node that can reach it, for a moment. It is told again
+//! while the trouble lasts. The gateway sets that pace, because it knows how many workers are looking.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_base::{ConnId, Time};
+use tessel_wire::{HostId, RequestId};
+
+use super::Transport;
+use crate::rules;
+use crate::timing;
+
+/// A worker that is waiting for a response is told of this many hosts at most.
+const HOSTS_NAMED: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct CutOffCheck {
+    /// When next to probe the hosts that workers are parked on, if there are any.
+    probe_at: Option<Time>,
+    /// Whether the node seemed to be partitioned at the last check. It is `None` until the node has
+    /// first been in touch with the cluster.
+    was_partitioned: Option<bool>,
+    /// When next to look for workers to tell.
+    tell_at: Time,
+    /// The connections that have been told of each host, and when the first of them was.
+    told: BTreeSet<(HostId, ConnId)>,
+    told_since: Time,
+    /// Each connection that was waiting at the last look, its oldest request, and how many had been served.
+    was_waiting: BTreeMap<ConnId, (RequestId, u64)>,
+}
+
+impl CutOffCheck {
+    /// Records whether the node has any reason to think that it is cut off. Returns whether that
+    /// changed.
+    pub fn set_partitioned(&mut self, is_partitioned: bool, has_parks: bool, now: Time) -> bool {
+        let has_changed = self.was_partitioned == Some(!is_partitioned);
+        self.was_partitioned =
+            (self.was_partitioned.is_some() || !is_partitioned).then_some(is_partitioned);
+        let next = match is_partitioned {
+            true if has_changed => now,
+            true => now + timing::CUT_OFF_CHECK_INTERVAL,
+            false => now + timing::PARKED_HOST_CHECK_INTERVAL,
+        };
+        self.probe_at = has_parks.then(|| self.probe_at.map_or(next, |at| at.min(next)));
+        has_changed
+    }
+
+    /// Telling workers needs no timer, since the transport is polled often while it searches.
+    pub fn next_timer(&self) -> Time {
+        self.probe_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Probes the hosts that workers are `parked_on`, if that is due.
+    pub fn probe(
+        &mut self,
+        parked_on: impl Iterator<Item = HostId>,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        if self.probe_at.take_if(|at| *at <= now).is_some() && rules::ParkedHostsAreProbed.kept() {
+            parked_on.for_each(|host| match self.was_partitioned {
+                Some(false) => transport.listen_for(host, now),
+                _ => transport.sound_out(host, now),
+            });
+        }
+    }
+
+    /// Returns the connections to tell that a host is out of reach, each with that host. They are those
+    /// that are `parked_on` it, and those that have been `waiting` in vain since the last look. A
+    /// worker that is being served is not told, since the node that it found might not reach its own hosts.
+    pub fn hints<P: Iterator<Item = ConnId>>(
+        &mut self,
+        parked_on: impl Fn(HostId) -> P,
+        waiting: impl Iterator<Item = (ConnId, (RequestId, u64))>,
+        transport: &Transport,
+        now: Time,
+    ) -> Vec<(HostId, ConnId)> {
+        let hosts = transport.out_of_reach();
+        if hosts.is_empty() {
+            self.told.clear();
+            self.was_waiting.clear();
+        }
+        if hosts.is_empty() || now < self.tell_at || !rules::CutOffWorkersAreTold.kept() {
+            return Vec::new();
+        }
+        self.tell_at = now + timing::MIN_TIMEOUT;
+        let pause = timing::MOVE_HINT_PAUSE_EACH * self.told.len() as u32;
+        if self.told.is_empty() || now - self.told_since >= pause.max(timing::MIN_MOVE_HINT_PAUSE) {
+            (self.told, self.told_since) = (BTreeSet::new(), now);
+        }
+        let parked = hosts.iter().flat_map(|&host| parked_on(host).map(move |conn| (host, conn)));
+        let named = |conn| hosts.iter().take(HOSTS_NAMED).map(move |&host| (host, conn));
+        let before = std::mem::replace(&mut self.was_waiting, waiting.collect());
+        let kept_waiting = self.was_waiting.iter().filter_map(|(conn, &(oldest, served))| {
+            before.get(conn).filter(|it| it.0 == oldest || it.1 == served).map(|_| *conn)
+        });
+        parked.chain(kept_waiting.flat_map(named)).filter(|&hint| self.told.insert(hint)).collect()
+    }
+}

@@ -1,0 +1,187 @@
+//! What a gateway believes about who leads one host, and how it searches for that leader.
+//!
+//! The gateway believes that a node leads only when that node says so itself. A follower would
+//! often name a leader that has just died, and a commit that was sent there could never be sent
+//! again.
+//!
+//! Only a host's own replicas decide whether its leader is alive. A gateway that has lost the
+//! leader, or suspects it, probes the replicas. A replica that does not lead keeps the probe, and
+//! answers it again if it is elected. So a new leader announces itself to the gateways that are
+//! waiting for it, and a probe is repeated only in case it was lost.
+
+use std::time::Duration;
+
+use tessel_base::Time;
+use tessel_base::detector::Detector;
+use tessel_wire::{NodeId, Term};
+
+use super::Purpose;
+use crate::timing;
+
+#[derive(Clone, Debug, Default)]
+pub struct Route {
+    pub leader: Option<NodeId>,
+    pub term: Term,
+    /// How many unanswered requests a caller is waiting for, and how many only need an
+    /// acknowledgement.
+    awaited: u32,
+    unacknowledged: u32,
+    /// The time from which the leader has owed an answer.
+    owed_from: Option<Time>,
+    /// The search for a leader goes on until this time, even if no request is outstanding.
+    wanted_until: Time,
+    /// When the leader was sent a probe that it has yet to answer.
+    sounded_at: Option<Time>,
+    /// Whether to keep searching for a leader if this one's node gives no sign of life.
+    is_listened_for: bool,
+    search: Option<Search>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    since: Time,
+    probe_at: Time,
+    probed_at: Option<Time>,
+}
+
+impl Route {
+    pub fn new(home: Option<NodeId>) -> Self {
+        Self { leader: home, ..Self::default() }
+    }
+
+    pub fn add_request(&mut self, purpose: Purpose, now: Time) {
+        *self.count(purpose) += 1;
+        let from = if purpose.is_awaited() { now } else { now + timing::ACKNOWLEDGEMENT_DELAY };
+        self.owed_from = Some(self.owed_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// A request has been answered or cancelled. The leader's silence still counts, so callers with
+    /// short deadlines notice a dead leader too.
+    pub fn remove_request(&mut self, purpose: Purpose) {
+        *self.count(purpose) -= 1;
+    }
+
+    /// Keeps the search for the leader going, although no request is outstanding.
+    pub fn want(&mut self, now: Time) {
+        self.wanted_until = now + timing::MAX_TIMEOUT;
+        self.owed_from.get_or_insert(now);
+    }
+
+    /// Starts to expect an answer to a probe, so that a silent leader is suspected. Returns whether
+    /// to send the probe.
+    pub fn sound_out(&mut self, now: Time) -> bool {
+        self.owed_from.get_or_insert(now);
+        let is_new = self.sounded_at.is_none();
+        self.sounded_at.get_or_insert(now);
+        is_new
+    }
+
+    /// Starts to expect any sign of life from the leader's node. The failure detector pings it if need be.
+    pub fn listen_for(&mut self, now: Time) {
+        self.owed_from.get_or_insert(now);
+        self.is_listened_for = true;
+    }
+
+    /// Whether to believe a node that claims to lead in `term`. After a long search even an earlier
+    /// term is believed, since an operator may have brought the host back from an old disk.
+    pub fn believes(&self, term: Term, now: Time) -> bool {
+        term >= self.term || self.is_lost(now)
+    }
+
+    pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) {
+        (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
+        self.is_listened_for = false;
+        self.owed_from = match (self.awaited, self.unacknowledged) {
+            (1.., _) => Some(now),
+            (0, 1..) => Some(now + timing::ACKNOWLEDGEMENT_DELAY),
+            (0, 0) => None,
+        };
+    }
+
+    /// Notes that `node` has said that it does not lead, as of `term`.
+    pub fn hear_denial(&mut self, node: NodeId, term: Term) {
+        if self.leader == Some(node) || (term > self.term && self.term != Term(0)) {
+            self.leader = None;
+        }
+    }
+
+    /// Makes the next check probe the replicas, if a search is under way.
+    pub fn probe_again(&mut self, now: Time) {
+        if let Some(search) = &mut self.search {
+            search.probe_at = search.probe_at.min(now);
+        }
+    }
+
+    /// Starts or ends the search for the leader. Returns when a probe fell due, if one has.
+    pub fn check(&mut self, detector: &mut Detector, now: Time) -> Option<Time> {
+        let owed_from = self.owed_from?;
+        let is_idle = self.awaited + self.unacknowledged == 0
+            && self.wanted_until <= now
+            && self.sounded_at.is_none();
+        let is_alive = self.leader.is_some_and(|leader| detector.has_heard(leader, owed_from));
+        if is_idle && (is_alive || self.is_lost(now)) {
+            (self.owed_from, self.search, self.is_listened_for) = (None, None, false);
+            return None;
+        }
+        let is_trusted = self.leader.is_some_and(|leader| {
+            let is_prompt = |sounded_at| now - sounded_at < detector.timeout_for(leader, now);
+            self.sounded_at.is_none_or(is_prompt) && !detector.suspects(leader, owed_from, now)
+        });
+        if is_trusted {
+            self.search = None;
+            return None;
+        }
+        if self.is_listened_for {
+            self.sounded_at.get_or_insert(now);
+        }
+        let search =
+            self.search.get_or_insert(Search { since: now, probe_at: now, probed_at: None });
+        (search.probe_at <= now).then_some(search.probe_at)
+    }
+
+    /// Notes that the replicas have been probed, and backs off from `least` before the next time.
+    pub fn note_probed(&mut self, least: Duration, now: Time) {
+        if let Some(search) = &mut self.search {
+            search.probe_at = timing::back_off(search.since, least, now);
+            search.probed_at = Some(now);
+        }
+    }
+
+    /// Since when the replicas have owed an answer, if a search is under way.
+    pub fn asked_at(&self) -> Option<Time> {
+        self.search.map(|search| search.probed_at.unwrap_or(search.since))
+    }
+
+    /// The earliest time at which [`Self::check`] may have something to do.
+    pub fn next_check(&self) -> Time {
+        match (self.owed_from, self.is_sound()) {
+            (None, _) => Time::NEVER,
+            (Some(owed_from), true) => owed_from + timing::MIN_TIMEOUT,
+            (Some(_), false) => Time(0),
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.leader.is_some() && self.search.is_none()
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.searched_for(now) > timing::LOST_AFTER
+    }
+
+    pub fn is_unreachable(&self, now: Time) -> bool {
+        self.searched_for(now) > timing::UNREACHABLE_AFTER
+    }
+
+    pub fn searched_for(&self, now: Time) -> Duration {
+        self.search.map_or(Duration::ZERO, |search| now - search.since)
+    }
+
+    fn count(&mut self, purpose: Purpose) -> &mut u32 {
+        if purpose.is_awaited() { &mut self.awaited } else { &mut self.unacknowledged }
+    }
+}

@@ -1,0 +1,499 @@
+//! The leader of a host, which makes every decision about the host's variables.
+//!
+//! A [`Leader`] lives for one term, and only dispatches between four parts:
+//!
+//! - The `participant` is the commit kernel. It decides what is true: what a read returns, whether a
+//!   transaction is valid, and what is logged. It never looks at a priority, a lock or a lease.
+//! - The `scheduler` decides only when. It may delay a request or a vote, refuse with `Conflict`, or
+//!   choose which item of a bag a consumer gets. It cannot change the state, so safety does not
+//!   depend on it.
+//! - `watch` tells gateways when keys change.
+//! - `timers` says which due timer to fire next.
+//!
+//! Whatever must outlive the term goes through the [`SpeculativeState`] into the log. Locks, wait
+//! queues and watches are soft state, which gateways set up again at the next leader.
+//!
+//! A request is attempted as a whole. If something is in its way it waits on that one key, and is
+//! attempted again from the start. So there is no half-done request to resume, and an answer always
+//! comes from one state.
+
+mod participant;
+mod request;
+pub mod rules;
+mod scheduler;
+#[cfg(test)]
+mod tests;
+mod timers;
+mod timing;
+mod watch;
+
+use std::sync::Arc;
+
+use tessel_base::detector::Detector;
+use tessel_base::{Time, WallClock};
+use tessel_state::{SpeculativeState, State};
+use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
+use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
+use tessel_wire::status::LeaderStatus;
+use tessel_wire::{
+    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
+    WallTime, Write,
+};
+
+pub use self::participant::wake_dormant;
+use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
+use self::request::{Asker, Firing, Wait, Work, is_prepare};
+#[cfg(feature = "sabotage")]
+pub use self::scheduler::random::RandomScheduler;
+use self::scheduler::{Pass, Pending, Scheduler};
+use self::timers::Timers;
+use self::watch::Watches;
+
+/// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
+const MAX_UNLOGGED_BYTES: usize = 4 << 20;
+/// New work is answered `Busy` while more than this many replies wait for the disk.
+const MAX_BACKLOG: usize = 1 << 17;
+/// Once this many requests are waiting in the scheduler, any further one that would have to wait is
+/// answered `Busy`. The others are still served, because the waiting ones may be waiting for them.
+const MAX_WAITING: usize = 1 << 17;
+
+/// What a leader works on in one call.
+pub struct Step<'a> {
+    /// The host's state.
+    pub speculative: &'a mut SpeculativeState,
+    /// The time.
+    pub now: Time,
+}
+
+impl Step<'_> {
+    fn state(&self) -> &State {
+        self.speculative.state()
+    }
+}
+
+/// What a leader asks its node to do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send this message at once.
+    Send(NodeId, FromHost),
+    /// Send this message with the next packet to that node, or soon.
+    SendLater(NodeId, FromHost),
+    /// Ask this node's gateway to release a batch, so that its participants forget it.
+    Release(TxId, Arc<Arrival>),
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Leader {
+    participant: Participant,
+    scheduler: Scheduler,
+    watches: Watches,
+    timers: Timers,
+    /// How many messages the leader has received and sent.
+    messages: u64,
+}
+
+impl Leader {
+    /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
+    pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
+        let participant = Participant::new(host, term, round, step);
+        let scheduler = Scheduler::new(participant.view(step));
+        let timers = Timers::new(step.state(), step.now);
+        let watches = Watches::new(participant.view(step).intents, step);
+        Self { participant, scheduler, watches, timers, messages: 0 }
+    }
+
+    /// Takes a new reading of the wall clock, by which timers fire.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.participant.set_wall_clock(wall_clock);
+    }
+
+    /// What the wall clock shows.
+    pub fn wall_time(&self, now: Time) -> WallTime {
+        self.participant.wall_clock().read(now)
+    }
+
+    /// The term that it leads in.
+    pub fn term(&self) -> Term {
+        self.participant.term()
+    }
+
+    /// Handles a gateway's request.
+    pub fn handle(&mut self, from: NodeId, message: ToHost, step: &mut Step) {
+        self.messages += 1;
+        self.participant.observe_clock(message.clock, step.now);
+        self.dispatch(Asker { node: from, id: message.id }, message.request, step);
+        self.retry_deferred(step);
+        self.retry_ready(step);
+    }
+
+    /// Notes that messages to or from `node` may have been lost.
+    pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
+        self.watches.on_broken_link(node, now);
+    }
+
+    /// Runs the timers. `confirmed` is the latest read index round that has succeeded.
+    pub fn poll(
+        &mut self,
+        confirmed: u64,
+        detector: &mut Detector,
+        step: &mut Step,
+        out: &mut Vec<Output>,
+    ) {
+        while let Some(aborted) = self.participant.abort_next_confirmed(confirmed, step) {
+            self.on_resolved(aborted, step);
+        }
+        self.retry_deferred(step);
+        self.scheduler.expire(detector, self.participant.view(step));
+        while let Some(pending) = self.scheduler.next_due(step.now) {
+            self.attempt(pending, step);
+        }
+        self.retry_ready(step);
+        self.fire_timers(step);
+        self.participant.recover(detector, step.now);
+        self.participant.sweep(step, out);
+        self.participant.purge(&mut self.watches.purges, step);
+        self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
+    }
+
+    /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
+    /// leadership is being transferred.
+    pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
+        for vote in self.scheduler.take_held_votes(step.now) {
+            self.vote(vote, step.now);
+        }
+        while let Some(vote) = self.participant.next_durable_vote(step) {
+            self.vote(vote, step.now);
+        }
+        for (asker, reply) in self.scheduler.take_messages() {
+            self.participant.outbox().now(asker, reply);
+        }
+        self.participant.settle(confirmed, step);
+        self.scheduler.large.on_durable(step.speculative.durable());
+        self.timers.settle(step.speculative.durable());
+        self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
+        for (node, message) in self.participant.drain_replies(step.now) {
+            self.messages += 1;
+            // No caller waits for a bare acknowledgement, and one seldom waits for a dropped
+            // request.
+            let can_wait = matches!(message.reply, Reply::Done | Reply::Dropped);
+            let send = if can_wait { Output::SendLater } else { Output::Send };
+            out.push(send(node, message));
+        }
+    }
+
+    /// Stops sending changes to the nodes that `map` has dismissed.
+    pub fn drop_dismissed(&mut self, map: &ClusterMap, step: &mut Step) {
+        self.watches.drop_subscribers(|node| map.has_dismissed(node), step);
+    }
+
+    /// Whether anything more than acknowledgements is waiting for the log or the read index.
+    pub fn is_awaited(&self) -> bool {
+        self.participant.is_awaited() || self.watches.is_awaited()
+    }
+
+    /// Starts a read index round, if a reply is waiting for one.
+    pub fn start_check(&mut self) -> Option<u64> {
+        self.participant.outbox().start_read_index()
+    }
+
+    /// When to call [`Self::poll`] and [`Self::release`] again.
+    pub fn next_timer(&self) -> Time {
+        (self.participant.next_timer())
+            .min(self.scheduler.next_timer())
+            .min(self.watches.next_timer())
+            .min(self.timers.next_timer(self.participant.wall_clock()))
+    }
+
+    /// Answers every request that the leader still holds, now that it has lost the leadership.
+    pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
+        self.participant.depose(self.scheduler.drain_held_votes(), self.scheduler.waiting());
+        self.watches = Watches::default();
+        self.release(0, step, out);
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> LeaderStatus {
+        LeaderStatus {
+            watches: self.watches.len() as u64,
+            waiting: self.scheduler.waiting_count() as u64,
+            messages: self.messages,
+        }
+    }
+
+    /// The kernel, for the calls that garbage collection makes.
+    pub fn participant(&mut self) -> &mut Participant {
+        &mut self.participant
+    }
+
+    /// Deletes variables that were unreachable when every clock was at most `since`.
+    pub fn free(&mut self, mut vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
+        // A program that made up a handle from its id may have armed a timer since then.
+        vars.retain(|&var| {
+            step.state().timers().get(var).is_none()
+                || !tessel_base::rules::ArmedTimersAreRoots.kept()
+        });
+        // A firing that waits for room in a deleted target drops its item, which disarms its timer.
+        let is_target =
+            |var: &&VarId| step.state().timers().of_target(**var, None).next().is_some();
+        vars.iter().filter(is_target).for_each(|target| self.scheduler.notify(target.head()));
+        self.scheduler.on_deleted(&vars);
+        self.participant.free(vars, since, step);
+    }
+
+    /// The pauses that a backup has asked for.
+    pub fn pause(&mut self) -> &mut Pause {
+        self.participant.pause()
+    }
+
+    /// Returns `image` with the prepared transactions that `is_in` selects committed. They commit
+    /// at the wall time that comes with the image.
+    pub fn settle(host: HostId, image: (State, WallTime), is_in: impl Fn(TxId) -> bool) -> State {
+        Participant::commit_prepared(host, image, is_in)
+    }
+
+    fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
+        let Some(request) = self.participant.defer_if_batched(asker, request) else { return };
+        let now = step.now;
+        match request {
+            Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
+                self.reply(asker, Reply::Busy)
+            }
+            Request::Query(priority, query) => {
+                self.submit(asker, Work::Query(priority, query), step)
+            }
+            Request::Commit(proposal) => self.submit(asker, Work::Commit(proposal), step),
+            Request::QueryAndFence(id) => {
+                if let Some(voted) = self.participant.query_and_fence(asker, id, step) {
+                    self.scheduler.on_vote(voted);
+                }
+            }
+            Request::Decide(id, decision) => {
+                let before = self.versions_before_slow_decision(id, step);
+                if let Some(resolved) = self.participant.decide(asker, id, decision, step) {
+                    self.watches.foretell(before, resolved.prepared.since, step);
+                    self.on_resolved(resolved, step);
+                }
+            }
+            Request::Forget(ids) => self.participant.forget(asker, ids, step),
+            Request::Watch(ref keys) | Request::StandBy(ref keys)
+                if !wake_dormant(keys.iter().map(|key| key.var), step) =>
+            {
+                self.reply(asker, Reply::Busy)
+            }
+            Request::Watch(keys) => {
+                let is_log_slow = self.scheduler.large.is_in_log();
+                self.watches.watch(asker, keys, is_log_slow, step, &mut self.participant)
+            }
+            Request::StandBy(keys) => {
+                let is_log_slow = self.scheduler.large.is_in_log();
+                self.watches.subscribe_to_items(
+                    asker,
+                    keys,
+                    is_log_slow,
+                    step,
+                    &mut self.participant,
+                )
+            }
+            Request::Unwatch(watches) => {
+                self.watches.withdraw(asker.node, watches, now);
+                self.reply(asker, Reply::Done);
+            }
+            Request::Pin(pins) => self.participant.pin(asker, &pins, &self.watches.purges, step),
+            Request::Heard(term, number) if term == self.term() => {
+                self.watches.on_acknowledged(asker.node, number)
+            }
+            Request::Heard(..) => {}
+            Request::Leave(priority) => self.scheduler.release(priority),
+            Request::Return(priority, key) => self.scheduler.release_key(priority, key),
+            Request::Probe => self.reply(asker, Reply::Serving),
+        }
+    }
+
+    /// The durable versions of the keys that an undecided transaction writes, if the record of its
+    /// decision would be slow to become durable.
+    fn versions_before_slow_decision(&self, id: TxId, step: &Step) -> Vec<(Key, Timestamp)> {
+        let Some(Outcome::Prepared(proposal)) = step.state().outcome(id) else { return Vec::new() };
+        if !self.scheduler.large.would_delay(proposal) || !rules::DecisionsGoAhead.kept() {
+            return Vec::new();
+        }
+        let keys = proposal.part.writes.iter().map(Write::cell);
+        let versions = keys.map(|key| (key, step.state().version(key)));
+        versions.filter(|&(_, version)| self.participant.is_durable(version)).collect()
+    }
+
+    fn submit(&mut self, asker: Asker, work: Work, step: &mut Step) {
+        if let Some(pending) = self.scheduler.submit(asker, work, step.now) {
+            self.attempt(pending, step);
+        }
+    }
+
+    /// Dispatches again the requests that were waiting for a batch to be decided.
+    fn retry_deferred(&mut self, step: &mut Step) {
+        for (asker, request) in self.participant.take_deferred() {
+            self.dispatch(asker, request, step);
+        }
+    }
+
+    /// Attempts again every waiting request whose key has been notified.
+    fn retry_ready(&mut self, step: &mut Step) {
+        let mut pass = Pass::default();
+        while let Some(pending) = self.scheduler.next_ready(&mut pass, self.participant.view(step))
+        {
+            self.attempt(pending, step);
+        }
+    }
+
+    /// Answers a query or a commit, or gives it back to the scheduler to wait.
+    fn attempt(&mut self, pending: Pending, step: &mut Step) {
+        let Pending { asker, arrived, .. } = pending;
+        let result = match &pending.work {
+            work if !participant::wake_dormant_for(work, step) => {
+                self.scheduler.lift_barrier(asker);
+                self.reply(asker, Reply::Busy);
+                Ok(())
+            }
+            Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
+            Work::Commit(proposal) => self.commit(asker, proposal, arrived, step),
+            Work::Fire(firing) => self.fire(*firing, step),
+        };
+        let mut wait = result.err();
+        let is_full = self.scheduler.backlog() >= MAX_WAITING + self.timers.waiting();
+        if is_full && pending.is_new_request() && wait.take().is_some() {
+            self.scheduler.lift_barrier(asker);
+            self.reply(asker, Reply::Busy);
+        }
+        self.scheduler.on_attempted(pending, wait, self.participant.view(step));
+    }
+
+    fn query(
+        &mut self,
+        asker: Asker,
+        priority: Priority,
+        query: &Query,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
+        #[cfg(feature = "sabotage")]
+        let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
+        if let Query::Confirm { conditions, .. } = query {
+            self.participant.record_reads(priority.session, conditions, step);
+        }
+        if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
+            let view = self.participant.view(step);
+            if self.scheduler.read_may_wait(asker, query, wait, arrived, view) {
+                return Err(wait);
+            }
+            self.reply(asker, Reply::Answer(Answer::Conflict));
+        }
+        self.scheduler.lift_barrier(asker);
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        asker: Asker,
+        proposal: &Arc<Proposal>,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let policy = self.scheduler.start_commit(proposal);
+        #[cfg(feature = "sabotage")]
+        let policy = scheduler::random::RandomCommit::new(policy, step.now);
+        match self.participant.validate(proposal, &policy, step) {
+            Ok(valid) if is_prepare(proposal) => self.participant.prepare(asker, valid, step),
+            Ok(valid) => {
+                for key in self.participant.commit(asker, valid, step) {
+                    self.watches.fire(key, Some(step.now), step);
+                    self.scheduler.on_changed(key, self.participant.view(step));
+                    self.follow_timer(key, step);
+                }
+                self.scheduler.release(proposal.priority);
+            }
+            Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
+            Err(obstacle) => {
+                self.participant.refuse(asker, proposal.id, obstacle, step);
+                return Ok(());
+            }
+        }
+        self.scheduler.large.on_logged(proposal, step.speculative.head());
+        Ok(())
+    }
+
+    /// Fires one slice of the timers that are due.
+    fn fire_timers(&mut self, step: &mut Step) {
+        let (clock, now) = (self.participant.wall_clock(), step.now);
+        self.timers.watch_clock(clock.read(now), step.state());
+        if now < self.timers.next_timer(clock) {
+            return;
+        }
+        let priority = self.participant.draw_priority(now);
+        let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        // A timer that waits for room has stopped being a root, though it has not been tried.
+        let targets = self.timers.take_lengthened();
+        if !targets.is_empty() {
+            step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(targets)));
+        }
+        while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
+            self.submit(asker, Work::Fire(firing), step);
+        }
+        self.retry_ready(step);
+    }
+
+    fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
+        let result =
+            self.participant.fire(firing, &self.scheduler.start_firing(firing.priority), step);
+        let changed = match result {
+            Ok(changed) => changed,
+            Err(why) => {
+                return self.timers.on_unfired(firing.timer, why, step.now).map_or(Ok(()), Err);
+            }
+        };
+        for key in changed {
+            self.watches.fire(key, Some(step.now), step);
+            self.scheduler.on_changed(key, self.participant.view(step));
+            self.follow_timer(key, step);
+        }
+        Ok(())
+    }
+
+    /// Notes a change to `key`, in case it is a timer's cell.
+    fn follow_timer(&mut self, key: Key, step: &Step) {
+        if key.index != 0 {
+            return;
+        }
+        let (priority, clock) =
+            (self.participant.draw_priority(step.now), self.participant.wall_clock());
+        if let Some(void) = self.timers.on_changed(key, priority, clock, step.now, step.state()) {
+            self.scheduler.cancel(void);
+        }
+    }
+
+    fn vote(&mut self, vote: DurableVote, now: Time) {
+        self.participant.vote(vote, now, |prepared| self.scheduler.may_vote(vote, prepared, now));
+    }
+
+    /// An aborted transaction keeps its locks, since its retry would only take them again.
+    fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
+        prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
+        self.watches.on_decided(&prepared, step);
+        let Some(changed) = changed else { return };
+        self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
+        for key in changed {
+            self.watches.fire(key, prepared.since, step);
+            self.scheduler.notify(key);
+            self.follow_timer(key, step);
+        }
+        self.scheduler.release(prepared.proposal.priority);
+    }
+
+    fn reply(&mut self, asker: Asker, reply: Reply) {
+        self.participant.outbox().now(asker, reply);
+    }
+
+    fn is_overloaded(&self, step: &Step) -> bool {
+        step.speculative.batch_bytes() > MAX_UNLOGGED_BYTES
+            || self.participant.backlog() > MAX_BACKLOG
+    }
+}

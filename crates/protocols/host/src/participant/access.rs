@@ -1,0 +1,261 @@
+//! How a part uses each of its keys. Validation, intents and escrow all work from this.
+//!
+//! A prepared part's key accesses are the same whenever they are worked out, since a variable's kind
+//! and capacity never change. So the log holds only the part, and a new leader restores the same intents.
+
+use tessel_state::{State, Variable};
+use tessel_wire::reclaim::Residence;
+use tessel_wire::*;
+
+use crate::rules;
+
+/// One transaction's whole use of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyAccess {
+    pub key: Key,
+    pub access: Access,
+    /// For a count, the range that it must be in beforehand.
+    pub bounds: Bounds,
+    /// For a count, what is added to it.
+    pub delta: i64,
+}
+
+impl KeyAccess {
+    fn new(key: Key, access: Access) -> Self {
+        Self { key, access, bounds: Bounds::ANY, delta: 0 }
+    }
+}
+
+/// A view of the state that includes the variables which a part creates.
+pub struct Preview<'a> {
+    state: &'a State,
+    created: Vec<(VarId, Variable)>,
+}
+
+impl<'a> Preview<'a> {
+    pub fn new(state: &'a State, part: &Part) -> Self {
+        let create =
+            |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Timestamp::NEVER));
+        let mut created: Vec<_> = part.creates.iter().map(create).collect();
+        created.sort_by_key(|(var, _)| *var);
+        Self { state, created }
+    }
+
+    fn variable(&self, var: VarId) -> Option<&Variable> {
+        match self.created.binary_search_by_key(&var, |(var, _)| *var) {
+            Ok(at) => Some(&self.created[at].1),
+            Err(_) => self.state.variable(var),
+        }
+    }
+
+    fn content(&self, key: Key) -> Result<&Content, Refusal> {
+        let cell = self.variable(key.var).and_then(|variable| variable.cell(key.index));
+        cell.map(|cell| &cell.content).ok_or(Refusal::Missing(key))
+    }
+
+    pub fn count(&self, key: Key) -> Result<i64, Refusal> {
+        match self.content(key)? {
+            Content::Count(count) => Ok(*count),
+            Content::Value(_) => Err(Refusal::WrongKind(key)),
+        }
+    }
+
+    /// The variables that the part arms timers to deliver to, and that are neither live nor dormant.
+    pub fn absent_targets<'p>(
+        &'p self,
+        part: &'p Part,
+    ) -> impl Iterator<Item = VarId> + use<'p, 'a> {
+        let created = self.created.iter().filter_map(|(_, variable)| variable.timer());
+        let written = part.writes.iter().filter_map(|write| match write {
+            Write::Set(key, cell) if !cell.refs().is_empty() => {
+                self.variable(key.var)?.timer().map(|_| cell)
+            }
+            _ => None,
+        });
+        created.chain(written).filter_map(|cell| Some(Delivery::of(cell)?.target)).filter(|&var| {
+            self.variable(var).is_none() && self.state.heap().residence(var) == Residence::Gone
+        })
+    }
+
+    /// The shape of a bag or queue.
+    fn collection(&self, var: VarId) -> Result<&Shape, Refusal> {
+        let variable = self.variable(var).ok_or(Refusal::Missing(var.head()))?;
+        variable.items().map(|items| &items.shape).ok_or(Refusal::WrongKind(var.head()))
+    }
+
+    /// The most that a count may reach.
+    fn capacity(&self, key: Key) -> i64 {
+        match (key.index == 0).then(|| self.collection(key.var)) {
+            Some(Ok(shape)) => shape.capacity().unwrap_or(i64::MAX),
+            _ => i64::MAX,
+        }
+    }
+
+    /// One access for each key, in key order. A count must stay from zero to its capacity.
+    pub fn accesses(&self, part: &Part) -> Result<Vec<KeyAccess>, Refusal> {
+        let mut accesses = Vec::with_capacity(part.conditions.len() + part.writes.len() + 1);
+        accesses
+            .extend(part.creates.iter().map(|(var, _)| KeyAccess::new(var.head(), Access::WRITE)));
+        accesses.extend(part.conditions.iter().map(|&condition| match condition {
+            ReadCondition::Version(key, _) | ReadCondition::LeftBy(key, _) => {
+                KeyAccess::new(key, Access::READ)
+            }
+            ReadCondition::Within(key, bounds) => {
+                KeyAccess { bounds, ..KeyAccess::new(key, Access::BOUND) }
+            }
+        }));
+        let heads = part.conditions.iter().filter_map(|&condition| head_if_missing(condition));
+        accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
+        for write in &part.writes {
+            self.add_write(write, &mut accesses)?;
+        }
+        accesses.sort_by_key(|entry| entry.key);
+        let mut overflowed = None;
+        accesses.dedup_by(|next, entry| {
+            let same = next.key == entry.key;
+            if same {
+                entry.access |= next.access;
+                entry.bounds = entry.bounds.and(next.bounds);
+                match entry.delta.checked_add(next.delta) {
+                    Some(delta) => entry.delta = delta,
+                    None => overflowed = Some(Refusal::Overflow(entry.key)),
+                }
+            }
+            same
+        });
+        for entry in accesses.iter_mut().filter(|entry| entry.delta != 0) {
+            let max = self.capacity(entry.key).saturating_sub(entry.delta);
+            let min = entry.delta.checked_neg().ok_or(Refusal::Overflow(entry.key))?;
+            entry.bounds = entry.bounds.and(Bounds { min, max });
+        }
+        overflowed.map_or(Ok(accesses), Err)
+    }
+
+    fn add_write(&self, write: &Write, accesses: &mut Vec<KeyAccess>) -> Result<(), Refusal> {
+        let change = |key, access, delta| KeyAccess { delta, ..KeyAccess::new(key, access) };
+        let at_end = |var, end| match self.collection(var)? {
+            Shape::Queue { .. } => Ok(end),
+            _ => Ok(Access::CHANGE),
+        };
+        match *write {
+            Write::Set(key, ref value) => match self.content(key)? {
+                _ if key.index == 0
+                    && !Delivery::is_valid(key.var, value)
+                    && self.variable(key.var).and_then(Variable::timer).is_some() =>
+                {
+                    return Err(Refusal::WrongKind(key));
+                }
+                Content::Value(_) => accesses.push(KeyAccess::new(key, Access::WRITE)),
+                Content::Count(_) => return Err(Refusal::WrongKind(key)),
+            },
+            Write::Add(key, delta) => {
+                let variable = self.variable(key.var).ok_or(Refusal::Missing(key))?;
+                match (variable.items(), variable.cell(key.index).map(|cell| &cell.content)) {
+                    (None, Some(Content::Count(_))) => {
+                        accesses.push(change(key, Access::CHANGE, delta))
+                    }
+                    (None, None) => return Err(Refusal::Missing(key)),
+                    _ => return Err(Refusal::WrongKind(key)),
+                }
+            }
+            Write::Put(var, _) => accesses.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
+            Write::Take(key) => {
+                accesses.push(change(key.var.head(), at_end(key.var, Access::POP)?, -1));
+                accesses.push(KeyAccess::new(key, Access::WRITE));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// If the condition is that a key is missing, the head of its variable. The condition rests on that
+/// head, since it is the only key that the variable's creation writes.
+pub fn head_if_missing(condition: ReadCondition) -> Option<Key> {
+    let ReadCondition::Version(key, Timestamp::NEVER) = condition else { return None };
+    rules::MissingReadsTheHead.kept().then_some(key.var.head())
+}
+
+/// Whether the part is one that a correct worker could send, whatever the state.
+pub fn is_well_formed(host: HostId, part: &Part) -> bool {
+    let fits = |value: &Value| {
+        value.bytes().len() <= limits::VALUE_BYTES && value.refs().len() <= limits::VALUE_REFS
+    };
+    let storable = |content: &Content| match content {
+        Content::Value(value) => fits(value),
+        Content::Count(count) => *count >= 0,
+    };
+    let creatable = |(var, shape): &(VarId, Shape)| {
+        var.host == host
+            && match shape {
+                Shape::One(content) => storable(content),
+                Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && storable(fill),
+                Shape::Timer(cell) => fits(cell) && Delivery::is_valid(*var, cell),
+                Shape::Bag | Shape::Table => true,
+                Shape::BoundedBag { .. } | Shape::Queue { .. } => {
+                    shape.capacity().unwrap_or(0) >= 0
+                }
+            }
+    };
+    let writable = |write: &Write| match write {
+        Write::Set(_, value) | Write::Put(_, value) => fits(value),
+        Write::Take(key) => key.index != 0,
+        Write::Add(..) => true,
+    };
+    part.creates.iter().all(creatable)
+        && part.writes.iter().all(writable)
+        && are_distinct(part.creates.iter().map(|(var, _)| var.head()))
+        && are_distinct(taken(part))
+}
+
+/// Whether the versions that the part read are current, the variables that it creates are new, and
+/// the items that it takes are still there.
+pub fn versions_match(state: &State, part: &Part) -> bool {
+    let matches = |condition: &ReadCondition| match *condition {
+        ReadCondition::Version(key, version) => state.version(key) == version,
+        ReadCondition::Within(..) => true,
+        // The part read a speculative value of a batch that was sent without it.
+        ReadCondition::LeftBy(..) => !rules::SpeculativeValueIsChecked.kept(),
+    };
+    part.conditions.iter().all(matches)
+        && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())
+        && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
+}
+
+/// Whether the versions that the part read are still current. Tables are left out, because purging
+/// may change the version of an empty element without changing its value.
+pub fn reads_are_current(state: &State, part: &Part) -> bool {
+    part.conditions.iter().all(|condition| match *condition {
+        ReadCondition::Version(key, version) => {
+            state.version(key) == version
+                || matches!(state.variable(key.var), Some(Variable::Table(..)))
+        }
+        ReadCondition::Within(..) | ReadCondition::LeftBy(..) => true,
+    })
+}
+
+/// Whether the queue items that the part takes are at the front. They were when they were reserved,
+/// but a pop that never became durable puts an item back.
+pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {
+    let may_be_item = |entry: &KeyAccess| entry.key.index != 0 && entry.delta == 0;
+    accesses.iter().enumerate().filter(|(_, entry)| may_be_item(entry)).all(|(at, entry)| {
+        let Key { var, index } = entry.key;
+        let queue = state.variable(var).and_then(Variable::items).filter(|items| items.is_queue());
+        let ahead = queue.and_then(|queue| queue.items.get_prev(&(index - 1)));
+        ahead.is_none_or(|(&ahead, _)| at > 0 && accesses[at - 1].key == var.at(ahead))
+    })
+}
+
+fn taken(part: &Part) -> impl Iterator<Item = Key> + Clone {
+    part.writes
+        .iter()
+        .filter_map(|write| if let Write::Take(key) = write { Some(*key) } else { None })
+}
+
+fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
+    if keys.clone().nth(1).is_none() {
+        return true;
+    }
+    let mut keys: Vec<_> = keys.collect();
+    keys.sort();
+    keys.array_windows().all(|[a, b]| a != b)
+}

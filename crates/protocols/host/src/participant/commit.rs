@@ -1,0 +1,185 @@
+//! Accepting a valid part, and applying its writes.
+//!
+//! A one-host commit is applied as soon as it is accepted. A prepare instead leaves intents, then
+//! [votes](super::vote), and is applied once it is [decided](super::outcome).
+//!
+//! - A part is accepted at most once.
+//! - A key's version only rises, and only when its content changes. The clock is never behind it.
+
+use std::sync::Arc;
+
+use tessel_base::Rule;
+use tessel_state::Variable;
+use tessel_wire::host::{Proposal, Reply, Vote};
+use tessel_wire::log::{Arrival, Mutation, Outcome};
+use tessel_wire::{Cell, Content, Key, Shape, Timestamp, Write};
+
+use super::recovery::Recovery;
+use super::validate::Valid;
+use super::{Participant, Prepared};
+use crate::Step;
+use crate::request::Asker;
+use crate::rules;
+
+impl Participant {
+    /// Commits a transaction that has no other participant. Returns the keys that it changed.
+    pub fn commit(&mut self, asker: Asker, valid: Valid, step: &mut Step) -> Vec<Key> {
+        let timestamp = self.accept(&valid, step);
+        let changed = self.apply(valid.proposal, timestamp, step);
+        self.reply_with_vote(asker, Vote::Committed(timestamp), step);
+        changed
+    }
+
+    /// Logs a prepare and leaves its intents.
+    pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) {
+        // The timestamp is chosen at the vote, but a bound that covers it can share this flush.
+        self.accept(&valid, step);
+        let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
+        let id = proposal.id;
+        step.speculative.begin_transaction(proposal.part.weight());
+        step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
+        let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
+        self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
+        self.unflushed_votes.push_back((step.speculative.head(), id, asker));
+    }
+
+    /// Advances the clock for a new transaction, and returns its new reading.
+    pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
+        let id = valid.proposal.id;
+        debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
+        let timestamp = self.clock.next(id.born, step.now);
+        self.clock.raise(timestamp, step);
+        self.record_commit(valid.proposal, step);
+        timestamp
+    }
+
+    pub(super) fn add_prepared(&mut self, prepared: Prepared) {
+        self.members.add(&prepared.proposal);
+        self.recover_at = self.recover_at.min(prepared.recovery.first_check());
+        self.intents.insert(prepared);
+    }
+
+    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or
+    /// created.
+    pub(super) fn apply(
+        &mut self,
+        proposal: &Proposal,
+        timestamp: Timestamp,
+        step: &mut Step,
+    ) -> Vec<Key> {
+        let changed = self.apply_part(proposal, timestamp, step);
+        self.record(proposal, timestamp, step);
+        changed
+    }
+
+    /// As [`Self::apply`], but it logs no outcome for the proposal itself.
+    pub(super) fn apply_part(
+        &mut self,
+        proposal: &Proposal,
+        timestamp: Timestamp,
+        step: &mut Step,
+    ) -> Vec<Key> {
+        step.speculative.begin_transaction(proposal.part.weight());
+        // An earlier leader may have shown this timestamp as the version of something else.
+        let version = timestamp.max(self.clock.first());
+        for (var, shape) in &proposal.part.creates {
+            let shape = match shape {
+                Shape::Timer(cell) => Shape::Timer(self.start_delay(cell, step.now)),
+                other => other.clone(),
+            };
+            step.speculative.mutation(Mutation::Create(*var, shape, version));
+            if proposal.part.registration.is_some() {
+                let born = Self::date_birth(*var, proposal.id.born, step);
+                step.speculative.mutation(Mutation::Birth(*var, born));
+            }
+        }
+        for (host, vars) in proposal.part.registration.iter().flat_map(|it| &it.referrers) {
+            step.speculative.mutation(Mutation::Referrer(*host, vars.clone()));
+        }
+        let mut changed = Vec::new();
+        let mut writes = proposal.part.writes.iter();
+        for member in &proposal.members {
+            let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
+            self.clock.raise(timestamp, step);
+            for write in writes.by_ref().take(member.writes as usize) {
+                changed.extend(self.write(write, version.max(timestamp), step));
+            }
+            if member.id != proposal.id {
+                let outcome = Some(Outcome::Committed(timestamp));
+                step.speculative.mutation(Mutation::Outcome(member.id, outcome));
+            }
+        }
+        changed.extend(writes.filter_map(|write| self.write(write, version, step)));
+        self.clock.note_unflushed(version, step);
+        changed.extend(proposal.part.creates.iter().map(|(var, _)| var.head()));
+        changed
+    }
+
+    fn record(&mut self, proposal: &Proposal, timestamp: Timestamp, step: &mut Step) {
+        let outcome = if proposal.members.is_empty() {
+            Outcome::Committed(timestamp)
+        } else {
+            self.sweep_later(step.now);
+            Outcome::Arrived(Arc::new(Arrival { timestamp, hosts: proposal.hosts.clone() }))
+        };
+        step.speculative.mutation(Mutation::Outcome(proposal.id, Some(outcome)));
+    }
+
+    /// Returns the key whose version changed. Writing what is already there changes no version.
+    fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
+        let key = write.cell();
+        let delta = match *write {
+            Write::Set(..) => 0,
+            Write::Add(_, delta) => delta,
+            Write::Put(..) => 1,
+            Write::Take(_) => -1,
+        };
+        let variable = step.state().variable(key.var);
+        let old = variable.and_then(|variable| variable.cell(key.index));
+        let old = old.expect("a valid part writes to cells that exist");
+        let content = match (write, &old.content) {
+            (Write::Set(_, cell), _) if let Some(Variable::Timer(_)) = variable => {
+                Content::Value(self.start_delay(cell, step.now))
+            }
+            (Write::Set(_, value), _) => Content::Value(value.clone()),
+            (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),
+            (_, Content::Value(_)) => unreachable!("a valid part adds only to counts"),
+        };
+        if content == old.content {
+            return None;
+        }
+        if content.weight() == 0
+            && let Some(Variable::Table(..)) = variable
+        {
+            self.purger.on_emptied(key.var);
+        }
+        // Changes to a count may be decided out of the order of their timestamps.
+        let version = timestamp.max(old.version.next());
+        self.clock.raise(version, step);
+        debug_assert!(version <= self.clock.last(), "the clock is at least every version");
+        step.speculative.mutation(Mutation::Cell(key, Cell { version, content }));
+        match write {
+            Write::Put(var, value) => {
+                step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
+            }
+            Write::Take(item) => {
+                debug_assert!(
+                    step.state().version(*item) != Timestamp::NEVER || !Rule::all_kept(),
+                    "an item is taken at most once"
+                );
+                step.speculative.mutation(Mutation::Item(*item, None))
+            }
+            Write::Set(..) | Write::Add(..) => {}
+        }
+        Some(key)
+    }
+
+    /// Sends a vote once everything logged so far is durable.
+    pub(super) fn reply_with_vote(&mut self, asker: Asker, vote: Vote, step: &Step) {
+        let reply = Reply::Vote(vote);
+        match rules::VoteWaitsForDisk.kept() {
+            true => self.outbox.when_durable(asker, reply, step),
+            false => self.outbox.now(asker, reply),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Firing a timer.
+//!
+//! A firing is a one-host transaction that the leader proposes for itself: it empties the timer's
+//! cell, and puts the item in the timer's target. It is validated and logged like any other.
+//!
+//! - A timer fires at most once each time that it is armed. Both writes are in one entry of the log,
+//!   and wait for any undecided transaction that has read or written the cell.
+//! - A timer does not fire before this leader's wall clock shows its due time.
+//! - A timer is armed only if its target exists, or is being created. In that case the firing waits
+//!   for the decision, of which the worker that armed it may have heard long before this host does.
+//!
+//! If a delay was started by a wall clock far ahead of this leader's, the timer could take any time
+//! to come due. Firing such a timer only writes its cell again, which restarts the delay. So no
+//! timer is ever much further from firing than its delay.
+//!
+//! No worker will ask about a firing, so the host keeps no outcome for it. If a firing is lost with
+//! its leader, the timer is still armed at the next leader, which fires it again.
+
+use std::sync::Arc;
+
+use tessel_base::{Time, WallClock};
+use tessel_state::Variable;
+use tessel_wire::host::Proposal;
+use tessel_wire::log::{Mutation, Suspicion};
+use tessel_wire::*;
+
+use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
+use crate::Step;
+use crate::request::{Firing, Wait};
+use crate::rules;
+
+/// The session in whose name a leader proposes its firings.
+pub const LEADER: SessionId = SessionId(0);
+
+/// Why a timer has not fired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfired {
+    /// The timer is not due. The wall clock may have been set back.
+    NotDue,
+    /// A lock or an intent is in the way, or the target is full.
+    Wait(Wait),
+    /// A backup has paused commits, or the timer or its target has yet to be read from the disk.
+    Busy,
+}
+
+impl Participant {
+    pub fn wall_clock(&self) -> WallClock {
+        self.wall_clock
+    }
+
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
+    }
+
+    /// A priority that is younger than those of the transactions that this host has seen.
+    pub fn draw_priority(&self, now: Time) -> Priority {
+        Priority { drawn: self.clock.next(Timestamp::NEVER, now), session: LEADER }
+    }
+
+    /// Fires a timer if it is due. Returns the keys that changed.
+    pub fn fire(
+        &mut self,
+        firing: Firing,
+        policy: &impl CommitPolicy,
+        step: &mut Step,
+    ) -> Result<Vec<Key>, Unfired> {
+        let Firing { timer, target, .. } = firing;
+        let now = self.wall_clock.read(step.now);
+        let armed = step.state().timers().get(timer).filter(|armed| armed.needs_firing(now));
+        let restarts = armed.ok_or(Unfired::NotDue)?.is_ahead(now);
+        if !wake_dormant([timer, target].into_iter(), step) {
+            return Err(Unfired::Busy);
+        }
+        if self.is_being_created(target, step.state()) && rules::FiringWaitsForTarget.kept() {
+            return Err(Unfired::Wait(Wait::Queued(target.head(), Access::READ)));
+        }
+        let proposal = self.propose(firing, restarts, step);
+        let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
+            Obstacle::Wait(wait) => Unfired::Wait(wait),
+            // The proposal was made from the state as it is, so only a full target can refuse it.
+            // That target and its timer now form a cycle (`reclaim/blocked.rs`).
+            Obstacle::Refuse(_) => {
+                step.speculative.mutation(Mutation::Suspects(Suspicion::AddCyclic(vec![target])));
+                Unfired::Wait(Wait::Blocked(target.head()))
+            }
+            _ => Unfired::Busy,
+        })?;
+        let timestamp = self.accept(&valid, step);
+        Ok(self.apply_part(&proposal, timestamp, step))
+    }
+
+    fn propose(
+        &self,
+        Firing { timer, priority, .. }: Firing,
+        restarts: bool,
+        step: &Step,
+    ) -> Arc<Proposal> {
+        let (cell, state) = (timer.head(), step.state());
+        let empty = Write::Set(cell, Value::default());
+        let writes = match state.variable(timer).and_then(Variable::timer).and_then(Delivery::of) {
+            Some(delivery) if restarts => vec![Write::Set(cell, delivery.to_cell())],
+            Some(Delivery { target, item, .. })
+                if state.variable(target).and_then(Variable::items).is_some() =>
+            {
+                vec![empty, Write::Put(target, item)]
+            }
+            // The target's creation was aborted, or a faulty client has named something that is no
+            // bag or queue. The item is dropped.
+            _ => vec![empty],
+        };
+        let part = Part {
+            conditions: vec![ReadCondition::Version(cell, state.version(cell))],
+            writes,
+            ..Part::default()
+        };
+        Arc::new(Proposal {
+            id: TxId { born: self.clock.last().max(state.watermark()), session: LEADER, seal: 0 },
+            priority,
+            hosts: vec![self.host],
+            part,
+            members: Vec::new(),
+        })
+    }
+
+    /// What to store when `cell` is written to a timer. A delay starts now.
+    pub(super) fn start_delay(&self, cell: &Value, now: Time) -> Value {
+        let Some(delivery) = Delivery::of(cell).filter(|_| rules::DelaysStartAtCommit.kept())
+        else {
+            return cell.clone();
+        };
+        let schedule = delivery.schedule.start(self.wall_clock.read(now));
+        Delivery { schedule, ..delivery }.to_cell()
+    }
+}

@@ -1,0 +1,243 @@
+//! The commit kernel: a host's side of reading and of the one-round commit protocol.
+//!
+//! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If
+//! it has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`]. Every
+//! reply leaves by the [`outbox`]. A [`batch`] goes through the same steps as one transaction, and
+//! so does a timer's [`firing`].
+//!
+//! The scheduler is consulted through [`ReadPolicy`], [`CommitPolicy`] and the argument of
+//! [`Participant::vote`]. These invariants hold whatever it answers:
+//!
+//! - The clock is at least every version, and every timestamp that a read shows is at most a
+//!   durable timestamp bound.
+//! - Each undecided transaction has an intent on every key that it relies on or changes, and no two
+//!   intents on a key conflict.
+//! - Only a read's answer, or a refusal with `Conflict`, may depend on mutations that are not yet
+//!   durable.
+
+mod access;
+mod batch;
+mod clock;
+mod commit;
+mod enrolment;
+mod escrow;
+mod firing;
+mod intents;
+mod outbox;
+mod outcome;
+mod pause;
+mod purge;
+mod read;
+mod reclaim;
+mod recovery;
+mod validate;
+mod vote;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessel_base::{Time, WallClock};
+use tessel_state::{Position, SpeculativeState, State};
+use tessel_wire::host::{FromHost, Reply, Request};
+use tessel_wire::log::Outcome;
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
+
+pub use self::access::KeyAccess;
+use self::access::Preview;
+use self::batch::BatchMembers;
+use self::clock::HostClock;
+use self::enrolment::Enrolments;
+pub use self::firing::Unfired;
+pub use self::intents::{Intents, Prepared};
+pub use self::outbox::Outbox;
+pub use self::outcome::Resolved;
+pub use self::pause::Pause;
+use self::purge::Purger;
+pub use self::purge::RecentPurges;
+pub use self::read::{ReadPolicy, passes_unvoted};
+use self::reclaim::Barrier;
+pub use self::reclaim::{wake_dormant, wake_dormant_for};
+pub use self::validate::{CommitPolicy, Objection, Obstacle};
+pub use self::vote::DurableVote;
+use super::Step;
+use super::request::Asker;
+
+/// Everything that the scheduler may see of the kernel. It can change none of it.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub intents: &'a Intents,
+    pub state: &'a State,
+    pub now: Time,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Participant {
+    host: HostId,
+    term: Term,
+    clock: HostClock,
+    wall_clock: WallClock,
+    intents: Intents,
+    members: BatchMembers,
+    /// The votes whose prepares are not yet durable, in log order.
+    unflushed_votes: VecDeque<(Position, TxId, Asker)>,
+    outbox: Outbox,
+    pause: Pause,
+    barrier: Barrier,
+    enrolments: Enrolments,
+    purger: Purger,
+    /// No later than the earliest time at which an undecided transaction is due for recovery.
+    recover_at: Time,
+    /// When to look for old fences and batch records.
+    sweep_at: Time,
+    /// No fence is swept before this time, so that the watermark does not rise.
+    keep_fences_until: Time,
+    /// When the host's total time under a leader was last logged.
+    led_logged_at: Time,
+}
+
+impl Participant {
+    /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
+    pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
+        let mut participant = Self {
+            host,
+            term,
+            clock: HostClock::new(step),
+            wall_clock: WallClock::default(),
+            intents: Intents::default(),
+            members: BatchMembers::default(),
+            unflushed_votes: VecDeque::new(),
+            outbox: Outbox::new(round),
+            pause: Pause::default(),
+            barrier: Barrier::default(),
+            enrolments: Enrolments::default(),
+            purger: Purger::new(step.state()),
+            recover_at: Time::NEVER,
+            sweep_at: step.now,
+            keep_fences_until: step.now,
+            led_logged_at: step.now,
+        };
+        participant.inherit(step);
+        participant.inherit_enrolments(step);
+        participant
+    }
+
+    /// Restores the intents of the transactions that earlier leaders prepared.
+    fn inherit(&mut self, step: &Step) {
+        for (id, outcome) in step.state().outcomes() {
+            match outcome {
+                // These records are swept once the clock has passed them, and on an idle host
+                // nothing else would advance the clock.
+                Outcome::Fenced | Outcome::Arrived(_) => self.clock.observe(id.born, step.now),
+                Outcome::Prepared(proposal) => {
+                    let part = &proposal.part;
+                    let accesses = Preview::new(step.state(), part).accesses(part);
+                    let accesses = accesses.expect("a prepared part stays valid");
+                    self.add_prepared(Prepared::inherited(proposal.clone(), accesses, step.now));
+                    // The last leader may have sent this prepare's yes, so treat it as having
+                    // voted.
+                    self.cast_vote(id, step.now);
+                }
+                Outcome::Committed(_) => {}
+            }
+        }
+    }
+
+    /// Returns `image` with the prepared transactions that `is_in` selects committed at the time `now`.
+    pub fn commit_prepared(
+        host: HostId,
+        (image, now): (State, WallTime),
+        is_in: impl Fn(TxId) -> bool,
+    ) -> State {
+        let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
+        let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
+        let mut speculative = SpeculativeState::new(image);
+        let mut step = Step { speculative: &mut speculative, now: Time(0) };
+        let mut participant = Self::new(host, Term(0), 0, &mut step);
+        participant.wall_clock = WallClock { reading: now, at: step.now };
+        for id in ids {
+            let timestamp = participant.cast_vote(id, step.now);
+            participant.finish(id, timestamp, &mut step);
+        }
+        speculative.state().clone()
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn view<'a>(&'a self, step: &'a Step) -> View<'a> {
+        View { intents: &self.intents, state: step.state(), now: step.now }
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    /// Whether `version`, which is some key's current version, is durable.
+    pub fn is_durable(&self, version: Timestamp) -> bool {
+        self.clock.is_durable(version)
+    }
+
+    /// See [`HostClock::durable_at`].
+    pub fn durable_at(&self, version: Timestamp) -> Option<Position> {
+        self.clock.durable_at(version)
+    }
+
+    pub fn pause(&mut self) -> &mut Pause {
+        &mut self.pause
+    }
+
+    /// Notes a reading of another node's clock.
+    pub fn observe_clock(&mut self, timestamp: Timestamp, now: Time) {
+        self.clock.observe(timestamp, now);
+    }
+
+    /// Keeps a request that is about a member of an undecided batch. Returns any other request.
+    pub fn defer_if_batched(&mut self, asker: Asker, request: Request) -> Option<Request> {
+        self.members.defer(asker, request)
+    }
+
+    /// Returns the deferred requests, if a batch has been decided since they were last tried.
+    pub fn take_deferred(&mut self) -> BTreeMap<Asker, Request> {
+        self.members.take_ready()
+    }
+
+    /// Notes how much of the log is durable, and the latest read index round that has succeeded.
+    pub fn settle(&mut self, confirmed: u64, step: &Step) {
+        let durable = step.speculative.durable();
+        self.clock.settle(durable);
+        self.purger.settle(durable);
+        self.outbox.release(durable, confirmed);
+    }
+
+    /// Takes the replies that are ready to send.
+    pub fn drain_replies(&mut self, now: Time) -> impl Iterator<Item = (NodeId, FromHost)> {
+        let (host, term, clock) = (self.host, self.term, self.clock.cluster_time(now));
+        self.outbox.drain().filter(|(asker, _)| asker.node != Asker::LEADER).map(
+            move |(Asker { node, id }, reply)| (node, FromHost { host, id, term, clock, reply }),
+        )
+    }
+
+    /// Answers every outstanding request, including the votes and requests that the scheduler held.
+    pub fn depose(&mut self, held: Vec<DurableVote>, waiting: impl Iterator<Item = Asker>) {
+        let unflushed = self.unflushed_votes.drain(..).map(|(.., asker)| asker);
+        self.outbox.give_up(unflushed.chain(held.into_iter().map(DurableVote::asker)));
+        for asker in waiting.chain(self.members.drain()) {
+            self.outbox.now(asker, Reply::NotLeader);
+        }
+    }
+
+    /// Whether anything more than acknowledgements is waiting for the log or the read index.
+    pub fn is_awaited(&self) -> bool {
+        !self.unflushed_votes.is_empty() || !self.outbox.only_acknowledges()
+    }
+
+    /// How many replies are waiting for the log or the read index.
+    pub fn backlog(&self) -> usize {
+        self.unflushed_votes.len() + self.outbox.len()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.recover_at.min(self.sweep_at).min(self.purger.next_timer())
+    }
+}

@@ -1,0 +1,243 @@
+//! Purging the tombstones of tables, so that a map frees what is removed from it.
+//!
+//! A table is the shape that stores a map, and a **tombstone** is an element that has been emptied
+//! but still has the version of that change.
+//!
+//! Purging an element resets its version to the one with which its table was created, as if it had
+//! never been written. That is safe for a commit: one that read this version saw only that the
+//! element was empty, and the element is empty again. A validity interval claims more, namely that
+//! the element *stayed* empty, and the host knows that only for the time since the table's last
+//! purge. Gateways are told of purges too, so that they can check what parked
+//! calls saw.
+//!
+//! A call that is parked on an empty value must learn whether that very value has changed, however long
+//! the call is cut off. So its gateway has the host log a **pin**, which keeps that value's own version
+//! while others are purged. A pin is dropped when its park ends, when its session ends, or when a later
+//! change to its value is purged. Without a pin the call is told of the table's last purge, and reruns
+//! if that came after its read. So losing a pin can never lose a wakeup. Nor need a late one cause a rerun,
+//! since a leader remembers its own [recent purges](RecentPurges).
+//!
+//! A tombstone's age is counted in rounds of purging, so that one jump of a clock cannot get a new
+//! tombstone purged.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_state::{Position, State, Table, Variable};
+use tessel_wire::host::{Pin, Reply};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
+
+use super::{Participant, View, wake_dormant};
+use crate::Step;
+use crate::request::Asker;
+use crate::rules;
+use crate::timing;
+
+/// A tombstone is kept for at least this many rounds.
+const ROUNDS: usize = 6;
+/// The most tombstones that are purged at a time. The next slice waits until that one is durable.
+const SLICE: usize = 1024;
+/// How many purged tombstones a leader remembers, before it forgets them all and starts again.
+const REMEMBERED: usize = 1 << 15;
+
+/// The tombstones that this leader has purged lately. It keeps them only in memory.
+#[derive(Clone, Debug, Default)]
+pub struct RecentPurges {
+    versions: FxHashMap<Key, Timestamp>,
+    /// For each of their tables, the latest version that had been purged before any of these.
+    earlier: FxHashMap<VarId, Timestamp>,
+}
+
+impl RecentPurges {
+    /// As [`State::purged`], but this does not rise as other values are purged, even without a pin.
+    pub fn purged(&self, key: Key, state: &State) -> Option<Timestamp> {
+        let logged = state.purged(key)?;
+        let remembered = self.versions.get(&key).or(self.earlier.get(&key.var));
+        let remembered = remembered.filter(|_| rules::PurgeSparesWhoSawNothing.kept());
+        Some(remembered.map_or(logged, |&it| it.max(state.version(key)).min(logged)))
+    }
+
+    /// Notes that these tombstones of `table`, which is `var`, are about to be purged.
+    fn note(&mut self, var: VarId, table: &Table, tombstones: &[(Timestamp, u64)]) {
+        if self.versions.len() + tombstones.len() > REMEMBERED {
+            *self = Self::default();
+        }
+        for &(version, index) in tombstones {
+            self.earlier.entry(var).or_insert(table.last_purged());
+            self.versions.insert(var.at(index), version);
+        }
+    }
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Purger {
+    /// The tables that may have tombstones.
+    tables: BTreeSet<VarId>,
+    /// The host's clock at the start of each recent round, oldest first, and how many to keep.
+    rounds: VecDeque<Timestamp>,
+    kept_rounds: usize,
+    next_round: Time,
+    /// The tables that this round has yet to finish. The round purges the tombstones whose versions
+    /// are at most `through`.
+    unfinished: Vec<VarId>,
+    through: Timestamp,
+    last_slice: Position,
+    is_flushing: bool,
+}
+
+impl Purger {
+    pub fn new(state: &State) -> Self {
+        let has_tombstones =
+            |(_, it): &(_, &Variable)| it.table().is_some_and(Table::has_tombstones);
+        Self {
+            tables: state.heap().collections().filter(has_tombstones).map(|(var, _)| var).collect(),
+            rounds: VecDeque::new(),
+            kept_rounds: ROUNDS,
+            next_round: Time(0),
+            unfinished: Vec::new(),
+            through: Timestamp::NEVER,
+            last_slice: Position::default(),
+            is_flushing: false,
+        }
+    }
+
+    /// Notes that a value of `table` has been emptied.
+    pub fn on_emptied(&mut self, table: VarId) {
+        self.tables.insert(table);
+    }
+
+    /// Notes how much of the log is durable.
+    pub fn settle(&mut self, durable: Position) {
+        self.is_flushing &= durable < self.last_slice;
+    }
+
+    pub fn next_timer(&self) -> Time {
+        match (self.is_flushing || self.tables.is_empty(), self.unfinished.is_empty()) {
+            (true, _) => Time::NEVER,
+            (false, true) => self.next_round,
+            (false, false) => Time(0),
+        }
+    }
+
+    fn start_round(&mut self, clock: Timestamp, now: Time) {
+        self.next_round = now + timing::PURGE_INTERVAL;
+        self.rounds.push_back(clock);
+        if self.rounds.len() > self.kept_rounds {
+            self.through = self.rounds.pop_front().expect("one was just added");
+            self.unfinished.extend(&self.tables);
+        }
+    }
+
+    fn purge_slice(&mut self, recent: &mut RecentPurges, step: &mut Step) {
+        let mut left = SLICE;
+        while left > 0
+            && let Some(&var) = self.unfinished.last()
+        {
+            let table = step.state().table(var);
+            let tombstones = table.into_iter().flat_map(Table::tombstones);
+            let old: Vec<_> = tombstones.take_while(|it| it.0 <= self.through).take(left).collect();
+            table.inspect(|table| recent.note(var, table, &old));
+            let purge = table.map(|table| table.purge(var, &old)).unwrap_or_default();
+            for mutation in outdated_pins(var, &old, step.state()).into_iter().chain(purge) {
+                step.speculative.mutation(mutation);
+                (self.last_slice, self.is_flushing) = (step.speculative.head(), true);
+            }
+            if old.len() < left {
+                self.unfinished.pop();
+                if !step.state().table(var).is_some_and(Table::has_tombstones) {
+                    self.tables.remove(&var);
+                }
+            }
+            left -= old.len().max(1);
+        }
+    }
+}
+
+/// The mutations that drop the outdated pins on these tombstones. A pin is outdated if its element
+/// has changed since the pin was set.
+fn outdated_pins(table: VarId, tombstones: &[(Timestamp, u64)], state: &State) -> Vec<Mutation> {
+    let outdated = |&(version, index): &(Timestamp, u64)| {
+        let pins = state.pins_on(table.at(index));
+        let older = pins.filter(move |it| it.1 < version && rules::PurgeDropsOlderPins.kept());
+        older.map(move |(call, _)| Mutation::Pin(table.at(index), call, None))
+    };
+    tombstones.iter().flat_map(outdated).collect()
+}
+
+/// Drops the pins that these sessions have left behind, now that they have ended.
+pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
+    if sessions.is_empty() {
+        return;
+    }
+    let sessions = BTreeSet::from_iter(sessions);
+    let pins = step.state().pins().clone();
+    for &(key, call) in pins.keys().filter(|(_, call)| sessions.contains(&call.session)) {
+        step.speculative.mutation(Mutation::Pin(key, call, None));
+    }
+}
+
+impl Participant {
+    /// Sets and drops pins. Only a session that is enrolled here may have pins, because the host
+    /// would not learn when any other session ends, and could never drop them.
+    pub fn pin(&mut self, asker: Asker, pins: &[Pin], recent: &RecentPurges, step: &mut Step) {
+        if !wake_dormant(pins.iter().filter(|it| it.is_wanted).map(|it| it.key.var), step) {
+            return self.outbox.now(asker, Reply::Busy);
+        }
+        for &Pin { key, call, is_wanted } in pins {
+            let state = step.state();
+            let is_set = state.pins().contains_key(&(key, call));
+            let may_set =
+                state.table(key.var).is_some() && state.holders().contains_key(&call.session);
+            if is_wanted && !is_set && may_set && rules::PurgeSparesWhoSawNothing.kept() {
+                let version = recent.purged(key, state).unwrap_or_else(|| state.version(key));
+                step.speculative.mutation(Mutation::Pin(key, call, Some(version)));
+            } else if !is_wanted && is_set {
+                step.speculative.mutation(Mutation::Pin(key, call, None));
+            }
+        }
+        self.outbox.when_durable(asker, Reply::Done, step);
+    }
+
+    /// Purges a slice of the tombstones that are old enough, if it is time to.
+    pub fn purge(&mut self, recent: &mut RecentPurges, step: &mut Step) {
+        if step.now < self.purger.next_timer() {
+            return;
+        }
+        if self.purger.unfinished.is_empty() {
+            self.purger.start_round(self.clock.last(), step.now);
+        }
+        self.purger.purge_slice(recent, step);
+    }
+
+    /// The start of the validity interval of an exact read of `key`, whose cell has this version.
+    pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
+        let table = (key.index != 0).then(|| view.state.table(key.var)).flatten();
+        let Some(table) = table.filter(|_| rules::EmptySincePurge.kept()) else { return version };
+        // An interval that began long ago could be overtaken by the very next purge. So start it a
+        // few rounds ago at the earliest, which gives the reader time to finish or to set a pin.
+        let recent = self.purger.rounds.iter().nth_back(ROUNDS / 2).copied();
+        let recent = recent.filter(|_| table.has_tombstones() && table.is_empty(key.index));
+        table.purged(key.index).into_iter().chain(recent).fold(version, Timestamp::max)
+    }
+
+    /// Whether a purge makes it impossible to tell if one of these conditions has held since `at`.
+    /// If so, tombstones are kept twice as long from now on, so that even a slow reader can finish.
+    pub(super) fn is_overtaken_by_purge(
+        &mut self,
+        conditions: &[ReadCondition],
+        at: Timestamp,
+        state: &State,
+    ) -> bool {
+        let purged = |key: Key| state.table(key.var)?.purged(key.index);
+        let keys = conditions.iter().map(|condition| condition.key()).filter(|key| key.index != 0);
+        let is_overtaken = keys.filter_map(purged).any(|purged| at < purged);
+        // Several readers that one purge has overtaken double the time only once.
+        if is_overtaken && self.purger.rounds.len() >= self.purger.kept_rounds {
+            self.purger.kept_rounds *= 2;
+        }
+        is_overtaken && rules::EmptySincePurge.kept()
+    }
+}

@@ -1,0 +1,373 @@
+//! Answering queries.
+//!
+//! An answer has a validity interval: it is true from its `since` up to the clock shown with it.
+//!
+//! - Every later commit gets a timestamp above that clock, but a transaction that has voted may
+//!   commit below it. So a query waits for the intents that could change its answer. It may pass
+//!   the intents of a transaction that has not [voted](super::vote).
+//! - An answer that shows the clock is sent only once a timestamp bound at or above it is durable.
+
+use std::ops::RangeInclusive;
+
+use tessel_state::{Items, Position, Variable};
+use tessel_wire::host::Reply;
+use tessel_wire::*;
+
+use super::{Participant, View, access, escrow};
+use crate::Step;
+use crate::request::{Asker, Wait};
+use crate::rules;
+
+/// How the scheduler takes part in a read. It can take locks, make the read wait, and choose a
+/// bag's item.
+pub trait ReadPolicy {
+    /// Called before each ask is read. An error makes the whole query wait, even if the ask is a
+    /// speculative take.
+    fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait>;
+
+    /// Called before `ask` is given an answer that uses its key with `access`.
+    fn acquire(&mut self, ask: &Ask, access: Access, view: View) -> Result<(), Wait>;
+
+    /// Serves a [`Want::Lock`].
+    fn lock(&mut self, key: Key, access: Access, view: View) -> Result<(), Wait>;
+
+    /// Whether a [`Want::IfFree`] is to be read, rather than answered [`Found::Busy`].
+    fn is_free(&self, ask: &Ask, view: View) -> bool;
+
+    /// Called before `ask` is given the item at `index`, which is the next in its queue.
+    fn reserve_front(&mut self, ask: &Ask, index: u64, view: View) -> Result<(), Wait>;
+
+    /// Chooses an item of `bag` that is not in `taken`. There is at least one.
+    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &Taken, view: View) -> Result<u64, Wait>;
+
+    /// Chooses an item of `bag` that is in `window` and not in `taken`, if one is free now.
+    fn choose_in(
+        &mut self,
+        ask: &Ask,
+        bag: &Items,
+        window: RangeInclusive<u64>,
+        taken: &Taken,
+        view: View,
+    ) -> Result<Option<u64>, Wait>;
+
+    /// Called when the query has to wait at the first of `unread`.
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
+
+    /// Called with the whole answer, if it includes an item.
+    fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
+}
+
+impl Participant {
+    /// Answers a query, or says what it has to wait for.
+    pub fn read(
+        &mut self,
+        asker: Asker,
+        query: &Query,
+        policy: &mut impl ReadPolicy,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        if let Query::Enrol(enrolment) = query
+            && !self.log_unborn_slice(std::slice::from_ref(enrolment), step)
+        {
+            // The gateway asks again, and the next slice is logged then.
+            self.outbox.now(asker, Reply::Busy);
+            return Ok(());
+        }
+        let answer = self.answer(query, policy, step)?;
+        let is_conflict = matches!(answer, Answer::Conflict);
+        let reply = Reply::Answer(answer);
+        match query {
+            _ if is_conflict => self.outbox.now(asker, reply),
+            Query::Confirm { .. }
+            | Query::ConfirmedRead(_)
+            | Query::Import(_)
+            | Query::Recollect(_) => self.confirm(asker, reply, step),
+            // A deposed leader would miss what the true leader's barrier must record, or what the
+            // true leader has unlisted.
+            Query::Enrol(it)
+                if (!it.adopted.is_empty() || it.sponsors.is_some())
+                    && tessel_base::rules::AdoptionProvesLead.kept() =>
+            {
+                self.confirm(asker, reply, step)
+            }
+            Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
+                self.outbox.now(asker, reply)
+            }
+            _ => self.outbox.when_durable(asker, reply, step),
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
+        let shown = match rules::ConfirmWaitsForDisk.kept() {
+            true => step.speculative.head(),
+            false => Position::default(),
+        };
+        match rules::ConfirmUsesReadIndex.kept() {
+            true => self.outbox.after_read_index(asker, reply, shown),
+            false => self.outbox.when_durable(asker, reply, step),
+        }
+    }
+
+    fn answer(
+        &mut self,
+        query: &Query,
+        policy: &mut impl ReadPolicy,
+        step: &mut Step,
+    ) -> Result<Answer, Wait> {
+        let term = self.term;
+        match *query {
+            Query::Read { ref asks, .. } | Query::ConfirmedRead(ref asks) => {
+                let seen = self.read_all(asks, policy, self.view(step))?;
+                self.clock.raise(query.at(), step);
+                let clock = self.clock.show(step);
+                debug_assert!(
+                    seen.iter().all(|seen| seen.since <= clock)
+                        || !(rules::DecisionRaisesClock.kept() && rules::ClockUnderBound.kept()),
+                    "a validity interval is not empty"
+                );
+                Ok(Answer::Read { seen, clock, term })
+            }
+            Query::Extend { ref conditions, at } | Query::Confirm { ref conditions, at } => {
+                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step)))
+                    || self.is_overtaken_by_purge(conditions, at, step.state())
+                {
+                    return Ok(Answer::Conflict);
+                }
+                for &condition in conditions.iter().filter(|_| rules::ConfirmWaitsForIntents.kept())
+                {
+                    let ReadCondition::Version(key, _) = condition else { continue };
+                    let mut keys = [key].into_iter().chain(access::head_if_missing(condition));
+                    if let Some(key) = keys.find(|&key| self.intents.has_voted_writer(key)) {
+                        return Err(Wait::Blocked(key));
+                    }
+                }
+                if rules::ConfirmRaisesClock.kept() {
+                    self.clock.raise(at, step);
+                }
+                Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
+            }
+            Query::Enrol(ref enrolment) => Ok(self.enrol(enrolment, step)),
+            Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
+            Query::Import(var) => Ok(self.import(var, step)),
+            Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),
+        }
+    }
+
+    fn holds_from(&self, condition: ReadCondition, at: Timestamp, view: View) -> bool {
+        match condition {
+            ReadCondition::Version(key, version) => view.state.version(key) == version,
+            ReadCondition::Within(key, bounds) => {
+                self.within_since(key, bounds, view).is_some_and(|since| since <= at)
+            }
+            // A batch's speculative value has no validity interval.
+            ReadCondition::LeftBy(..) => false,
+        }
+    }
+
+    /// The timestamp since which the count has been within `bounds`, whichever way undecided
+    /// transactions go.
+    fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
+        let (version, range) = escrow::range(key, view)?;
+        bounds.covers(range).then_some(version)
+    }
+
+    fn read_all(
+        &self,
+        asks: &[Ask],
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Vec<Seen>, Wait> {
+        let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
+        let mut has_item = false;
+        for ask in asks {
+            let is_speculative_take = ask.want == Want::SpeculativeTake;
+            if is_speculative_take && has_item {
+                break;
+            }
+            policy.before(ask, view)?;
+            let seen = match self.read_one(ask, policy, view) {
+                Err(_) if is_speculative_take => break,
+                Err(wait) => {
+                    policy.on_wait(&asks[all.len()..], wait, view);
+                    return Err(wait);
+                }
+                Ok(seen) => seen,
+            };
+            has_item |= matches!(seen.found, Found::Item { .. });
+            weight += seen.weight();
+            if weight > limits::TRANSACTION_BYTES {
+                break;
+            }
+            all.push(seen);
+        }
+        if has_item {
+            policy.on_item(asks, &all, view);
+        }
+        Ok(all)
+    }
+
+    fn read_one(&self, ask: &Ask, policy: &mut impl ReadPolicy, view: View) -> Result<Seen, Wait> {
+        let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key, view) };
+        let (found, since) = match self.read_inexactly(ask, cell, policy, view)? {
+            Some(answer) => answer,
+            None => {
+                let found = self.read_exactly(ask, cell, policy, view)?;
+                (found, self.unchanged_since(ask.key, cell.version, view))
+            }
+        };
+        let durable = self.clock.is_durable(cell.version);
+        Ok(Seen { found, version: cell.version, since, durable })
+    }
+
+    fn read_missing(&self, key: Key, view: View) -> Result<Seen, Wait> {
+        // The transaction that creates the variable may be undecided here, though it has committed.
+        let head = key.var.head();
+        block_if(self.intents.conflict_with(head, Access::READ), head)?;
+        // An index beyond a variable's end has always been missing. Anything else may have existed
+        // until the host last deleted garbage. The clock is past that time.
+        let is_beyond_end = view.state.variable(key.var).is_some_and(|it| it.items().is_none());
+        let may_have_existed = !is_beyond_end && rules::MissingSinceSweep.kept();
+        let since = if may_have_existed { self.clock.last() } else { Timestamp::NEVER };
+        Ok(Seen { found: Found::Missing, version: Timestamp::NEVER, since, durable: true })
+    }
+
+    /// Returns an answer that does not reveal the cell's content, if the ask has one, and the start of
+    /// its validity interval. Such an answer stays true while others change the cell.
+    fn read_inexactly(
+        &self,
+        ask: &Ask,
+        cell: &Cell,
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Option<(Found, Timestamp)>, Wait> {
+        let wrong_kind = Ok(Some((Found::WrongKind, Timestamp::NEVER)));
+        match (&ask.want, &cell.content) {
+            (&Want::Lock(access), _) => {
+                policy.lock(ask.key, access, view)?;
+                Ok(Some((Found::Lock, Timestamp::NEVER)))
+            }
+            (Want::IfFree, _) => {
+                Ok((!policy.is_free(ask, view)).then_some((Found::Busy, Timestamp::NEVER)))
+            }
+            (&Want::Inspect(inspect), _) => {
+                let variable = view.state.variable(ask.key.var);
+                let found = variable.map(|it| it.inspect(ask.key.index, inspect).into());
+                Ok(Some((found.map_or(Found::Missing, Found::Inspection), Timestamp::NEVER)))
+            }
+            (Want::Exact | Want::Listing(_), _) => Ok(None),
+            (_, Content::Value(_)) => wrong_kind,
+            (&Want::Within(bounds), _) => {
+                let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
+                policy.acquire(ask, Access::CHANGE, view)?;
+                Ok(Some((Found::Within, since)))
+            }
+            (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_), _) => {
+                match (view.state.variable(ask.key.var).and_then(Variable::items), &ask.want) {
+                    (Some(queue), &Want::Front(count)) if queue.is_queue() => {
+                        read_front(ask, queue, count, policy, view)
+                    }
+                    (None, _) | (_, Want::Front(_)) => wrong_kind,
+                    (Some(items), _) => read_item(ask, items, policy, view),
+                }
+            }
+        }
+    }
+
+    /// "Out of bounds" and "empty" are exact answers too: they conflict with any change to the count.
+    fn read_exactly(
+        &self,
+        ask: &Ask,
+        cell: &Cell,
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Found, Wait> {
+        policy.acquire(ask, Access::READ, view)?;
+        let is_blocked = match passes_unvoted(&ask.want, &cell.content) {
+            true => self.intents.has_voted_writer(ask.key),
+            false => self.intents.conflict_with(ask.key, Access::READ),
+        };
+        block_if(is_blocked, ask.key)?;
+        Ok(match (&ask.want, &cell.content) {
+            (&Want::Listing(from), _) => match view.state.variable(ask.key.var) {
+                Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
+                Some(Variable::Items(items)) => Found::Listing(items.list(from).into()),
+                _ => Found::WrongKind,
+            },
+            (_, Content::Value(value)) => Found::Value(value.clone()),
+            (_, Content::Count(count)) => Found::Count(*count),
+        })
+    }
+}
+
+/// Returns an item and the start of its validity interval, or `None` if the attempt has taken them all.
+fn read_item(
+    ask: &Ask,
+    items: &Items,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let taken = if let Want::Item { taken } = &ask.want { taken } else { Taken::NONE };
+    let (index, since) = if items.is_queue() {
+        let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
+        let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
+        policy.reserve_front(ask, index, view)?;
+        // The item has been at the front only since the last pop.
+        (index, items.head.version)
+    } else if let Some(window) = taken.window.clone() {
+        let Some(index) = policy.choose_in(ask, items, window, taken, view)? else {
+            return Ok(Some((Found::Busy, Timestamp::NEVER)));
+        };
+        (index, Timestamp(index))
+    } else if items.items.keys().all(|&index| taken.has(index)) {
+        return Ok(None);
+    } else {
+        let index = policy.choose(ask, items, taken, view)?;
+        (index, Timestamp(index))
+    };
+    debug_assert!(!taken.has(index), "an attempt is given an item at most once");
+    block_if_taken(ask.key.var.at(index), view)?;
+    Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
+}
+
+/// As [`read_item`], for the first `count` items of a queue, or as many as a batch could take.
+fn read_front(
+    ask: &Ask,
+    queue: &Items,
+    count: u32,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let Some(&(first, _)) = queue.items.get_min() else { return Ok(None) };
+    policy.reserve_front(ask, first, view)?;
+    let (mut front, mut weight) = (Vec::new(), 0);
+    for (&index, value) in queue.items.iter().take(count as usize) {
+        block_if_taken(ask.key.var.at(index), view)?;
+        front.push((index, value.clone()));
+        weight += value.weight();
+        if weight >= limits::VALUE_BYTES {
+            break;
+        }
+    }
+    Ok(Some((Found::Front(front), queue.head.version)))
+}
+
+/// An undecided transaction that takes an item may commit inside the answer's validity interval.
+fn block_if_taken(item: Key, view: View) -> Result<(), Wait> {
+    block_if(view.intents.any_on(item) && rules::ItemReadWaitsForIntents.kept(), item)
+}
+
+/// Whether an exact read may pass the intents of transactions that have not voted. That is safe for
+/// any read, but only a read of a count gains by it: any other read would most likely have to
+/// rerun.
+pub fn passes_unvoted(want: &Want, content: &Content) -> bool {
+    match (want, content) {
+        (Want::Exact | Want::Listing(_), Content::Count(_)) => true,
+        (Want::Within(bounds), &Content::Count(count)) => !bounds.covers(Bounds::exactly(count)),
+        _ => false,
+    }
+}
+
+fn block_if(is_blocked: bool, key: Key) -> Result<(), Wait> {
+    if is_blocked && rules::ReadWaitsForIntents.kept() { Err(Wait::Blocked(key)) } else { Ok(()) }
+}

@@ -1,0 +1,171 @@
+//! A participant's part in garbage collection: its barrier, its exports, and
+//! what it may delete.
+//!
+//! - Every variable that a request names is in memory before the request is attempted. Until then
+//!   the request is answered `Busy`. An inspection is the exception: no transaction relies on it.
+//! - Whatever an undecided transaction uses is live, and stays so.
+//! - An open barrier misses no use of a variable by a commit, a confirmation or an export.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::host::Proposal;
+use tessel_wire::log::Mutation;
+use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId, Want};
+
+use super::Participant;
+use crate::Step;
+use crate::request::Work;
+use crate::rules;
+
+/// Records which variables are used while any collection has a snapshot of the host. Collections
+/// share one record, so a commit costs the same however many there are.
+#[derive(Clone, Debug, Default)]
+pub struct Barrier {
+    /// How many snapshots have been taken, and that count at each open snapshot.
+    taken: u64,
+    open: FxHashMap<RequestId, u64>,
+    /// For each variable, the count of snapshots when it was last used.
+    used: FxHashMap<VarId, u64>,
+}
+
+impl Barrier {
+    /// How many snapshots have been taken.
+    pub(super) fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// The count of snapshots when this open snapshot was taken, including itself.
+    pub(super) fn taken_at(&self, snapshot: RequestId) -> u64 {
+        self.open.get(&snapshot).copied().unwrap_or_default()
+    }
+
+    pub(super) fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
+        if !self.open.is_empty() {
+            self.used.extend(vars.into_iter().map(|var| (var, self.taken)));
+        }
+    }
+}
+
+impl Participant {
+    /// Starts to record the variables that are used, for a snapshot that is being taken.
+    pub fn open_barrier(&mut self, snapshot: RequestId) {
+        self.barrier.taken += 1;
+        self.barrier.open.insert(snapshot, self.barrier.taken);
+        if rules::UndecidedAreRoots.kept() {
+            self.barrier.record(self.in_doubt());
+        }
+    }
+
+    /// Returns the variables that have been used since the snapshot was taken, if that was here.
+    pub fn close_barrier(&mut self, snapshot: RequestId) -> Option<Vec<VarId>> {
+        let Barrier { open, used, .. } = &mut self.barrier;
+        let opened = open.remove(&snapshot)?;
+        let vars = used.iter().filter(|(_, at)| **at >= opened).map(|(var, _)| *var).collect();
+        match open.values().min() {
+            Some(oldest) => used.retain(|_, at| *at >= *oldest),
+            None => *used = FxHashMap::default(),
+        }
+        Some(vars)
+    }
+
+    /// Logs how long the host has been led. Returns its clock.
+    pub fn log_time(&mut self, step: &mut Step) -> Timestamp {
+        step.speculative.mutation(Mutation::Led(0, self.led_ms(step)));
+        self.led_logged_at = step.now;
+        self.clock.last()
+    }
+
+    /// The variables that undecided transactions use.
+    pub fn in_doubt(&self) -> FxHashSet<VarId> {
+        self.intents.transactions().flat_map(|prepared| prepared.proposal.part.used()).collect()
+    }
+
+    /// Deletes variables that were unreachable when every clock was at most `since`.
+    pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
+        self.clock.raise(since, step);
+        step.speculative.mutation(Mutation::Free(vars));
+    }
+
+    /// Records a proposal that has just been accepted.
+    pub(super) fn record_commit(&mut self, proposal: &Proposal, step: &mut Step) {
+        if rules::BarrierRecordsCommits.kept() {
+            self.barrier.record(proposal.part.used());
+        }
+        self.note_contact(proposal.id.session, step);
+        proposal.member_ids().for_each(|id| self.note_contact(id.session, step));
+    }
+
+    /// Records that a session's reads are about to be confirmed.
+    pub fn record_reads(
+        &mut self,
+        session: SessionId,
+        conditions: &[ReadCondition],
+        step: &mut Step,
+    ) {
+        if rules::BarrierRecordsReads.kept() {
+            self.barrier.record(conditions.iter().map(|condition| condition.key().var));
+        }
+        self.note_contact(session, step);
+    }
+
+    pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
+        self.barrier.record([var]);
+        // The next leader continues from the logged time, which is never more than has really
+        // passed.
+        let until = self.led_ms(step).saturating_add(life_ms);
+        if step.state().exports().get(&var).is_none_or(|&known| known < until) {
+            step.speculative.mutation(Mutation::Export(var, Some(until)));
+        }
+        Answer::Holds { clock: self.clock.show(step), term: self.term }
+    }
+
+    /// An export that is in force now was a root in every snapshot that this host has taken since
+    /// it began.
+    pub(super) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
+        match step.state().exports().get(&var).is_some_and(|&until| until >= self.led_ms(step)) {
+            true => Answer::Holds { clock: self.clock.show(step), term: self.term },
+            false => Answer::Conflict,
+        }
+    }
+
+    /// For how long the host has had a leader, over all its terms.
+    fn led_ms(&self, step: &Step) -> u64 {
+        step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
+    }
+}
+
+/// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
+pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
+    match work {
+        Work::Commit(proposal) => {
+            let created = proposal.part.creates.iter().map(|(var, _)| *var);
+            wake_dormant(proposal.part.touched().chain(created), step)
+        }
+        // A firing loads its own variables.
+        Work::Fire(_) => true,
+        Work::Query(_, query) => match &**query {
+            Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
+                // An operator's live page must not keep a variable in memory.
+                let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
+                wake_dormant(uses.map(|ask| ask.key.var), step)
+            }
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
+            }
+            Query::Enrol(..) | Query::Export(..) | Query::Import(_) | Query::Recollect(_) => true,
+        },
+    }
+}
+
+/// Loads those of `vars` that are dormant (spilled to disk). Returns false if the disk has yet to read some.
+pub fn wake_dormant(vars: impl Iterator<Item = VarId>, step: &mut Step) -> bool {
+    let heap = step.state().heap();
+    if heap.dormant_count() == 0 {
+        return true;
+    }
+    let dormant: Vec<_> = vars.filter(|&var| heap.is_dormant(var)).collect();
+    let can_wake = step.speculative.can_wake(&dormant);
+    if can_wake && !dormant.is_empty() {
+        step.speculative.mutation(Mutation::Wake(dormant));
+    }
+    can_wake
+}

@@ -1,0 +1,132 @@
+//! This crate's safety rules, each of which a test can switch off.
+
+tessel_base::rules! {
+    // Reading.
+
+    /// A read waits for the undecided commits that could change its answer.
+    ReadWaitsForIntents,
+    /// A confirmation or an extension waits for the undecided commits that have voted.
+    ConfirmWaitsForIntents,
+    /// A read of a missing variable's element conflicts with the variable's creation.
+    MissingReadsTheHead,
+    /// A read of a bag's or queue's item waits for an undecided take, whatever the scheduler chose.
+    ItemReadWaitsForIntents,
+    /// A confirmation raises the host's clock.
+    ConfirmRaisesClock,
+    /// Every participant raises its clock to the final timestamp before it removes its intents.
+    DecisionRaisesClock,
+    /// A clock stays under a durable timestamp bound, and a new leader starts above it.
+    ClockUnderBound,
+
+    // Committing.
+
+    /// A result or a vote waits until what it depends on is durable.
+    VoteWaitsForDisk,
+    /// A confirmation of reads waits until what was read is durable.
+    ConfirmWaitsForDisk,
+    /// A wakeup waits until the change that causes it is durable.
+    WakeWaitsForDisk,
+    /// A new watch is told of a durable version at once, whatever else is waiting for the log.
+    DurableVersionsGoAhead,
+    /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
+    DecisionsGoAhead,
+    /// So it does for a watch that is set after the decision, while that record is still waiting.
+    NewWatchesHearOfDecisions,
+    /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
+    InheritedDecisionsAreTold,
+    /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
+    InheritedCountsAreAwaitedBriefly,
+    /// A confirmation waits until the leader knows that it still leads.
+    ConfirmUsesReadIndex,
+    /// A prepare leaves intents on what it only read, too.
+    ReadsLeaveIntents,
+    /// A host with no record logs a fence before it says no.
+    FenceBeforeNo,
+    /// A leader deposed with a yes in its log answers "unknown", never "no".
+    DeposedSaysUnknown,
+    /// A commit or prepare born below the watermark is refused.
+    WatermarkRefuses,
+    /// A leader checks that it still leads before it trusts the absence of a record.
+    AbsenceUsesReadIndex,
+    /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
+    Escrow,
+
+    // Taking turns.
+
+    /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
+    FrontHolderGoesFirst,
+
+    // Batches.
+
+    /// A commit that read a speculative value is accepted only in that batch.
+    SpeculativeValueIsChecked,
+    /// A batch is refused if one of its members would be.
+    MembersAreFenced,
+    /// No status query about a member is answered while its batch is undecided.
+    MembersAwaitBatch,
+
+    // Timers and leases.
+
+    /// A delay is counted from when the host applies the write that gives it.
+    DelaysStartAtCommit,
+    /// A firing waits for the undecided transactions that use its timer's cell.
+    FiringWaitsForIntents,
+    /// A firing waits for the undecided transaction that creates its target.
+    FiringWaitsForTarget,
+    /// A timer cannot be armed to deliver to a variable that does not exist, and is not being created.
+    TimersNeedTargets,
+    /// A new leader fires the timers that were armed under earlier leaders.
+    TimersAreInherited,
+
+    // Purging the emptied elements of tables.
+
+    /// An element that may have been purged is known to be empty only since its table's last purge.
+    EmptySincePurge,
+    /// A park on an empty element pins it, so that purging others does not make the call rerun.
+    PurgeSparesWhoSawNothing,
+    /// Purging an element drops the pins that were set before its last change.
+    PurgeDropsOlderPins,
+
+    // Backing up.
+
+    /// A host admits no commit from when it takes its backup image until every host has taken one.
+    BackupHoldsCommits,
+    /// No host forgets a commit from before the first image until after the last.
+    BackupKeepsRecords,
+
+    // Reclaiming.
+
+    /// A variable is reported missing only as of the last deletion of garbage, so an attempt with
+    /// older reads reruns instead of failing.
+    MissingSinceSweep,
+    /// A collection keeps what a commit uses between a host's snapshot and its validation.
+    BarrierRecordsCommits,
+    /// A collection also keeps what a confirmation reads in that time.
+    BarrierRecordsReads,
+    /// A collection also keeps what a worker starts to hold in that time, outside any transaction.
+    BarrierRecordsAdoptions,
+    /// A variable is a root if a commit that is undecided at the snapshot uses it.
+    UndecidedAreRoots,
+    /// A host takes references only under an enrolment that still stands.
+    LateRefsAreRefused,
+    /// A validation revokes the registrations of connections whose gateways did not report on them.
+    SilentAreRevoked,
+    /// A validation also revokes the registrations of connections that enrolled after the snapshot,
+    /// whose gateways were not asked.
+    LateEnrolmentsAreRevoked,
+    /// A host logs the sponsors of a connection that gets references there without being enrolled there.
+    SponsorsAreListed,
+    /// A host unlists sponsors only if none of their sessions has enrolled since the collection's snapshot.
+    SponsorsInUseStay,
+    /// A variable that is adopted before it exists counts as born at that adoption.
+    EarlyAdoptionsDateBirths,
+    /// A connection's horizon at a host moves up with each of its commits and confirmations there.
+    ContactMovesHorizon,
+    /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
+    ContactWithdrawsHorizon,
+
+    // Dropping the outcomes of sessions that are gone.
+
+    /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.
+    ForgottenIsNotRerun,
+}

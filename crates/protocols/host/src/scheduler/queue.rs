@@ -1,0 +1,322 @@
+//! The requests that cannot be answered yet, and the order in which they are attempted again.
+//!
+//! A request waits on one key. Whatever ends an intent, a lock or a read barrier notifies its key.
+//! The key's blocked requests are then retried, and after them its wait queue, oldest first.
+
+use std::collections::{BTreeMap, BTreeSet, btree_set};
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_base::detector::Detector;
+use tessel_wire::host::Reply;
+use tessel_wire::{Access, Key, Priority, limits};
+
+use super::Scheduler;
+use super::items::Patience;
+use super::leases::Sweep;
+use super::locks::Tidied;
+use super::stuck::WaitingQuery;
+use crate::participant::View;
+use crate::request::{Asker, Wait, Work};
+use crate::timing;
+
+/// A request that is to be attempted now, and then given to [`Scheduler::on_attempted`].
+pub struct Pending {
+    pub asker: Asker,
+    pub work: Work,
+    pub arrived: Time,
+    /// Where it was waiting, unless this is its first attempt.
+    waited: Option<Wait>,
+}
+
+impl Pending {
+    /// Whether this is the first attempt at a gateway's request.
+    pub fn is_new_request(&self) -> bool {
+        self.waited.is_none() && !matches!(self.work, Work::Fire(_))
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Waiter {
+    work: Work,
+    arrived: Time,
+    wait: Wait,
+    /// When to attempt the request again even if its key is not notified.
+    deadline: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Waiters {
+    by_asker: FxHashMap<Asker, Waiter>,
+    deadlines: BTreeSet<(Time, Asker)>,
+    /// The requests whose first attempt is delayed, and until when.
+    delayed: BTreeMap<(Time, Asker), Work>,
+    swept_at: Time,
+    /// Whether a request has waited long for a lock since the detector was last told.
+    has_waited_long: bool,
+}
+
+impl Waiters {
+    pub fn next_timer(&self) -> Time {
+        let deadline = self.deadlines.first().map(|&(deadline, _)| deadline);
+        let delayed = self.delayed.keys().next().map(|&(until, _)| until);
+        deadline.into_iter().chain(delayed).fold(self.next_sweep(), Time::min)
+    }
+
+    fn next_sweep(&self) -> Time {
+        if self.by_asker.is_empty() {
+            Time::NEVER
+        } else {
+            self.swept_at + timing::BLOCKED_QUERY_TIMEOUT
+        }
+    }
+
+    fn is_at(&self, asker: Asker, wait: Wait) -> bool {
+        self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
+    }
+
+    /// Every query that is waiting, if a sweep is due.
+    fn sweep(&mut self, now: Time) -> Vec<WaitingQuery> {
+        if now < self.next_sweep() {
+            return Vec::new();
+        }
+        self.swept_at = now;
+        self.by_asker.keys().filter_map(|&asker| self.query(asker)).collect()
+    }
+
+    /// The request of `asker`, if it is a query that is waiting.
+    pub(super) fn query(&self, asker: Asker) -> Option<WaitingQuery> {
+        #[cfg(test)]
+        crate::tests::QUERIES_EXAMINED.with(|count| count.set(count.get() + 1));
+        let &Waiter { ref work, wait, arrived, .. } = self.by_asker.get(&asker)?;
+        let Work::Query(priority, _) = *work else { return None };
+        Some(WaitingQuery { asker, priority, wait, arrived })
+    }
+}
+
+/// How far [`Scheduler::next_ready`] has got with the waiters of one notified key.
+#[derive(Default)]
+pub struct Pass(Option<(Key, Stage)>);
+
+enum Stage {
+    /// Retrying the requests that are blocked on the key's intents.
+    Blocked(btree_set::IntoIter<Asker>),
+    /// Retrying the readers that votes are being held for, even if the other blocked requests are
+    /// not.
+    Readers(std::vec::IntoIter<Asker>),
+    /// Retrying the wait queue. Whatever stops the oldest request with some access also stops the
+    /// younger ones, so that access is `stuck` and they are not tried.
+    Queue { stuck: Vec<Access>, last: Option<(Access, Asker)> },
+}
+
+impl Scheduler {
+    /// Receives a new request, and returns it if it is to be attempted now.
+    pub fn submit(&mut self, asker: Asker, work: Work, now: Time) -> Option<Pending> {
+        if let Some(delay) = self.push_delay(&work) {
+            self.waiters.delayed.insert((now + delay, asker), work);
+            None
+        } else if let Work::Commit(proposal) = &work
+            && self.large.must_wait(proposal)
+        {
+            match self.large.is_full() {
+                true => self.messages.push((asker, Reply::Busy)),
+                false => self.large.add_waiter(asker, proposal.clone()),
+            }
+            None
+        } else if self.waiters.by_asker.contains_key(&asker) {
+            // A gateway repeats its queries after a broken link. The original query is still
+            // waiting.
+            None
+        } else {
+            Some(Pending { asker, work, arrived: now, waited: None })
+        }
+    }
+
+    /// Records that a request has been answered, or else makes it wait at `wait`.
+    pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, view: View) {
+        let Pending { asker, work, arrived, waited } = pending;
+        let (priority, now) = (priority_of(&work), view.now);
+        if let Work::Query(..) = work {
+            self.leases.on_query(priority, asker, matches!(wait, Some(Wait::Queued(..))), now);
+            if let Some(wait) = wait {
+                self.yield_if_stuck(WaitingQuery { asker, priority, wait, arrived }, view);
+            }
+        }
+        if let Some(wait) = wait {
+            self.locks.add_waiter(wait, priority, asker);
+            let deadline = deadline_of(&work, arrived, now).filter(|&deadline| now < deadline);
+            self.waiters.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
+            self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
+        }
+        let Some(waited) = waited else { return };
+        self.waiters.has_waited_long |=
+            matches!(waited, Wait::Queued(..)) && now - arrived >= timing::CONTENDED_WAIT;
+        if wait != Some(waited) {
+            self.notify(waited.key());
+        }
+    }
+
+    /// The next waiting request that something has changed for. The caller attempts it, and calls
+    /// again with the same `pass` until there is none.
+    pub fn next_ready(&mut self, pass: &mut Pass, view: View) -> Option<Pending> {
+        loop {
+            let Some((key, stage)) = &mut pass.0 else {
+                let key = self.barriers.next_retry(view.now).or_else(|| self.notified.pop())?;
+                pass.0 = self.first_stage(key, view).map(|stage| (key, stage));
+                continue;
+            };
+            match self.next_waiter(*key, stage, view) {
+                Some(asker) => {
+                    if let Some(pending) = self.take_waiter(asker) {
+                        return Some(pending);
+                    }
+                }
+                None => {
+                    self.tidy(*key, view);
+                    pass.0 = None;
+                }
+            }
+        }
+    }
+
+    fn first_stage(&mut self, key: Key, view: View) -> Option<Stage> {
+        if self.reservations.on_item_notified(key, view.state) {
+            self.on_changed(key.var.head(), view);
+        }
+        if self.tidy(key, view) != Tidied::HasWaiters {
+            return None;
+        }
+        let may_retry = |count| self.barriers.may_retry_blocked(key, count, view);
+        Some(Stage::Blocked(self.locks.take_blocked(key, may_retry).into_iter()))
+    }
+
+    fn next_waiter(&self, key: Key, stage: &mut Stage, view: View) -> Option<Asker> {
+        loop {
+            *stage = match stage {
+                Stage::Blocked(blocked) => match blocked.next() {
+                    Some(asker) => return Some(asker),
+                    None => {
+                        let mut readers = self.barriers.unblocked_readers(key, view).to_vec();
+                        readers.retain(|&reader| self.waiters.is_at(reader, Wait::Blocked(key)));
+                        Stage::Readers(readers.into_iter())
+                    }
+                },
+                Stage::Readers(readers) => match readers.next() {
+                    Some(asker) => return Some(asker),
+                    None => Stage::Queue { stuck: Vec::new(), last: None },
+                },
+                Stage::Queue { stuck, last } => {
+                    if let Some((access, asker)) = *last
+                        && self.waiters.is_at(asker, Wait::Queued(key, access))
+                    {
+                        stuck.push(access);
+                    }
+                    *last = self.locks.front(key, stuck);
+                    return last.map(|(_, asker)| asker);
+                }
+            };
+        }
+    }
+
+    /// Drops what is kept about a key once it has no locks, waiters, intents or closed barrier.
+    fn tidy(&mut self, key: Key, view: View) -> Tidied {
+        let keep = || view.intents.any_on(key) || self.barriers.is_closed(key);
+        let tidied = self.locks.tidy(key, keep);
+        if tidied == Tidied::Removed {
+            self.barriers.on_idle(key);
+        }
+        tidied
+    }
+
+    /// Ends the leases and the waits that have expired. If a gateway still wants a dropped request
+    /// it sends it again, and the request's priority restores its position.
+    pub fn expire(&mut self, detector: &mut Detector, view: View) {
+        let now = view.now;
+        if let Some((_, keys)) = self.notified_later.take_if(|(at, _)| *at <= now) {
+            self.notified.extend(keys);
+        }
+        if std::mem::take(&mut self.waiters.has_waited_long) {
+            detector.note_contention(now);
+        }
+        for query in self.waiters.sweep(now) {
+            self.yield_if_stuck(query, view);
+            // No lease covers a blocked query.
+            let is_old = now - query.arrived >= timing::BLOCKED_QUERY_TIMEOUT;
+            if is_old && matches!(query.wait, Wait::Blocked(_)) {
+                self.cancel(query.asker);
+            }
+        }
+        let Sweep { expired, reminders } = self.leases.sweep(detector, now);
+        expired.into_iter().for_each(|priority| self.release(priority));
+        for (node, priorities) in reminders {
+            let reminders = priorities.chunks(limits::BATCH).map(|few| Reply::Holding(few.into()));
+            self.messages.extend(reminders.map(|reply| (Asker::unprompted(node), reply)));
+        }
+    }
+
+    /// The next request whose deadline has come or whose delay is over, or a large commit that may
+    /// now be logged.
+    pub fn next_due(&mut self, now: Time) -> Option<Pending> {
+        if let Some(&(deadline, asker)) = self.waiters.deadlines.first()
+            && deadline <= now
+        {
+            return self.take_waiter(asker);
+        }
+        if let Some((asker, proposal)) = self.large.next_ready() {
+            return Some(Pending {
+                asker,
+                work: Work::Commit(proposal),
+                arrived: now,
+                waited: None,
+            });
+        }
+        let first = self.waiters.delayed.first_entry().filter(|first| first.key().0 <= now)?;
+        let ((_, asker), work) = first.remove_entry();
+        Some(Pending { asker, work, arrived: now, waited: None })
+    }
+
+    /// Every request that is waiting.
+    pub fn waiting(&self) -> impl Iterator<Item = Asker> {
+        let delayed = self.waiters.delayed.keys().map(|&(_, asker)| asker);
+        self.waiters.by_asker.keys().copied().chain(delayed).chain(self.large.waiting())
+    }
+
+    pub fn waiting_count(&self) -> usize {
+        self.waiters.by_asker.len() + self.waiters.delayed.len() + self.large.waiting().len()
+    }
+
+    /// Drops a request if it is still waiting, and tells its gateway so.
+    pub fn cancel(&mut self, asker: Asker) {
+        self.lift_barrier(asker);
+        if let Some(pending) = self.take_waiter(asker) {
+            self.notified.extend(pending.waited.map(Wait::key));
+            self.messages.push((asker, Reply::Dropped));
+        }
+    }
+
+    fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
+        let Waiter { work, arrived, wait, deadline } = self.waiters.by_asker.remove(&asker)?;
+        self.locks.remove_waiter(wait, priority_of(&work), asker);
+        if let Some(deadline) = deadline {
+            self.waiters.deadlines.remove(&(deadline, asker));
+        }
+        Some(Pending { asker, work, arrived, waited: Some(wait) })
+    }
+}
+
+fn priority_of(work: &Work) -> Priority {
+    match work {
+        Work::Query(priority, _) => *priority,
+        Work::Commit(proposal) => proposal.priority,
+        Work::Fire(firing) => firing.priority,
+    }
+}
+
+/// When a commit stops waiting, or a consumer is attempted again.
+fn deadline_of(work: &Work, arrived: Time, now: Time) -> Option<Time> {
+    match work {
+        Work::Query(_, query) => Patience::of(query, arrived, now).next_attempt(arrived, now),
+        Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
+        Work::Fire(_) => None,
+    }
+}

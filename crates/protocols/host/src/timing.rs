@@ -1,0 +1,56 @@
+//! The durations that only this crate waits for, beside [the shared ones](tessel_base::timing).
+
+use std::time::Duration;
+
+pub use tessel_base::timing::*;
+
+// Controlling overload.
+
+/// A node is contended once a call has waited this long for a lock there.
+pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
+
+// Waking parked calls.
+
+/// A key's watchers are notified at most this far apart.
+pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
+/// How long a node has to act on an offer before the item is offered to the next.
+pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
+/// How long a node stays a subscriber with nothing watched.
+pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
+/// For how long a new leader lets the watchers of a count wait for a transaction that it has inherited.
+pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
+
+// Locks and priorities.
+
+/// Locks outlast a suspicion of their gateway by this long, once their call has lost some to one.
+pub const FIRST_GRACE: Duration = MAX_BACKOFF;
+/// How long a host remembers that a call has lost its locks so.
+pub const GRACE_MEMORY: Duration = times(WAKE_DEADLINE, 60);
+/// How often a leader looks for emptied elements of tables that are old enough to purge.
+pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
+/// How long a one-host commit waits before it is refused, so that it retries with locks.
+pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
+/// The longest that a push is delayed for the consumers that wait in a queue's line.
+pub const MAX_PUSH_DELAY: Duration = times(HEARTBEAT, 3);
+/// The delay for each of those consumers.
+pub const PUSH_DELAY_EACH: Duration = part(MAX_PUSH_DELAY, 1, 1500);
+
+// Read barriers on busy counters.
+
+/// It holds them for at least this long.
+pub const MIN_VOTE_HOLD: Duration = part(MAX_VOTE_HOLD, 1, 5);
+/// No votes are held behind an intent this old, which may be waiting for a failover.
+pub const STUCK_INTENT_TIMEOUT: Duration = times(MIN_VOTE_HOLD, 2);
+/// Many requests that are blocked on one key are retried at most this far apart.
+pub const MAX_BLOCKED_RETRY_INTERVAL: Duration = times(HEARTBEAT, 2);
+/// That interval is this much for each of them.
+pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVAL, 1, 2000);
+
+// Logging, forgetting and backing up.
+
+/// The longest that the watermark waits for that rerun.
+pub const MAX_WATERMARK_PAUSE: Duration = times(FENCE_LIFETIME, 12);
+/// The longest that a backup keeps a host from forgetting.
+pub const FORGET_PAUSE_TIMEOUT: Duration = UNREACHABLE_AFTER;
+/// The longest that a backup keeps a host from committing.
+pub const COMMIT_PAUSE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 4);

@@ -1,0 +1,106 @@
+//! What watchers need to know of the transactions that earlier leaders left undecided.
+//!
+//! The last leader may have applied such a transaction, and shown its write to a call that then parked.
+//! This leader first has the key's older version, and then applies the write under a new one. Neither is
+//! the version that the call read, and yet nothing has changed for it.
+//!
+//! The call may instead have read a write that was lost, and the decision may take as long as another host
+//! is down. Others can use a counter or a collection meanwhile, so its watchers wait only for a moment.
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_state::State;
+use tessel_wire::host::Inherited;
+use tessel_wire::{Content, Key, Timestamp};
+
+use crate::participant::{Intents, Prepared};
+use crate::rules;
+use crate::timing;
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Inheritance {
+    /// For each key, how many such transactions would still change it, and its version meanwhile.
+    undecided: FxHashMap<Key, (usize, Timestamp)>,
+    /// The version that the last such transaction gave each key.
+    committed: FxHashMap<Key, (Timestamp, Inherited)>,
+    /// When to stop waiting for the transactions that change counts.
+    counts_wait_until: Option<Time>,
+}
+
+impl Inheritance {
+    pub fn new(intents: &Intents, state: &State, now: Time) -> Self {
+        let mut undecided = FxHashMap::default();
+        for key in intents.transactions().flat_map(keys_to_change) {
+            undecided.entry(key).or_insert((0, state.version(key))).0 += 1;
+        }
+        let counts_wait_until = (!undecided.is_empty()).then(|| now + timing::INHERITED_COUNT_WAIT);
+        Self { undecided, committed: FxHashMap::default(), counts_wait_until }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.counts_wait_until.unwrap_or(Time::NEVER)
+    }
+
+    /// Returns the counts whose watchers have now waited long enough.
+    pub fn take_overdue(&mut self, state: &State, now: Time) -> Vec<Key> {
+        if self.counts_wait_until.take_if(|at| *at <= now).is_none()
+            || !rules::InheritedCountsAreAwaitedBriefly.kept()
+        {
+            return Vec::new();
+        }
+        let is_count =
+            |key| state.cell(key).is_some_and(|it| matches!(it.content, Content::Count(_)));
+        self.undecided.extract_if(|&key, _| is_count(key)).map(|(key, _)| key).collect()
+    }
+
+    /// What to report with this `version` of the key. An earlier version than the current one is reported
+    /// while the current one waits for a slow log.
+    pub fn of(&self, key: Key, version: Timestamp) -> Option<Inherited> {
+        match self.committed.get(&key) {
+            Some(&(made, committed)) if version == made => Some(committed),
+            Some(&(made, _)) => (version < made).then_some(Inherited::Undecided),
+            None => self.undecided.contains_key(&key).then_some(Inherited::Undecided),
+        }
+    }
+
+    pub fn on_change(&mut self, key: Key, state: &State) {
+        if let Some((_, version)) = self.undecided.get_mut(&key) {
+            *version = state.version(key);
+        }
+    }
+
+    /// Takes in a transaction that has just been carried out or aborted. Returns the keys that now have no
+    /// inherited transaction left.
+    pub fn on_decided(&mut self, prepared: &Prepared, state: &State) -> Vec<Key> {
+        let mut settled = Vec::new();
+        for key in keys_to_change(prepared).take_while(|_| prepared.since.is_none()) {
+            let Some((count, before)) = self.undecided.get_mut(&key) else { continue };
+            *count -= 1;
+            if *count > 0 {
+                continue;
+            }
+            if let Some(cell) = state.cell(key)
+                && cell.version > *before
+                && is_self_contained(key, &cell.content, state)
+            {
+                let (before, digest) = (*before, cell.content.digest());
+                self.committed.insert(key, (cell.version, Inherited::Committed { before, digest }));
+            }
+            self.undecided.remove(&key);
+            settled.push(key);
+        }
+        settled
+    }
+}
+
+/// Whether `content` is all that a reader of `key` can have seen. A collection's length is not, since a
+/// write that was lost may have left as many items, but other ones.
+fn is_self_contained(key: Key, content: &Content, state: &State) -> bool {
+    let has_items = state.variable(key.var).is_some_and(|variable| variable.items().is_some());
+    !matches!(content, Content::Count(1..)) || !(has_items || state.table(key.var).is_some())
+}
+
+fn keys_to_change(prepared: &Prepared) -> impl Iterator<Item = Key> {
+    prepared.accesses.iter().filter(|it| it.access.is_change()).map(|it| it.key)
+}

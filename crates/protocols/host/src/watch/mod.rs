@@ -1,0 +1,556 @@
+//! Telling gateways that keys have changed.
+//!
+//! A watch fires once, when the key's next change is durable. The [`News`] of it is kept until the
+//! gateway acknowledges it, and sent again if the link breaks. Watches are only in the leader's
+//! memory, so a change of leader ends them. The log records only which nodes are subscribers, so
+//! that the next leader can announce itself to them and they can watch again.
+//!
+//! - A node is told that its watch is set only once it is durably a subscriber.
+//! - No change is reported before it is certain, and no version before it is durable.
+//! - A new watch is told of a durable version at once, whatever else is waiting for the log.
+//! - A key's many watchers are notified one after another, so that neither the news nor the reads
+//!   that follow it come in a burst. The last is notified within [`timing::MAX_NOTIFY_SPREAD`] of the commit.
+//!
+//! News also carries [`offers`] of items. A subscriber that is suspected gets no offers.
+
+mod inheritance;
+mod offers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_base::detector::Detector;
+use tessel_state::{Items, Position};
+use tessel_wire::host::{Change, News, Reply};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
+
+use self::inheritance::Inheritance;
+use self::offers::Offers;
+use super::Step;
+use super::participant::{Intents, Outbox, Participant, Prepared, RecentPurges};
+use super::request::Asker;
+use crate::rules;
+use crate::timing;
+
+/// This many of a key's watchers are notified at once.
+const MAX_NOTIFIED_AT_ONCE: usize = 4;
+/// The most items that a second round of offers is made for.
+const MAX_REOFFERED: usize = 1024;
+
+/// A change, and the earliest time at which it may have been committed.
+type Fired = (Change, Option<Time>);
+
+#[derive(Clone, Debug, Default)]
+struct Subscriber {
+    watches: usize,
+    last_used: Time,
+    /// The node is durably a subscriber once this position is durable.
+    logged_at: Position,
+    /// Whether the node has news to acknowledge, and the failure detector suspects it.
+    unresponsive: bool,
+    /// Whether the link to the node has broken since its unacknowledged news was sent.
+    may_have_missed_news: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Unacked {
+    changes: Vec<Fired>,
+    /// When the news is to be sent, or when it was last sent.
+    at: Time,
+    is_sent: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Watches {
+    /// Each key's watches, oldest first.
+    watchers: FxHashMap<Key, Vec<Asker>>,
+    offers: Offers,
+    inheritance: Inheritance,
+    pub purges: RecentPurges,
+    /// The bags and queues that have changed since the last poll, and how many items each has gained.
+    changed: BTreeMap<Key, usize>,
+    subscribers: BTreeMap<NodeId, Subscriber>,
+    /// The changes that are not yet durable, each with the earliest time at which to send it.
+    for_disk: VecDeque<(Position, NodeId, Time, Fired)>,
+    /// What has been [foretold](Self::foretell) of each key, for the watches that are set later.
+    foretold: FxHashMap<Key, Change>,
+    /// The keys and versions in `foretold`, each with the position of its decision, in log order.
+    foretold_until: VecDeque<(Position, Key, Timestamp)>,
+    unacked: BTreeMap<(NodeId, u64), Unacked>,
+    /// The number of the latest news.
+    last_number: u64,
+    /// No later than the earliest time at which some news is to be sent.
+    send_at: Option<Time>,
+    /// When to look at the subscribers that owe an acknowledgement.
+    check_at: Option<Time>,
+    swept_at: Time,
+}
+
+impl Watches {
+    pub fn new(inherited: &Intents, step: &Step) -> Self {
+        let inheritance = Inheritance::new(inherited, step.state(), step.now);
+        let mut watches = Self { inheritance, swept_at: step.now, ..Self::default() };
+        for &node in step.state().subscribers() {
+            watches
+                .subscribers
+                .insert(node, Subscriber { last_used: step.now, ..Subscriber::default() });
+            watches.post(node, Vec::new(), step.now);
+        }
+        watches
+    }
+
+    pub fn len(&self) -> usize {
+        self.subscribers.values().map(|subscriber| subscriber.watches).sum()
+    }
+
+    /// Sets watches. The reply has the keys' versions, for the gateway to compare with what it has seen.
+    pub fn watch(
+        &mut self,
+        asker: Asker,
+        keys: Vec<Key>,
+        is_log_slow: bool,
+        step: &mut Step,
+        participant: &mut Participant,
+    ) {
+        self.add_subscriber(asker.node, step);
+        let mut is_new = false;
+        for &key in &keys {
+            let watchers = self.watchers.entry(key).or_default();
+            if !watchers.contains(&asker) {
+                watchers.push(asker);
+                is_new = true;
+                self.subscriber(asker.node).watches += 1;
+            }
+        }
+        let versions: Vec<_> = keys.into_iter().map(|key| self.current(key, asker, step)).collect();
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step, participant);
+        }
+        self.reply_with_versions(asker, versions, is_new, step, participant);
+    }
+
+    /// As [`Self::watch`], for a node that wants offers of these keys' items.
+    pub fn subscribe_to_items(
+        &mut self,
+        asker: Asker,
+        keys: Vec<Key>,
+        is_log_slow: bool,
+        step: &mut Step,
+        participant: &mut Participant,
+    ) {
+        self.add_subscriber(asker.node, step);
+        let mut is_new = false;
+        for &key in &keys {
+            if self.offers.subscribe(key, asker, length(key, step), step.now) {
+                is_new = true;
+                self.subscriber(asker.node).watches += 1;
+            }
+        }
+        let version = |key| Change { stands: true, ..self.current(key, asker, step) };
+        let versions: Vec<_> = keys.into_iter().map(version).collect();
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step, participant);
+        }
+        self.reply_with_versions(asker, versions, is_new, step, participant);
+    }
+
+    /// Sends a new watcher each of these versions as news, as soon as that version is durable. The
+    /// reply to the watch would be too late: it waits for the whole log, including any large
+    /// entries that were logged after the version.
+    ///
+    /// The version's own entry may be large too. So two earlier versions of the key are also sent,
+    /// each as soon as it is durable: the version that is durable now, and the one that replaced
+    /// it. A change that has been foretold to earlier watchers is sent at once.
+    fn announce_when_durable(
+        &mut self,
+        node: NodeId,
+        versions: &[Change],
+        step: &Step,
+        participant: &Participant,
+    ) {
+        let foretold = versions.iter().filter_map(|it| Some((*self.foretold.get(&it.key)?, None)));
+        let foretold: Vec<_> = foretold.collect();
+        if !foretold.is_empty() && rules::NewWatchesHearOfDecisions.kept() {
+            self.post(node, foretold, step.now);
+        }
+        for &change in versions.iter().filter(|_| rules::DurableVersionsGoAhead.kept()) {
+            let Some(last) = participant.durable_at(change.version) else { continue };
+            let mut announce = |position, change| {
+                let place = self.for_disk.partition_point(|it| it.0 <= position);
+                self.for_disk.insert(place, (position, node, step.now, (unnamed(change), None)));
+            };
+            let is_table = step.state().table(change.key.var).is_some();
+            let mut written_at = None;
+            for (replaced_at, cell) in step.speculative.replaced_cells(change.key).take(2) {
+                let now = participant.is_durable(cell.version).then(|| step.speculative.durable());
+                // The version of an empty value in a table may be only that of the last purge.
+                if let Some(position) = written_at.or(now)
+                    && !(is_table && cell.content.weight() == 0)
+                {
+                    announce(
+                        position,
+                        Change {
+                            version: cell.version,
+                            is_purged: false,
+                            inherited: self.inheritance.of(change.key, cell.version),
+                            ..change
+                        },
+                    );
+                }
+                written_at = Some(replaced_at);
+            }
+            announce(last, change);
+        }
+    }
+
+    /// Replies once these versions and the node's subscription to this host are durable. If that means
+    /// waiting for the log, which may hold large entries, the versions that are durable go ahead as news.
+    ///
+    /// Only a request that `is_new` makes news, and a repeated one does not. When a gateway gets
+    /// news, it repeats the requests that a broken link lost. So on a link that kept breaking, each
+    /// repeat would otherwise cause more repeats.
+    fn reply_with_versions(
+        &mut self,
+        asker: Asker,
+        versions: Vec<Change>,
+        is_new: bool,
+        step: &Step,
+        participant: &mut Participant,
+    ) {
+        // A deletion leaves no version by which to tell whether it is durable.
+        let is_durable = |it: &&Change| {
+            it.version != Timestamp::NEVER && participant.is_durable(it.version)
+                || !rules::WakeWaitsForDisk.kept()
+        };
+        let durable = versions.iter().filter(is_durable);
+        let is_subscriber = self.subscriber(asker.node).logged_at <= step.speculative.durable();
+        if is_subscriber && durable.clone().count() == versions.len() {
+            return participant.outbox().now(asker, Reply::Versions(versions));
+        }
+        let news: Vec<_> = durable.map(|&change| (unnamed(change), None)).collect();
+        if is_new && !news.is_empty() && rules::DurableVersionsGoAhead.kept() {
+            self.post(asker.node, news, step.now);
+        }
+        participant.outbox().when_durable(asker, Reply::Versions(versions), step);
+    }
+
+    pub fn withdraw(&mut self, node: NodeId, watches: Vec<(Key, RequestId)>, now: Time) {
+        for (key, id) in watches {
+            if self.unwatch(key, Asker { node, id })
+                || self.offers.unsubscribe(key, Asker { node, id })
+            {
+                self.note_ended(node, now);
+            }
+        }
+    }
+
+    /// Notes that `key` has just changed, in a commit that began no earlier than `began`.
+    pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
+        self.inheritance.on_change(key, step.state());
+        self.end_watches(key, began, step);
+        if let Some(new) = self.offers.note_change(key, || length(key, step)) {
+            *self.changed.entry(key).or_default() += new;
+        }
+    }
+
+    /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
+    /// waiting to hear of that, even if it has changed nothing.
+    pub fn on_decided(&mut self, prepared: &Prepared, step: &Step) {
+        for key in self.inheritance.on_decided(prepared, step.state()) {
+            if rules::InheritedDecisionsAreTold.kept() {
+                self.end_watches(key, None, step);
+            }
+        }
+    }
+
+    /// Tells watchers that a commit has changed some keys, without waiting for its decision to be
+    /// durable here. `before` has each key's durable version from before the commit.
+    ///
+    /// The commit will happen whatever becomes of this leader, since every vote for it is durable.
+    /// But the next leader may give it another version. So the news carries the lowest version that
+    /// the commit could have, which is one above the old version.
+    pub fn foretell(&mut self, before: Vec<(Key, Timestamp)>, began: Option<Time>, step: &Step) {
+        let mut news = BTreeMap::<NodeId, Vec<Fired>>::new();
+        for (key, old) in before {
+            // To report the key's current version would tell gateways that it is durable.
+            if step.state().version(key) > old.next() {
+                let unnamed = self.current(key, Asker::unprompted(NodeId::default()), step);
+                let change = Change { version: old.next(), ..unnamed };
+                for asker in self.watchers.get(&key).into_iter().flatten() {
+                    news.entry(asker.node).or_default().push((change, began));
+                }
+                self.foretold.insert(key, change);
+                self.foretold_until.push_back((step.speculative.head(), key, change.version));
+            }
+        }
+        news.into_iter().for_each(|(node, changes)| self.post(node, changes, step.now));
+    }
+
+    /// Offers the free items to subscribers, and runs the timers.
+    pub fn poll(
+        &mut self,
+        is_reserved: impl Fn(Key) -> bool,
+        detector: &mut Detector,
+        step: &mut Step,
+    ) {
+        self.check_subscribers(detector, step.now);
+        self.offer_new(&is_reserved, step);
+        self.offer_again(&is_reserved, step);
+        self.sweep(step);
+        for key in self.inheritance.take_overdue(step.state(), step.now) {
+            self.end_watches(key, None, step);
+        }
+    }
+
+    /// Offers the new items that no waiting consumer has reserved.
+    fn offer_new(&mut self, is_reserved: impl Fn(Key) -> bool, step: &Step) {
+        while let Some((key, new)) = self.changed.pop_first() {
+            let newest =
+                items(key, step).into_iter().flat_map(|it| it.items.keys().rev().take(new));
+            self.offer(key, newest.filter(|&&it| !is_reserved(key.var.at(it))).count(), step);
+        }
+    }
+
+    /// Forgets the subscribers that have left the cluster.
+    pub fn drop_subscribers(&mut self, is_gone: impl Fn(NodeId) -> bool, step: &mut Step) {
+        for node in self.subscribers.keys().copied().filter(|&it| is_gone(it)).collect::<Vec<_>>() {
+            let watches =
+                self.watchers.iter().flat_map(|(&key, all)| all.iter().map(move |&it| (key, it)));
+            let its = watches.chain(self.offers.all()).filter(|(_, asker)| asker.node == node);
+            self.withdraw(node, its.map(|(key, asker)| (key, asker.id)).collect(), step.now);
+            self.for_disk.retain(|(_, to, ..)| *to != node);
+            self.unacked.retain(|(to, _), _| *to != node);
+            self.subscribers.remove(&node);
+            step.speculative.mutation(Mutation::Subscriber(node, false));
+        }
+    }
+
+    /// Offers to the next subscribers the items that earlier ones have not reserved.
+    fn offer_again(&mut self, is_reserved: impl Fn(Key) -> bool, step: &Step) {
+        while let Some(key) = self.offers.next_review(step.now) {
+            // An offer that is still waiting for the disk has not been sent, so it is too early to
+            // repeat it.
+            let unsent = self.for_disk.iter().any(|(.., (it, _))| it.key == key && it.offer > 0);
+            let indexes = items(key, step).into_iter().flat_map(|items| items.items.keys());
+            let free = indexes.filter(|&&index| !is_reserved(key.var.at(index)));
+            self.offer(key, if unsent { 0 } else { free.take(MAX_REOFFERED).count() }, step);
+        }
+    }
+
+    pub fn on_acknowledged(&mut self, node: NodeId, number: u64) {
+        self.unacked.remove(&(node, number));
+        self.subscribers.entry(node).and_modify(|subscriber| subscriber.unresponsive = false);
+    }
+
+    pub fn on_broken_link(&mut self, node: NodeId, now: Time) {
+        if let Some(subscriber) = self.subscribers.get_mut(&node)
+            && self.unacked.range((node, 0)..=(node, u64::MAX)).any(|(_, news)| news.is_sent)
+        {
+            (subscriber.may_have_missed_news, self.check_at) = (true, Some(now));
+        }
+    }
+
+    /// Sends news again to each subscriber that is up and may have missed it. News that has long
+    /// been unacknowledged is sent again too, because a leader may refuse an acknowledgement while
+    /// it is transferring its leadership.
+    fn check_subscribers(&mut self, detector: &mut Detector, now: Time) {
+        if self.check_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for (&node, subscriber) in &mut self.subscribers {
+            let its = (node, 0)..=(node, u64::MAX);
+            let sent = self.unacked.range(its.clone()).filter(|(_, news)| news.is_sent);
+            let Some(oldest) = sent.map(|(_, news)| news.at).next() else { continue };
+            self.check_at = Some(now + timing::SWEEP_INTERVAL);
+            subscriber.unresponsive = detector.suspects(node, oldest + timing::LINGER, now);
+            if !subscriber.unresponsive
+                && (std::mem::take(&mut subscriber.may_have_missed_news)
+                    || now - oldest > timing::LOST_AFTER)
+            {
+                self.unacked.range_mut(its).for_each(|(_, news)| news.is_sent = false);
+                self.send_at = Some(now);
+            }
+        }
+    }
+
+    /// Sends the news that has become durable, or is to be sent again.
+    pub fn send_news(&mut self, durable: Position, now: Time, outbox: &mut Outbox) {
+        while let Some((_, key, version)) = self.foretold_until.pop_front_if(|it| it.0 <= durable) {
+            if self.foretold.get(&key).is_some_and(|change| change.version == version) {
+                self.foretold.remove(&key);
+            }
+        }
+        let mut fresh = BTreeMap::<(NodeId, Time), Vec<Fired>>::new();
+        while let Some((_, node, at, fired)) = self.for_disk.pop_front_if(|it| it.0 <= durable) {
+            fresh.entry((node, at.max(now))).or_default().push(fired);
+        }
+        fresh.into_iter().for_each(|((node, at), changes)| self.post(node, changes, at));
+        if self.send_at.is_none_or(|at| now < at) {
+            return;
+        }
+        self.send_at = None;
+        for (&(node, number), unacked) in self.unacked.iter_mut().filter(|(_, it)| !it.is_sent) {
+            if now < unacked.at {
+                self.send_at = Some(self.send_at.map_or(unacked.at, |at| at.min(unacked.at)));
+                continue;
+            }
+            (unacked.at, unacked.is_sent) = (now, true);
+            self.check_at.get_or_insert(now + timing::LINGER + timing::MIN_TIMEOUT);
+            let age = |began: Time| (now - began).as_micros() as u64;
+            let changes = unacked.changes.iter();
+            let changes = changes.map(|&(it, began)| Change { age_us: began.map(age), ..it });
+            let news = News { number, changes: changes.collect() };
+            outbox.now(Asker::unprompted(node), Reply::News(news));
+        }
+    }
+
+    /// Drops the subscribers that have long been idle, and the watches that no one wants any more.
+    fn sweep(&mut self, step: &mut Step) {
+        if step.now < self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT {
+            return;
+        }
+        self.swept_at = step.now;
+        // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. So
+        // every watch is ended with news of the same version. That wakes no call, and makes the
+        // gateway set again the watches that it still wants. A dormant variable's versions are on
+        // the disk, so its watches stay until it is loaded or deleted.
+        let is_awake = |key: &Key| !step.state().heap().is_dormant(key.var);
+        for key in self.watchers.keys().copied().filter(is_awake).collect::<Vec<_>>() {
+            self.end_watches(key, None, step);
+        }
+        // An offer of no items makes the gateway withdraw the subscriptions that it does not want.
+        let subscriptions = self
+            .offers
+            .all()
+            .filter(|(key, asker)| is_awake(key) && !self.subscribers[&asker.node].unresponsive);
+        for (key, asker) in subscriptions.collect::<Vec<_>>() {
+            let change = Change { stands: true, ..self.current(key, asker, step) };
+            self.announce(asker, (change, None), step.now, step);
+        }
+        let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
+            subscriber.watches == 0
+                && step.now - subscriber.last_used >= timing::IDLE_SUBSCRIBER_TIMEOUT
+                && self.for_disk.is_empty()
+                && self.unacked.range((node, 0)..=(node, u64::MAX)).next().is_none()
+        };
+        for (node, _) in self.subscribers.extract_if(.., is_idle).collect::<Vec<_>>() {
+            step.speculative.mutation(Mutation::Subscriber(node, false));
+        }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.for_disk.is_empty()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let sweep_at = if self.subscribers.is_empty() {
+            Time::NEVER
+        } else {
+            self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT
+        };
+        let news =
+            self.send_at.into_iter().chain(self.check_at).chain([self.inheritance.next_timer()]);
+        news.fold(sweep_at.min(self.offers.next_timer()), Time::min)
+    }
+
+    fn add_subscriber(&mut self, node: NodeId, step: &mut Step) {
+        if !step.state().subscribers().contains(&node) {
+            step.speculative.mutation(Mutation::Subscriber(node, true));
+            self.subscribers.entry(node).or_default().logged_at = step.speculative.head();
+        }
+        self.subscribers.entry(node).or_default().last_used = step.now;
+    }
+
+    fn unwatch(&mut self, key: Key, asker: Asker) -> bool {
+        let Some(watchers) = self.watchers.get_mut(&key) else { return false };
+        let found = watchers.extract_if(.., |other| *other == asker).count() > 0;
+        if watchers.is_empty() {
+            self.watchers.remove(&key);
+        }
+        found
+    }
+
+    fn end_watches(&mut self, key: Key, began: Option<Time>, step: &Step) {
+        let Some(mut watchers) = self.watchers.remove(&key) else { return };
+        let count = watchers.len();
+        // The watcher that is notified first also watches again first, so rotate them for fairness.
+        if count > MAX_NOTIFIED_AT_ONCE {
+            watchers.rotate_left(step.now.0 as usize % count);
+        }
+        let left =
+            began.map_or(Duration::ZERO, |began| began + timing::MAX_NOTIFY_SPREAD - step.now);
+        let apart = timing::MAX_NOTIFY_INTERVAL.min(left / count as u32);
+        for (place, asker) in watchers.into_iter().enumerate() {
+            let at = step.now + apart * (place + 1).saturating_sub(MAX_NOTIFIED_AT_ONCE) as u32;
+            self.announce(asker, (self.current(key, asker, step), began), at, step);
+            self.note_ended(asker.node, step.now);
+        }
+    }
+
+    fn offer(&mut self, key: Key, items: usize, step: &Step) {
+        let is_responsive = |node| !self.subscribers[&node].unresponsive;
+        for (asker, offer) in self.offers.distribute(key, items, is_responsive, step.now) {
+            let change = Change { stands: true, offer, ..self.current(key, asker, step) };
+            self.announce(asker, (change, None), step.now, step);
+        }
+    }
+
+    fn announce(&mut self, to: Asker, fired: Fired, at: Time, step: &Step) {
+        let position = if rules::WakeWaitsForDisk.kept() {
+            step.speculative.head()
+        } else {
+            Position::default()
+        };
+        self.for_disk.push_back((position, to.node, at, fired));
+    }
+
+    fn post(&mut self, node: NodeId, changes: Vec<Fired>, at: Time) {
+        if changes.len() > limits::BATCH {
+            return changes.chunks(limits::BATCH).for_each(|few| self.post(node, few.into(), at));
+        }
+        self.last_number += 1;
+        self.unacked.insert((node, self.last_number), Unacked { changes, at, is_sent: false });
+        self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
+        let purged = self.purges.purged(key, step.state());
+        let version = purged.unwrap_or_else(|| step.state().version(key));
+        Change {
+            key,
+            watch: asker.id,
+            stands: false,
+            version,
+            is_purged: purged.is_some(),
+            inherited: self.inheritance.of(key, version),
+            age_us: None,
+            offer: 0,
+        }
+    }
+
+    fn note_ended(&mut self, node: NodeId, now: Time) {
+        let subscriber = self.subscriber(node);
+        (subscriber.watches, subscriber.last_used) = (subscriber.watches - 1, now);
+    }
+
+    fn subscriber(&mut self, node: NodeId) -> &mut Subscriber {
+        self.subscribers.get_mut(&node).expect("a watcher is a subscriber")
+    }
+}
+
+/// Removes the watch's id from a change. The gateway then learns the version, but does not take any
+/// of its watches to have fired.
+fn unnamed(change: Change) -> Change {
+    Change { watch: RequestId::default(), stands: false, ..change }
+}
+
+fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {
+    step.state().variable(key.var)?.items()
+}
+
+fn length(key: Key, step: &Step) -> usize {
+    items(key, step).map_or(0, |items| items.items.len())
+}

@@ -1,0 +1,302 @@
+//! A node's replica of one host, with the host's [`Leader`] for as long as Raft says that the
+//! replica leads.
+
+// A method is documented when its name leaves something unsaid.
+#![allow(missing_docs)]
+
+pub mod backup;
+mod heat;
+mod shrink;
+mod timing;
+
+use std::collections::BTreeMap;
+
+use tessel_base::detector::Detector;
+use tessel_base::{ConnId, Time, WallClock};
+use tessel_host::{Leader, Output, Step};
+use tessel_io::Effect;
+use tessel_io::disk::{DiskEvent, DiskJob, Litter};
+use tessel_replica::{Lead, Replica};
+use tessel_state::Fetched;
+use tessel_wire::activity::Hot;
+use tessel_wire::backup::{Order, Report};
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::log::{Mutation, Outcome};
+use tessel_wire::status::CopyStatus;
+use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, VarId, Write};
+
+use self::heat::Heat;
+use self::shrink::Shrink;
+use crate::backup::Images;
+
+pub struct HostedReplica {
+    host: HostId,
+    pub replica: Replica,
+    leader: Option<Leader>,
+    images: Images,
+    heat: Heat,
+    wall_clock: WallClock,
+    /// The last read index round. The numbering continues from one leader to the next.
+    round: u64,
+    /// The epoch of the last map that this leader was shown.
+    epoch: u64,
+    shrink: Shrink,
+    /// The earliest time for the next slice of a recount.
+    recount_at: Time,
+    /// Each node's last probe that was handed back. They are answered once a leader here serves.
+    waiting_probes: BTreeMap<NodeId, ToHost>,
+}
+
+impl HostedReplica {
+    pub fn new(host: HostId, node: NodeId, replica: Replica) -> Self {
+        Self {
+            host,
+            replica,
+            leader: None,
+            images: Images::default(),
+            heat: Heat::default(),
+            wall_clock: WallClock::default(),
+            round: 0,
+            epoch: 0,
+            shrink: Shrink::new(node),
+            recount_at: Time(0),
+            waiting_probes: BTreeMap::new(),
+        }
+    }
+
+    /// The leader and its state, if it is here and takes mutations.
+    pub fn as_leader(&mut self, now: Time) -> Option<(&mut Leader, Step<'_>)> {
+        let lead = self.replica.lead();
+        let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
+        Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
+    }
+
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
+        self.leader.iter_mut().for_each(|leader| leader.set_wall_clock(wall_clock));
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Starts to prefetch, into the processor's cache, the cells that these requests will use on
+    /// this host.
+    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
+        let own = requests.filter(|message| message.host == self.host);
+        self.replica
+            .speculative()
+            .state()
+            .prefetch(own.flat_map(|message| cells(&message.request)));
+    }
+
+    pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
+        self.follow_lead(now, out);
+        match (&mut self.leader, self.replica.lead()) {
+            (Some(leader), Lead::Serving(_)) => {
+                if let Request::Commit(proposal) = &message.request {
+                    self.heat.note(&proposal.part, self.replica.speculative().state(), now);
+                }
+                leader.handle(
+                    from,
+                    message,
+                    &mut Step { speculative: self.replica.speculative_mut(), now },
+                );
+            }
+            _ => {
+                out.push(bounce(from, &message, self.replica.term()));
+                if message.request == Request::Probe {
+                    self.waiting_probes.insert(from, message);
+                }
+            }
+        }
+    }
+
+    /// Takes in dormant variables that have been read from the disk. A leader loads them for the
+    /// requests that it has handed back. A follower continues to apply its log.
+    pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
+        let vars = self.replica.handle_fetched(fetched);
+        match self.as_leader(now).filter(|_| !vars.is_empty()) {
+            Some((_, step)) => step.speculative.mutation(Mutation::Wake(vars)),
+            None => self.replica.speculative_mut().spill_again(&vars),
+        }
+    }
+
+    pub fn back_up(
+        &mut self,
+        conn: ConnId,
+        order: Order,
+        now: Time,
+        out: &mut Vec<Output>,
+    ) -> Report {
+        self.follow_lead(now, out);
+        let step = Step { speculative: self.replica.speculative_mut(), now };
+        self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
+    }
+
+    pub fn end_backup(&mut self, conn: ConnId, now: Time) {
+        self.images.abandon(conn, self.leader.as_mut(), now);
+    }
+
+    pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
+        self.leader.iter_mut().for_each(|leader| leader.handle_broken_link(node, now));
+    }
+
+    /// Hands back every request that a leader here holds, since the replica is being discarded.
+    pub fn discard(mut self, now: Time, out: &mut Vec<Output>) {
+        if let Some(leader) = self.leader {
+            leader.depose(&Step { speculative: self.replica.speculative_mut(), now }, out);
+        }
+    }
+
+    /// Counts one more slice of the references in large variables that have been deleted or moved.
+    pub fn recount(&mut self, now: Time) {
+        if now >= self.recount_at {
+            self.recount_at = now + timing::COLLECTOR_REST;
+            self.replica.speculative_mut().recount();
+        }
+    }
+
+    pub fn poll_leader(
+        &mut self,
+        map: &ClusterMap,
+        detector: &mut Detector,
+        now: Time,
+        out: &mut Vec<Output>,
+    ) {
+        self.follow_lead(now, out);
+        let Some(leader) = &mut self.leader else { return };
+        let (lead, checked) = (self.replica.lead(), self.replica.checked());
+        let mut step = Step { speculative: self.replica.speculative_mut(), now };
+        if let Lead::Serving(_) = lead {
+            if std::mem::replace(&mut self.epoch, map.epoch) != map.epoch {
+                leader.drop_dismissed(map, &mut step);
+            }
+            for (node, probe) in std::mem::take(&mut self.waiting_probes) {
+                leader.handle(node, probe, &mut step);
+            }
+            leader.poll(checked, detector, &mut step, out);
+        }
+        leader.release(checked, &step, out);
+    }
+
+    /// Hands the leader's mutations to the log, and the log's progress to the leader.
+    pub fn poll_replica(&mut self, now: Time, effects: &mut Vec<Effect>, out: &mut Vec<Output>) {
+        if let Some(round) = self.leader.as_mut().and_then(Leader::start_check) {
+            self.round = round;
+            self.replica.request_read_index(round);
+        }
+        self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
+        if self.shrink.poll(self.replica.speculative_mut().chores().freed_bytes, now) {
+            self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);
+        }
+        self.replica.poll(now, effects);
+        self.start_chores(effects);
+        if self.follow_lead(now, out) {
+            self.replica.poll(now, effects);
+        }
+        if let Some(leader) = &mut self.leader {
+            let checked = self.replica.checked();
+            leader.release(
+                checked,
+                &Step { speculative: self.replica.speculative_mut(), now },
+                out,
+            );
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let is_recounting = self.replica.speculative().state().heap().is_recounting();
+        let recount_at = if is_recounting { self.recount_at } else { Time::NEVER };
+        let timer = self.replica.next_timer().min(self.shrink.due).min(recount_at);
+        match (&self.leader, self.replica.lead()) {
+            (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),
+            (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
+            _ => timer,
+        }
+    }
+
+    pub fn hot(&self, now: Time) -> impl Iterator<Item = Hot> {
+        self.leader.iter().flat_map(move |_| self.heat.hot(now))
+    }
+
+    pub fn status(&self) -> CopyStatus {
+        let state = self.replica.speculative().state();
+        let undecided =
+            state.outcomes().filter(|(_, outcome)| matches!(outcome, Outcome::Prepared(..)));
+        CopyStatus {
+            host: self.host,
+            replica: self.replica.status(),
+            // The variables that the host was created with belong to no program, so they are not
+            // counted.
+            variables: state.heap().live_count().saturating_sub(VarId::inborn(self.host).len())
+                as u64,
+            dormant: state.heap().dormant_count() as u64,
+            undecided: undecided.count() as u64,
+            outcomes: state.outcomes().len() as u64,
+            leader: self.leader.as_ref().map(Leader::status),
+        }
+    }
+
+    fn start_chores(&mut self, effects: &mut Vec<Effect>) {
+        let fetch = self.replica.speculative_mut().start_fetch();
+        effects.extend(fetch.map(|fetch| Effect::Disk(DiskJob::Fetch(self.host, fetch))));
+        let chores = self.replica.speculative_mut().chores();
+        effects.extend(chores.unspilled.drain(..).map(DiskJob::Spill).map(Effect::Disk));
+        effects
+            .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
+    }
+
+    /// Creates or drops the [`Leader`] to match Raft's state. Returns whether it created one.
+    fn follow_lead(&mut self, now: Time, out: &mut Vec<Output>) -> bool {
+        let lead = self.replica.lead();
+        let mut step = Step { speculative: self.replica.speculative_mut(), now };
+        let leads_in = |term| lead == Lead::Serving(term) || lead == Lead::Draining(term);
+        if let Some(deposed) = self.leader.take_if(|leader| !leads_in(leader.term())) {
+            deposed.depose(&step, out);
+        }
+        let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
+        self.epoch = 0;
+        let leader = Leader::new(self.host, term, self.round, &mut step);
+        self.leader.insert(leader).set_wall_clock(self.wall_clock);
+        true
+    }
+}
+
+/// How many keys a request names.
+pub fn key_count(request: &Request) -> usize {
+    match request {
+        Request::Query(_, query) => match &**query {
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                conditions.len()
+            }
+            Query::Enrol(enrolment) => enrolment.adopted.len(),
+            other => other.asks().len(),
+        },
+        Request::Commit(proposal) => {
+            let part = &proposal.part;
+            part.conditions.len() + part.creates.len() + part.writes.len()
+        }
+        Request::Watch(keys) | Request::StandBy(keys) => keys.len(),
+        Request::Unwatch(watches) => watches.len(),
+        Request::Forget(ids) => ids.len(),
+        Request::Pin(pins) => pins.len(),
+        _ => 0,
+    }
+}
+
+/// The cells that a request reads or writes.
+fn cells(request: &Request) -> impl Iterator<Item = Key> {
+    let (asks, writes): (&[Ask], &[Write]) = match request {
+        Request::Query(_, query) => (query.asks(), &[]),
+        Request::Commit(proposal) => (&[], &proposal.part.writes),
+        _ => (&[], &[]),
+    };
+    asks.iter().map(|ask| ask.key).chain(writes.iter().map(Write::cell))
+}
+
+/// Hands a request back untouched, since its host is not led here.
+pub fn bounce(to: NodeId, message: &ToHost, term: Term) -> Output {
+    let (host, id, reply) = (message.host, message.id, Reply::NotLeader);
+    Output::Send(to, FromHost { host, id, term, clock: Timestamp::NEVER, reply })
+}

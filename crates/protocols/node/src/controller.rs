@@ -1,0 +1,188 @@
+//! The placement controller, which keeps the map of the cluster up to date. It runs on the node
+//! that leads the directory, and logs nothing itself.
+//!
+//! The controller regularly asks the nodes whether they are up (a **roll call**). It notes which
+//! nodes are absent or have a new address and which moves are done, and asks the planner what
+//! should move next. It changes the map with an ordinary commit, and never waits for the answer: if
+//! the map turns out not to have changed, the controller reaches the same conclusion again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_placement as placement;
+use tessel_state::State;
+use tessel_wire::host::{Proposal, Request};
+use tessel_wire::log::Configuration;
+use tessel_wire::*;
+
+use crate::rules;
+use crate::timing;
+
+/// A node is absent once it has missed this many roll calls, which takes 45 seconds. Calls are
+/// counted instead of time, so that the controller never mistakes its own pause for another node's
+/// silence.
+const MISSED_CALLS: u32 = 15;
+/// A large cluster's members are called in turns, about this many at a time, so that the directory's
+/// node does little more than any other. A node that misses a call is then called every time.
+const CALLS_AT_ONCE: usize = 80;
+/// Every member is called at least once in this many roll calls. So a controller that is cut off
+/// with a minority finds that out before any node has missed enough calls to be absent.
+const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
+/// The session of the controller's commits. No worker draws this id.
+const SESSION: SessionId = SessionId(0);
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct PlacementController {
+    /// How many roll calls each node has missed since it last answered.
+    missed: BTreeMap<NodeId, u32>,
+    /// Absent nodes that have answered.
+    returned: BTreeSet<NodeId>,
+    arrivals: BTreeMap<HostId, Configuration>,
+    /// The epoch of the map that each node last said was on its disk.
+    saved_epochs: BTreeMap<NodeId, u64>,
+    /// The epoch of a map that was found to need no change.
+    approved: u64,
+    /// How many times it has called the roll.
+    rolls: usize,
+    next_roll: Time,
+    next_look: Time,
+}
+
+impl PlacementController {
+    /// Takes in an answer to a roll call.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        saved_epoch: u64,
+        arrivals: Vec<(HostId, Configuration)>,
+        map: &ClusterMap,
+    ) {
+        self.saved_epochs.insert(from, saved_epoch);
+        self.missed.remove(&from);
+        self.returned.extend(map.absent.get(&from));
+        self.arrivals.extend(arrivals);
+    }
+
+    /// Wakes the controller before its next roll call, because something has changed.
+    pub fn notify(&mut self, now: Time) {
+        self.next_look = self.next_look.min(now + timing::PLACEMENT_INTERVAL);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.next_look
+    }
+
+    /// Returns the nodes to call now. Between roll calls, these are only the nodes that may have
+    /// finished a move, or saved the map that lets a leaving node go.
+    pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
+        let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
+        let is_alone = map.members.len() == 1;
+        if now < self.next_roll || is_alone {
+            let idle_until = if is_alone { Time::NEVER } else { self.next_roll };
+            self.next_look = if is_busy { now + timing::PLACEMENT_INTERVAL } else { idle_until };
+            let has_spent = map.standings.keys().any(|&node| map.is_spent(node));
+            let savers = map.holders(HostId::DIRECTORY).filter(|_| has_spent);
+            return map.moves.values().map(|under_way| under_way.to[0]).chain(savers).collect();
+        }
+        self.next_roll = now + timing::ROLL_CALL_INTERVAL;
+        self.next_look = now + timing::PLACEMENT_INTERVAL;
+        self.rolls += 1;
+        let turns = map.members.len().div_ceil(CALLS_AT_ONCE).min(MAX_TURNS);
+        let movers: BTreeSet<_> = map.moves.keys().flat_map(|&host| map.holders(host)).collect();
+        let is_called = |&(place, node): &(usize, &NodeId)| {
+            (place + self.rolls).is_multiple_of(turns)
+                || self.missed.contains_key(node)
+                || map.absent.contains(node)
+                || movers.contains(node)
+        };
+        let missed = |(_, &node)| (node, self.missed.get(&node).map_or(1, |calls| calls + 1));
+        self.missed = map.members.keys().enumerate().filter(is_called).map(missed).collect();
+        self.missed.keys().copied().collect()
+    }
+
+    /// Returns what the map should become, if it should change.
+    pub fn review(&mut self, map: &ClusterMap) -> Option<ClusterMap> {
+        let absent = self.absent(map);
+        self.arrivals.retain(|host, _| map.moves.contains_key(host));
+        let has_news = absent != map.absent || !self.arrivals.is_empty();
+        if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
+            return None;
+        }
+        let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
+        next.unrecorded.clear();
+        for (host, configuration) in std::mem::take(&mut self.arrivals) {
+            placement::arrive(&mut next, host, &configuration);
+        }
+        // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
+        let is_saved = self.is_saved(map);
+        let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
+        let is_early = next.standings.keys().any(must_stay);
+        if !is_early {
+            placement::plan(&mut next);
+        }
+        next.generations.retain(|node, _| next.members.contains_key(node));
+        let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
+        self.approved = if changed || is_early { 0 } else { map.epoch };
+        changed.then_some(next)
+    }
+
+    /// Whether two of the directory's replicas, or its only one, have `map` on their disks. One of
+    /// them then still has it, though the other comes back with an old disk.
+    fn is_saved(&self, map: &ClusterMap) -> bool {
+        let holders = map.holders(HostId::DIRECTORY).filter(|&node| !map.has_dismissed(node));
+        let holders = BTreeSet::from_iter(holders);
+        let savers = holders.iter().filter(|node| self.saved_epochs.get(node) >= Some(&map.epoch));
+        let needed = if rules::DepartureIsSavedTwice.kept() { 2 } else { 1 };
+        savers.count() >= holders.len().min(needed)
+    }
+
+    fn absent(&mut self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        self.returned.retain(|node| map.absent.contains(node));
+        let mut absent = &map.absent - &self.returned;
+        // The latest call has only just been sent, so every node counts as having missed it.
+        let silent = |calls| self.missed.iter().filter(move |(_, missed)| **missed > calls);
+        let counts = |node: &NodeId| map.members.get(node).is_some_and(|member| member.permanent);
+        let unheard = silent(2).filter(|(node, _)| counts(node)).count();
+        let is_cut_off = 2 * unheard >= map.members.keys().filter(|node| counts(node)).count();
+        if !is_cut_off || !rules::MinorityMovesNothing.kept() {
+            let lost = silent(MISSED_CALLS).map(|(&node, _)| node);
+            absent.extend(lost.filter(|node| map.members.contains_key(node)));
+        }
+        absent
+    }
+}
+
+/// The commit that replaces the map with `next`, if the map is still at `version`. `state` is the
+/// directory's.
+pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Request {
+    let part = Part {
+        conditions: vec![ReadCondition::Version(ClusterMap::KEY, version)],
+        writes: vec![Write::Set(ClusterMap::KEY, Value::from(&frame::encode(next)[..]))],
+        ..Part::default()
+    };
+    let id = TxId::new(version.max(state.watermark()).next(), SESSION, [HostId::DIRECTORY]);
+    let (priority, hosts) = (Priority::default(), vec![HostId::DIRECTORY]);
+    Request::Commit(Arc::new(Proposal { id, priority, hosts, part, members: Vec::new() }))
+}
+
+/// The request that forgets the controller's commits. Nothing ever asks for their outcomes.
+pub fn release(state: &State) -> Option<Request> {
+    let ids: Vec<_> =
+        state.outcomes().map(|(id, _)| id).filter(|id| id.session == SESSION).collect();
+    (!ids.is_empty()).then_some(Request::Forget(ids))
+}
+
+#[test]
+fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent() {
+    let member = Member { permanent: true, ..Member::default() };
+    let members = (1..=4_000).map(|n| (NodeId(n), member.clone())).collect();
+    let (map, mut controller) =
+        (ClusterMap { members, ..ClusterMap::default() }, PlacementController::default());
+    for roll in 0..2 * MISSED_CALLS {
+        let called = controller.call_roll(&map, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
+        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new(), &map));
+        assert_eq!(controller.absent(&map).len(), 0, "after {roll} calls");
+    }
+}

@@ -1,0 +1,549 @@
+//! One node: a gateway, a replica of each host that the map places here, and a garbage collector.
+//! The node that leads the directory also runs the placement controller.
+//!
+//! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
+//! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
+//! together thus shares one log entry, one flush and one packet.
+
+mod controller;
+mod delays;
+mod detours;
+mod fencing;
+mod inquiries;
+mod membership;
+mod outbox;
+mod retirement;
+pub mod rules;
+mod timing;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_base::detector::Detector;
+use tessel_base::{ConnId, Pace, Time, WallClock};
+use tessel_gateway::{Gateway, Outgoing};
+use tessel_host::Output;
+use tessel_hosted::{HostedReplica, bounce};
+use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
+use tessel_io::{Effect, Input};
+use tessel_reclaim::{Reclaimer, Retention, Site};
+use tessel_replica::Lead;
+pub use tessel_replica::Seeds;
+use tessel_state::SpeculativeState;
+use tessel_wire::activity::{self, Activity};
+use tessel_wire::format::Unsupported;
+use tessel_wire::handshake::Rejection;
+use tessel_wire::host::ToHost;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{FromWorker, Request, Response};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
+
+use self::controller::PlacementController;
+use self::delays::DelayMeter;
+use self::detours::Detours;
+pub use self::fencing::Fence;
+use self::inquiries::{Inquiries, Inquiry};
+use self::outbox::Outbox;
+use self::retirement::Retirement;
+
+/// A turn takes no further request for its hosts once those that it has served have named this many
+/// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
+const KEYS_PER_TURN: usize = 1 << 14;
+/// The most that may wait so. A turn serves any excess, however long that takes. A node that only
+/// queued it would go on reading at full speed, and so would never slow the senders down.
+const MAX_WAITING_KEYS: usize = 1 << 21;
+const MAX_WAITING_REQUESTS: usize = 1 << 16;
+
+/// See the [module](self).
+pub struct Node {
+    id: NodeId,
+    seed: u64,
+    seeds: Seeds,
+    fence: Fence,
+    detector: Detector,
+    detours: Detours,
+    delay_meter: DelayMeter,
+    wall_clock: WallClock,
+    gateway: Gateway,
+    replicas: BTreeMap<HostId, HostedReplica>,
+    /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
+    unmapped: Stored,
+    reclaimer: Reclaimer,
+    inquiries: Inquiries,
+    /// Replicas whose files are being deleted. None starts again until that is done.
+    discarding: BTreeSet<HostId>,
+    /// The placement controller, while this node leads the directory.
+    controller: Option<PlacementController>,
+    retirement: Retirement,
+    /// See [`Node::outdated`].
+    outdated: Option<Unsupported>,
+    /// The epoch of the map on this node's disk.
+    saved_epoch: u64,
+    /// When a leaving node that holds no replica next asks whether it has been dropped.
+    next_departure_check: Time,
+    outbox: Outbox,
+    /// The version of the map that was last read from a replica of the directory here.
+    directory_version: Timestamp,
+    /// The requests for the hosts here. They are served together, once their cells have been
+    /// prefetched.
+    requests: VecDeque<(NodeId, ToHost)>,
+    /// How many keys those requests name.
+    waiting_keys: usize,
+    /// How many more keys this turn may serve. See [`KEYS_PER_TURN`].
+    keys_left: usize,
+    /// The messages from the leaders here, and from the gateway, that the node has not yet passed
+    /// on.
+    from_leaders: Vec<Output>,
+    from_gateway: Vec<Outgoing>,
+}
+
+impl Node {
+    /// Starts from what was on disk. `seed` must be drawn afresh at every start, since the disk may
+    /// be an old one.
+    pub fn start(
+        id: NodeId,
+        map: Arc<ClusterMap>,
+        stored: Stored,
+        mut fence: Fence,
+        seeds: Seeds,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        let saved_epoch = map.epoch;
+        fence.place(id, &map);
+        let mut gateway = Gateway::new(id, map, seed);
+        if stored.is_empty() || !stored.values().all(StoredReplica::is_newly_founded) {
+            gateway.expect_movers(now);
+        }
+        let (replicas, outbox, directory_version, from_leaders, from_gateway) = Default::default();
+        let reclaimer = Reclaimer::new(id, seed);
+        let mut node = Self {
+            id,
+            seed,
+            seeds,
+            fence,
+            detector: Detector::new(id),
+            detours: Detours::default(),
+            delay_meter: DelayMeter::default(),
+            wall_clock: WallClock::default(),
+            gateway,
+            replicas,
+            unmapped: Stored::new(),
+            reclaimer,
+            inquiries: Inquiries::default(),
+            discarding: BTreeSet::new(),
+            controller: None,
+            retirement: Retirement::NotBegun,
+            outdated: None,
+            saved_epoch,
+            next_departure_check: now,
+            outbox,
+            directory_version,
+            requests: VecDeque::new(),
+            waiting_keys: 0,
+            keys_left: 0,
+            from_leaders,
+            from_gateway,
+        };
+        node.start_stored(stored, now);
+        if !node.map().unrecorded.is_empty() {
+            node.spread_map();
+        }
+        node
+    }
+
+    /// Configures reclaiming, and names the machine whose processes the driver can look for.
+    #[must_use]
+    pub fn reclaiming(mut self, pace: Pace, retention: Retention, machine: String) -> Self {
+        self.reclaimer.retention = retention;
+        self.gateway.holds_mut().pace = pace;
+        for hosted in self.replicas.values_mut() {
+            hosted.replica.check_consistency_every(pace.consistency_period());
+        }
+        self.reclaimer.machine = machine;
+        self
+    }
+
+    /// Takes a reading of the wall clock, by which timers fire. The driver gives one before each poll.
+    pub fn set_wall_clock(&mut self, reading: WallTime, now: Time) {
+        self.wall_clock = WallClock { reading, at: now };
+    }
+
+    /// Takes in one input.
+    pub fn handle(&mut self, input: Input, now: Time) {
+        match input {
+            Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
+            Input::Worker(conn, message) => self.handle_worker(conn, message, now),
+            Input::WorkerLeft(conn) => {
+                self.gateway.handle_left(conn, now);
+                self.inquiries.drop_those_of(conn);
+                self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
+            }
+            Input::PeerLinked(peer) => {
+                self.compare_runs(peer, now);
+                self.reclaimer.handle_link(peer, now);
+                self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
+            }
+            Input::Peer(from, message)
+                if self.map().has_dismissed(from) && rules::DismissedAreIgnored.kept() =>
+            {
+                self.turn_away(from, &message)
+            }
+            Input::Peer(from, message) if self.detours.is_astray(from, &message) => {}
+            Input::Peer(from, message) => self.handle_peer(from, message, now),
+            Input::Seeded(address, map) => self.hear_seed(&address, map, now),
+            Input::Relocated(peer, claim) => self.accept_claim(peer, claim, now),
+            Input::Dead(session) => self.gateway.holds_mut().end(session),
+            Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
+            Input::PeerLost(peer) => {
+                self.handle_broken_link(peer, true, now);
+                self.replicas
+                    .values_mut()
+                    .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
+            }
+            Input::Retire => self.retire(now),
+            Input::Part => self.part(now),
+            Input::Disk(event) => self.handle_disk(event, now),
+            Input::Map(map) if map == *self.map() => self.spread_map(),
+            Input::Map(map) => self.adopt(map, now),
+        }
+    }
+
+    /// Notes that the node had `slept` until work fell due, and then was not run for `length`.
+    pub fn note_stall(&mut self, slept: Duration, length: Duration) {
+        self.delay_meter.note_stall(slept, length);
+    }
+
+    /// Notes how long the disk took over one flush of the log.
+    pub fn note_flush(&mut self, took: Duration) {
+        self.delay_meter.note_flush(took);
+    }
+
+    /// Runs the timers that are due, and appends all that there is to do to `effects`.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let first = effects.len();
+        let timeout = self.timeout(now);
+        self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        if let Some(delays) = self.delay_meter.poll(now) {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
+        }
+        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
+        self.answer_one_inquiry(now);
+        self.seek_detours(now);
+        self.keys_left = KEYS_PER_TURN;
+        self.serve_requests(now);
+        self.poll_controller(now);
+        self.ask_if_dropped(now);
+        self.poll_retirement(now);
+        self.replicas.values_mut().for_each(|hosted| hosted.recount(now));
+        let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
+        self.reclaimer.poll(&mut site, effects);
+        // Let the gateway and the leaders here finish exchanging messages, so that all their
+        // mutations share one entry.
+        loop {
+            for hosted in self.replicas.values_mut() {
+                hosted.poll_leader(
+                    self.gateway.map(),
+                    &mut self.detector,
+                    now,
+                    &mut self.from_leaders,
+                );
+            }
+            self.gateway.poll(&mut self.detector, now);
+            if self.pass_on(now) {
+                continue;
+            }
+            self.replicas
+                .values_mut()
+                .for_each(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
+            if self.from_leaders.is_empty() {
+                break;
+            }
+        }
+        self.follow_directory(now);
+        self.gateway.set_partitioned(self.is_partitioned(), now);
+        self.outbox.flush(&mut self.detector, now, effects, first);
+        self.take_detours(effects, first, now);
+        self.attach_runs(&mut effects[first..]);
+        self.note_taking_part();
+        effects.extend(self.gateway.take_expected().map(Effect::Expect));
+        effects.extend(
+            self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
+        );
+    }
+
+    /// When to poll again, if no input comes first.
+    pub fn next_timer(&self) -> Time {
+        let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
+            self.reclaimer.next_timer(),
+            self.inquiries.next_timer(),
+            if self.requests.is_empty() { Time::NEVER } else { Time(0) },
+            self.controller_timer(),
+            self.departure_check_timer(),
+            self.retirement_timer(),
+        ]);
+        replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
+    }
+
+    /// Whether an input that many calls are waiting for is about to come from a worker. A driver
+    /// with a core to spare should then not sleep.
+    pub fn expects_input(&self) -> bool {
+        self.gateway.awaits_body()
+    }
+
+    /// The failure detector's current timeout, which follows recent round trips.
+    pub fn timeout(&self, now: Time) -> Duration {
+        self.detector.timeout(now)
+    }
+
+    /// The newest map that this node has seen.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        self.gateway.map()
+    }
+
+    /// The state of this node's replica of `host`, for a checker to look at.
+    pub fn state(&self, host: HostId) -> Option<&SpeculativeState> {
+        self.replicas.get(&host).map(|hosted| hosted.replica.speculative())
+    }
+
+    /// The outcomes that the leaders here have recorded since the last call, for a checker.
+    #[cfg(feature = "sabotage")]
+    pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)> {
+        let take =
+            |hosted: &mut HostedReplica| hosted.replica.speculative_mut().shown.replace(Vec::new());
+        self.replicas.values_mut().filter_map(take).flatten().collect()
+    }
+
+    /// A report for an operator, without its [`Activity`].
+    pub fn status(&self) -> NodeStatus {
+        let replicas = self.replicas.values().map(HostedReplica::status).collect();
+        let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
+        let (node, saved_epoch) = (self.id, self.saved_epoch);
+        NodeStatus {
+            node,
+            saved_epoch,
+            gateway,
+            copies: replicas,
+            reclaiming,
+            ..Default::default()
+        }
+    }
+
+    /// Whether the node may be cut off: some replica here knows of no leader, or the node has no
+    /// replica.
+    fn is_partitioned(&self) -> bool {
+        let is_lost = |hosted: &HostedReplica| hosted.replica.lead() == Lead::Elsewhere(None);
+        self.replicas.is_empty() || self.replicas.values().any(is_lost)
+    }
+
+    fn site(&mut self, now: Time) -> Site<'_> {
+        Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now }
+    }
+
+    fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
+        self.reclaimer.handle_broken_link(peer);
+        self.leave_relay(peer, now);
+        if self.detours.path_to(peer) == peer {
+            self.handle_broken_path(peer, is_dead, now);
+        } else {
+            self.gateway.doubt_leader(peer, now);
+        }
+    }
+
+    /// Tells the gateway and the leaders here that their messages to or from `peer` may have been lost.
+    fn handle_broken_path(&mut self, peer: NodeId, is_dead: bool, now: Time) {
+        self.gateway.handle_broken_link(peer, is_dead, now);
+        self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, now));
+    }
+
+    fn handle_disk(&mut self, event: DiskEvent, now: Time) {
+        match event {
+            DiskEvent::MapSaved(map) => {
+                self.saved_epoch = map.epoch;
+                self.replicas.values_mut().for_each(|it| it.replica.set_saved_epoch(map.epoch));
+            }
+            DiskEvent::RunsSaved(runs) => self.handle_runs_saved(runs, now),
+            DiskEvent::Fetched(host, fetched) => {
+                self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));
+            }
+            DiskEvent::Discarded(host) => {
+                self.discarding.remove(&host);
+                self.match_replicas(now);
+            }
+            DiskEvent::Flushed(host, _)
+            | DiskEvent::Saved(host, _)
+            | DiskEvent::Digested(host, ..)
+            | DiskEvent::WantSnapshot(host) => {
+                self.replicas
+                    .entry(host)
+                    .and_modify(|hosted| hosted.replica.handle_disk(event, now));
+            }
+        }
+    }
+
+    fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        let needed = message.request.needs();
+        if needed > Role::Worker && self.gateway.role(conn) < needed {
+            let complaint = Response::Invalid(Rejection::NeedsRole(needed).to_string());
+            return self.gateway.respond(conn, message.id, complaint, now);
+        }
+        let response = match message.request {
+            Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
+            Request::Condemn(machine) => {
+                self.reclaimer.condemn(machine, &self.gateway);
+                self.status_response(now)
+            }
+            Request::Override { host, gone } => {
+                self.reclaimer.note_override(host, &self.gateway);
+                self.replicas
+                    .entry(host)
+                    .and_modify(|hosted| hosted.replica.override_wait(gone, now));
+                self.status_response(now)
+            }
+            Request::OverrideSeed(address) => {
+                self.replicas
+                    .keys()
+                    .for_each(|&it| self.reclaimer.note_override(it, &self.gateway));
+                self.stop_waiting_for_seed(&address, now);
+                self.status_response(now)
+            }
+            Request::Found(host) => {
+                self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());
+                self.status_response(now)
+            }
+            Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
+                Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
+                None => backup::Report::Lapsed,
+            }),
+            Request::Why(var) => return self.inquire(conn, message.id, Inquiry::Why(var), now),
+            Request::Residences(vars) => {
+                let mut site = self.site(now);
+                Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())
+            }
+            // The node is stopping. The worker will ask another node for the commit's outcome, and
+            // then run it again.
+            Request::Commit { .. } if self.is_closed() => return,
+            _ => return self.gateway.handle_worker(conn, message, now),
+        };
+        self.gateway.respond(conn, message.id, response, now);
+    }
+
+    fn status_response(&self, now: Time) -> Response {
+        Response::Status(Box::new(NodeStatus { activity: self.activity(now), ..self.status() }))
+    }
+
+    fn activity(&self, now: Time) -> Activity {
+        let mut hot: Vec<_> = self.replicas.values().flat_map(|hosted| hosted.hot(now)).collect();
+        hot.sort_by(|a, b| b.heat().total_cmp(&a.heat()).then(a.key.cmp(&b.key)));
+        hot.truncate(activity::LINES);
+        Activity { hot, ..self.gateway.activity(now) }
+    }
+
+    fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
+        match message {
+            PeerMessage::ToHost(message) => {
+                self.waiting_keys += tessel_hosted::key_count(&message.request);
+                self.requests.push_back((from, message))
+            }
+            PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
+            PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
+            PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
+            PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
+            PeerMessage::RollCall => self.answer_roll_call(from),
+            PeerMessage::Present(epoch, arrivals) => {
+                self.handle_present(from, epoch, arrivals, now)
+            }
+            PeerMessage::Map(map) => self.adopt(map, now),
+            PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
+            PeerMessage::Timing(timing) => {
+                if let Some(delay) = self.detector.handle(from, timing, now) {
+                    let is_contended = timing.is_contended || self.detector.is_contended(now);
+                    self.gateway.handle_delay(from, delay, is_contended, now);
+                }
+            }
+            PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
+            PeerMessage::Envelope(envelope) => self.handle_envelope(from, envelope, now),
+        }
+    }
+
+    fn handle_replica(&mut self, from: NodeId, host: HostId, message: replica::Message, now: Time) {
+        if let replica::Message::Answer { saved_epoch, .. } = message
+            && saved_epoch != self.map().epoch
+        {
+            self.redirect(from);
+        }
+        match self.replicas.get_mut(&host) {
+            Some(hosted) => hosted.replica.handle_message(from, message, now),
+            None => self.answer_for_no_replica(from, host, &message),
+        }
+    }
+
+    /// Serves the waiting requests in order, for as long as this turn has keys left or too many wait.
+    fn serve_requests(&mut self, now: Time) {
+        let (mut count, mut waiting_keys) = (0, self.waiting_keys);
+        while let Some((_, message)) = self.requests.get(count)
+            && (self.keys_left > 0
+                || waiting_keys > MAX_WAITING_KEYS
+                || self.requests.len() - count > MAX_WAITING_REQUESTS)
+        {
+            let keys = tessel_hosted::key_count(&message.request);
+            self.keys_left = self.keys_left.saturating_sub(1 + keys);
+            waiting_keys -= keys;
+            count += 1;
+        }
+        self.serve_first(count, now);
+    }
+
+    fn serve_first(&mut self, count: usize, now: Time) {
+        let mut requests = std::mem::take(&mut self.requests);
+        for hosted in self.replicas.values().filter(|hosted| hosted.has_leader()) {
+            hosted.expect(requests.range(..count).map(|(_, message)| message));
+        }
+        for (from, message) in requests.drain(..count) {
+            self.waiting_keys -= tessel_hosted::key_count(&message.request);
+            self.handle_request(from, message, now);
+        }
+        self.requests = requests;
+    }
+
+    fn handle_request(&mut self, from: NodeId, message: ToHost, now: Time) {
+        match self.replicas.get_mut(&message.host) {
+            Some(hosted) => hosted.handle(from, message, now, &mut self.from_leaders),
+            None => {
+                self.from_leaders.push(bounce(from, &message, Term(0)));
+                self.redirect(from);
+            }
+        }
+    }
+
+    /// Delivers the messages of the gateway and the leaders. Returns whether any was for this node.
+    fn pass_on(&mut self, now: Time) -> bool {
+        let mut messages = std::mem::take(&mut self.from_gateway);
+        for output in self.from_leaders.drain(..) {
+            let (to, reply, urgent) = match output {
+                Output::Send(to, reply) => (to, reply, true),
+                Output::SendLater(to, reply) => (to, reply, false),
+                Output::Release(id, arrival) => {
+                    self.gateway.release(id, arrival.hosts.clone(), arrival.timestamp, now);
+                    continue;
+                }
+            };
+            messages.push(Outgoing { to, message: PeerMessage::FromHost(reply), urgent });
+        }
+        self.gateway.take_outgoing(now, &mut messages);
+        let mut any_local = false;
+        for Outgoing { to, message, urgent } in messages.drain(..) {
+            any_local |= to == self.id;
+            match (to == self.id, urgent) {
+                (true, _) => self.handle_peer(to, message, now),
+                (false, true) => self.outbox.send(to, message),
+                (false, false) => self.outbox.send_later(to, message, now),
+            }
+        }
+        self.from_gateway = messages;
+        self.serve_requests(now);
+        any_local
+    }
+}

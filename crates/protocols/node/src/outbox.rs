@@ -1,0 +1,104 @@
+//! Messages on their way to other nodes.
+//!
+//! The cost of sending is per packet, not per message. So a message that nothing is waiting for
+//! stays here until a packet goes to the same node anyway, or until it has waited long enough. The
+//! failure detector's measurements travel in those packets too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_base::detector::Detector;
+use tessel_io::disk::DiskJob;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Message};
+use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
+
+use super::Effect;
+use crate::timing;
+
+#[derive(Default)]
+pub struct Outbox {
+    ready: Vec<Effect>,
+    lingering: BTreeMap<NodeId, (Time, Vec<PeerMessage>)>,
+    /// A time no later than when the first waiting message is due.
+    due: Option<Time>,
+    map: Option<Arc<ClusterMap>>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.ready.push(Effect::Peer(to, message));
+    }
+
+    pub fn send_later(&mut self, to: NodeId, message: PeerMessage, now: Time) {
+        self.due.get_or_insert(now + timing::LINGER);
+        self.lingering.entry(to).or_insert((now + timing::LINGER, Vec::new())).1.push(message);
+    }
+
+    pub fn save(&mut self, map: Arc<ClusterMap>) {
+        self.map = Some(map);
+    }
+
+    pub fn save_runs(&mut self, runs: Runs) {
+        self.ready.push(Effect::Disk(DiskJob::Runs(runs)));
+    }
+
+    pub fn discard(&mut self, host: HostId) {
+        self.ready.push(Effect::Disk(DiskJob::Discard(host)));
+    }
+
+    /// Adds the messages that are ready to `effects`. The effects from index `first` on are about
+    /// to be carried out.
+    pub fn flush(
+        &mut self,
+        detector: &mut Detector,
+        now: Time,
+        effects: &mut Vec<Effect>,
+        first: usize,
+    ) {
+        if let Some(map) = self.map.take() {
+            // The map goes first, because it has the addresses of new peers and the hosts of new
+            // replicas.
+            effects.insert(first, Effect::Disk(DiskJob::Map(map)));
+        }
+        effects.append(&mut self.ready);
+        // Each packet's receiver, and whether the packet holds only a follower's answers.
+        let mut packets: Vec<_> = detector.take_due().into_iter().map(|to| (to, false)).collect();
+        for effect in &effects[first..] {
+            if let Effect::Peer(to, message) = effect {
+                packets.push((*to, is_followers_answer(message)));
+            }
+        }
+        if self.due.is_some_and(|due| due <= now) {
+            let dues = self.lingering.iter().map(|(&to, &(due, _))| (to, due));
+            packets.extend(dues.clone().filter(|&(_, due)| due <= now).map(|(to, _)| (to, false)));
+            self.due = dues.map(|(_, due)| due).filter(|&due| now < due).min();
+        }
+        packets.sort_unstable();
+        packets.dedup_by_key(|&mut (to, _)| to);
+        for (to, only_answers) in packets {
+            let lingering = self.lingering.remove(&to).map(|(_, all)| all).unwrap_or_default();
+            let timing = match only_answers && lingering.is_empty() {
+                true => detector.stamp_last_word(to, now),
+                false => detector.stamp(to, now),
+            };
+            let messages = lingering.into_iter().chain(timing.map(PeerMessage::Timing));
+            effects.extend(messages.map(|message| Effect::Peer(to, message)));
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+}
+
+/// Whether this is a follower's answer to its leader. An idle leader then sends nothing for longer
+/// than the failure detector waits, so its silence means nothing.
+fn is_followers_answer(message: &PeerMessage) -> bool {
+    let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
+    matches!(
+        body,
+        Body::Alive | Body::Appended { .. } | Body::Checked { .. } | Body::Slowness { .. }
+    )
+}

@@ -1,0 +1,26 @@
+//! This crate's safety rules, each of which a test can switch off.
+
+tessel_base::rules! {
+    /// A node that suspects a peer looks for a relay to it.
+    BrokenLinksAreGoneRound,
+    /// A change of the path between two nodes counts as a broken link, at both ends.
+    TurnIsABrokenLink,
+    /// A run of a node that a later run has superseded is not believed, and stops.
+    EarlierRunsAreIgnored,
+    /// A node saves the runs in a question or an answer before it acts on that message.
+    RunsAreSavedFirst,
+    /// An answer tells the asker the runs of the host's other replicas too.
+    AnswersCarryAllRuns,
+    /// Questions and answers also carry the runs of nodes that have no replica of the host.
+    RunsOutliveReplicas,
+    /// A question or an answer waits for the disk to have its own runs, and not those heard of since.
+    LaterRunsAreNotAwaited,
+    /// A replica on the disk whose host is newer than the saved map is kept until the map has it.
+    UnmappedReplicasAreKept,
+    /// Nothing is heard from a node that was removed or declared gone.
+    DismissedAreIgnored,
+    /// A placement controller that cannot hear most of the cluster marks no node as absent.
+    MinorityMovesNothing,
+    /// A leaving node is dropped only once two of the directory's replicas have saved the map that moved its replicas.
+    DepartureIsSavedTwice,
+}

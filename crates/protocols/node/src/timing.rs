@@ -1,0 +1,19 @@
+//! The durations that only this crate waits for, beside [the shared ones](tessel_base::timing).
+
+use std::time::Duration;
+
+pub use tessel_base::timing::*;
+
+/// How often two nodes that talk through a relay try their own link again.
+pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
+/// How often the directory's leader checks which nodes are up.
+pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
+/// How often it reviews the map while a change is under way.
+pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
+/// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
+pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
+/// The longest that a stopping node spends on handing over its leads.
+pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
+/// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
+/// elsewhere. It is also how long the node waits for another to take its deposit.
+pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);

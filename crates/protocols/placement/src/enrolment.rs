@@ -1,0 +1,168 @@
+//! Decides which member a data folder with no data belongs to, and which hosts it may found.
+//!
+//! To **found** a replica is to give it the first state of its host. Every other replica starts
+//! blank, and is rebuilt by its leader. A folder with no data may be new, emptied, or a copy from
+//! before its node first ran, so the decision rests on the folder's random **token** and the map:
+//!
+//! | the map lists the member under | because | the folder founds |
+//! | --- | --- | --- |
+//! | the token, as a founder | the cluster was founded with this folder | all its replicas |
+//! | the token's complement, as a joiner | it has applied to join, and has never run | its home host |
+//! | anything else | the member has run, or was restored from a backup | nothing |
+//!
+//! A restore lists its members under tokens that no folder has drawn, so only the restore itself
+//! can found their replicas.
+
+use std::collections::BTreeSet;
+
+use tessel_wire::{ClusterMap, HostId, Member, NodeId};
+
+use super::{REPLICAS, home_host, join_avoiding};
+
+/// What a folder with no data becomes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Enrolment {
+    /// The member that the folder belongs to.
+    pub node: NodeId,
+    /// The token that the folder keeps from now on.
+    pub token: u64,
+    /// The hosts whose replicas the folder founds.
+    pub founded: Vec<HostId>,
+}
+
+/// Why a folder with no data is not enrolled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// An emptied folder cannot take a member's place, because no other replica could rebuild it.
+    #[error(
+        "it should hold node {node}'s data, and host {host} has no other replica; restore it from a \
+         backup, or join as a new node with an empty folder and another address"
+    )]
+    OnlyReplica {
+        /// The member whose place the folder would take.
+        node: NodeId,
+        /// A host that has its only replica on that member.
+        host: HostId,
+    },
+    /// A commit to the joiner's host could be on one machine's disks alone.
+    #[error(
+        "fewer than three of the cluster's machines are running, so a new host could not have its \
+         replicas on three; bring a machine back, join from another machine, or first give up the \
+         lost nodes with `tessel remove --gone`"
+    )]
+    TooFewMachines,
+}
+
+/// Enrols a folder that has `token` as the existing member `node`, without changing the map.
+pub fn recognise(map: &ClusterMap, node: NodeId, token: u64) -> Enrolment {
+    let listed = map.members[&node].token;
+    let founds = listed == token && is_founder(map, node);
+    Enrolment { node, token: listed, founded: map.replicas_on(node).filter(|_| founds).collect() }
+}
+
+/// Enrols a folder that asks to join. It is added to the map as an applicant, unless the map knows
+/// it by its token or by its `fixed_address`. A new host gets no follower on the `silent` nodes.
+pub fn apply(
+    map: &mut ClusterMap,
+    me: &Member,
+    fixed_address: bool,
+    silent: &[NodeId],
+) -> Result<Enrolment, Refusal> {
+    let find = |test: &dyn Fn(NodeId, &Member) -> bool| {
+        let mut members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
+        members.rfind(|(node, member)| test(**node, member)).map(|(&node, _)| node)
+    };
+    let applicant = find(&|node, _| is_applicant(map, node, me.token));
+    let returning = find(&|_, member| member.token == me.token)
+        .or_else(|| map.member_at(&me.address).filter(|_| fixed_address));
+    let node = match (applicant, returning) {
+        (Some(node), _) => node,
+        (None, Some(node)) => return return_blank(map, node),
+        (None, None) if lacks_a_machine(map, me, silent) => return Err(Refusal::TooFewMachines),
+        (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
+    };
+    Ok(Enrolment { node, token: me.token, founded: vec![home_host(node)] })
+}
+
+/// Whether the cluster keeps its replicas on three machines, and an outage would leave fewer for a host
+/// of `joiner`. A node's own host does not count, because its node may still be joining.
+fn lacks_a_machine(map: &ClusterMap, joiner: &Member, silent: &[NodeId]) -> bool {
+    let is_permanent = |node: &NodeId| map.members.get(node).is_some_and(|it| it.permanent);
+    let stays = |node: &NodeId| is_permanent(node) && !map.is_leaving(*node);
+    let machine = |node: NodeId| &map.members[&node].machine;
+    let holders = map.hosts.iter().flat_map(|(&host, replicas)| {
+        replicas.iter().copied().filter(move |&node| home_host(node) != host)
+    });
+    let used = BTreeSet::from_iter(holders.filter(stays).map(machine));
+    let is_running = |node: &NodeId| !map.absent.contains(node) && !silent.contains(node);
+    let running = map.members.keys().copied().filter(stays).filter(is_running).map(machine);
+    let running = BTreeSet::from_iter(running.chain([&joiner.machine]));
+    used.len() >= REPLICAS && running.len() < REPLICAS
+}
+
+/// Whether the folder that has `token` has applied to join as `node`, and has not finished.
+///
+/// A founder is never an applicant. The maps of clusters that earlier builds restored list their
+/// founders under the complements of their tokens.
+pub fn is_applicant(map: &ClusterMap, node: NodeId, token: u64) -> bool {
+    map.members.get(&node).is_some_and(|member| member.token == !token) && !is_founder(map, node)
+}
+
+/// Whether the map allows that `host` has never had data: it was made for a joiner, and has never
+/// moved. Only an operator can say that it has had none.
+pub fn may_be_unborn(map: &ClusterMap, host: HostId) -> bool {
+    let node = NodeId(host.0);
+    map.members.contains_key(&node) && !is_founder(map, node) && !map.arrivals.contains_key(&host)
+}
+
+/// Whether `node` has been a member since the cluster was founded or restored.
+fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
+    map.name_hosts.contains(&home_host(node))
+}
+
+fn return_blank(map: &ClusterMap, node: NodeId) -> Result<Enrolment, Refusal> {
+    match map.hosts.iter().find(|(_, replicas)| **replicas == [node]) {
+        Some((&host, _)) => Err(Refusal::OnlyReplica { node, host }),
+        None => Ok(Enrolment { node, token: map.members[&node].token, founded: Vec::new() }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::ClusterId;
+
+    use super::*;
+    use crate::found;
+
+    fn member(number: u32, token: u64) -> Member {
+        Member { address: format!("node{number}"), permanent: true, token, ..Member::default() }
+    }
+
+    fn cluster(token: impl Fn(u64) -> u64) -> ClusterMap {
+        found(ClusterId(1), (1..=3).map(|number| member(number, token(number.into()))).collect())
+    }
+
+    #[test]
+    fn a_founder_listed_under_the_complement_of_its_token_founds_nothing() {
+        let mut map = cluster(|token| !token);
+        let blank = Enrolment { node: NodeId(2), token: !2, founded: Vec::new() };
+        assert_eq!(recognise(&map, NodeId(2), 2), blank);
+        assert_eq!(apply(&mut map, &member(2, 2), true, &[]), Ok(blank));
+    }
+
+    #[test]
+    fn a_founder_that_missed_its_charter_founds_all_its_replicas() {
+        assert_eq!(recognise(&cluster(|token| token), NodeId(2), 2).founded.len(), 4);
+    }
+
+    #[test]
+    fn a_joiner_founds_its_home_host_only_until_it_has_finished_joining() {
+        let (mut map, joiner) = (cluster(|token| token), member(4, 4));
+        for _attempt in 0..2 {
+            assert_eq!(apply(&mut map, &joiner, true, &[]).unwrap().founded, [HostId(4)]);
+        }
+        map.members.insert(NodeId(4), joiner.clone());
+        assert_eq!(apply(&mut map, &joiner, true, &[]).unwrap().founded, []);
+        assert_eq!(recognise(&map, NodeId(4), 4).founded, []);
+    }
+}

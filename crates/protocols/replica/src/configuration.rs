@@ -1,0 +1,228 @@
+//! Moving a host's replicas. The map says where they should be, and the log's [`Configuration`] says where
+//! they are. The leader closes the gap one entry at a time:
+//!
+//! ```text
+//! A B C  ──►  A B C (D)  ──►  A B C D  ──►  A B D       C is well
+//! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C is silent
+//! ```
+//!
+//! A new replica is first a learner, shown in brackets. It must hear from every replica before it
+//! takes part, so a silent replica is removed first. That loses nothing, since the remaining
+//! replicas were the only possible majority.
+//!
+//! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
+//! - Each configuration differs from the last by at most one voter, and is proposed only once the
+//!   last is applied.
+//! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
+//! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tessel_base::Time;
+use tessel_wire::log::{Configuration, Mutation, Point};
+use tessel_wire::replica::KnownReplicas;
+use tessel_wire::{ClusterMap, Format, HostId, NodeId};
+
+use super::witness::{Seeds, Witnesses};
+use super::{Lead, Replica, codec};
+use crate::rules;
+use crate::timing;
+
+/// What a map says of one host.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    /// The map's epoch.
+    pub epoch: u64,
+    /// The format that entries and messages must keep to.
+    pub format: Format,
+    /// Where the replicas were when they last stopped moving.
+    pub settled: Configuration,
+    /// Where they should be, the home first.
+    pub replicas: Vec<NodeId>,
+    /// Every node that an unfinished order has named, and that has not been dismissed. Any of them
+    /// may have a vote.
+    pub visited: Vec<NodeId>,
+    /// The number of the order to move them there, if a move has been ordered.
+    pub order: Option<u64>,
+    /// The nodes that would know if a replica on this node were no longer its host's only one.
+    pub witnesses: Witnesses,
+}
+
+impl Assignment {
+    /// Reads the assignment of `host` from the map, for the node `me`. `host` must be in the map.
+    pub fn of(map: &ClusterMap, host: HostId, me: NodeId, seeds: &Seeds) -> Self {
+        let at = map.arrivals.get(&host).copied().unwrap_or_default();
+        Self {
+            epoch: map.epoch,
+            format: map.formats.in_use,
+            settled: Configuration {
+                at,
+                voters: map.hosts[&host].clone(),
+                ..Configuration::default()
+            },
+            replicas: map.wanted(host).to_vec(),
+            visited: match rules::LoneReplicaAsksAllVisited.kept() {
+                true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),
+                false => map.wanted(host).to_vec(),
+            },
+            order: map.moves.get(&host).map(|under_way| under_way.order),
+            witnesses: Witnesses::of(map, me, seeds),
+        }
+    }
+
+    /// Where the replicas may be, according to the map alone. This is for a node that has no
+    /// replica to ask. A host with one replica gains others before the map records them.
+    pub fn known_replicas(&self) -> KnownReplicas {
+        let mut known_replicas = KnownReplicas::from(&self.settled);
+        if self.settled.voters.len() == 1 {
+            known_replicas.nodes.extend(&self.visited);
+        }
+        known_replicas
+    }
+}
+
+impl Replica {
+    /// Uses a newer map from now on.
+    pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
+        self.assignment = assignment;
+        if self.has_one_disk() {
+            let visited = self.assignment.visited.iter().copied();
+            self.rejoin.suspect(&Vec::from_iter(visited.filter(|&node| self.is_outsider(node))));
+        }
+        self.rejoin.hear_of((&self.assignment.settled).into());
+        self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
+        self.try_to_join();
+    }
+
+    /// The configuration that carried out the map's order, once it is committed.
+    pub fn arrival(&self) -> Option<&Configuration> {
+        let configuration = self.raft.store().settled_configuration();
+        (Some(configuration.order) == self.assignment.order
+            && configuration.is_exactly(&self.assignment.replicas))
+        .then_some(configuration)
+    }
+
+    /// Whether the log follows an order that is newer than this node's map. Such a map may leave
+    /// this replica out just as the leader starts to count on it.
+    pub fn is_ahead_of_map(&self) -> bool {
+        self.configuration().order > self.assignment.epoch && rules::OldMapsAreIgnored.kept()
+    }
+
+    /// Whether this replica believes that it is its host's only one, although the host has since
+    /// gained others. The replica would have logged that change itself, so its disk must be old. It
+    /// had no other replica to ask, so it may have logged entries that the others never saw.
+    pub fn is_stale_lone_replica(&self) -> bool {
+        self.is_alone()
+            && self.assignment.settled.voters != [self.me]
+            && self.configuration().at < self.assignment.settled.at
+            && rules::LoneReplicaGivesWay.kept()
+    }
+
+    pub(super) fn configuration(&self) -> &Configuration {
+        self.raft.store().configuration()
+    }
+
+    /// Where the replicas should be, the home first.
+    pub(super) fn wanted(&self) -> &[NodeId] {
+        if self.is_ahead_of_map() {
+            &self.configuration().voters
+        } else {
+            &self.assignment.replicas
+        }
+    }
+
+    /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
+    pub(super) fn propose_configuration(&mut self, now: Time) {
+        let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
+        let is_free = self.configuration().at.index <= self.raft.raft_log.applied;
+        let serves = matches!(self.lead(), Lead::Serving(_)) && self.raft.promotable();
+        if !serves || (!is_free && rules::OneStepAtATime.kept()) {
+            return;
+        }
+        self.brief_replicas();
+        let Some(mut configuration) = self.next_configuration(order) else { return };
+        while self.append_batch(now) {}
+        configuration.at = Point { term: self.term(), index: self.end().index + 1 };
+        let place =
+            |node: &NodeId| self.assignment.replicas.iter().take_while(|&it| it != node).count();
+        configuration.voters.sort_by_key(place);
+        tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving replicas");
+        self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
+        self.append_batch(now);
+    }
+
+    /// Tells all the replicas of each other's latest runs, if a learner is to get a vote
+    /// (`node/fencing.rs`).
+    fn brief_replicas(&mut self) {
+        if self.configuration().learners.is_empty() || !rules::NewcomersAreBriefed.kept() {
+            return;
+        }
+        for node in self.follower_nodes() {
+            if self.peers.brief(node) {
+                self.send(node, self.peers.question(node));
+            }
+        }
+    }
+
+    fn next_configuration(&self, order: u64) -> Option<Configuration> {
+        let (mut next, wanted) = (self.configuration().clone(), &self.assignment.replicas);
+        if next.order != order {
+            next.order = order;
+            next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
+            // Add only learners that have answered. Every restarted replica would wait for one that
+            // never does.
+            let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
+            return (are_there && self.hindrance().is_none()).then_some(next);
+        }
+        let followers = &self.leader_state.as_ref()?.followers;
+        let is_caught_up =
+            |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_caught_up());
+        let leavers = next.voters.iter().filter(|&it| *it != self.me && !wanted.contains(it));
+        let leaver = leavers.copied().min_by_key(is_caught_up);
+        let is_spare = |leaver: &NodeId| {
+            next.voters.len() > wanted.len()
+                || (next.voters.len() > 2 && followers[leaver].is_lost())
+        };
+        let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))
+            || !rules::NewcomersAreBriefed.kept();
+        let are_ready = are_briefed && next.learners.iter().all(is_caught_up);
+        if let Some(leaver) = leaver.filter(is_spare) {
+            next.voters.retain(|&voter| voter != leaver);
+        } else if next.voters.len() <= wanted.len() && are_ready {
+            next.voters.push(next.learners.pop()?);
+        } else {
+            return None;
+        }
+        (next.voters.iter().all(is_caught_up) || !rules::OneStepAtATime.kept()).then_some(next)
+    }
+
+    /// Makes Raft and the leader state use the last configuration in the log.
+    pub(super) fn apply_configuration(&mut self) {
+        if self.applied_configuration == Some(self.configuration().at) {
+            return;
+        }
+        let configuration = self.configuration().clone();
+        self.applied_configuration = Some(configuration.at);
+        self.peers.forget_briefings();
+        let tracked = self.raft.prs().iter().filter_map(|(&id, _)| codec::node(id));
+        let leavers: Vec<_> = tracked.filter(|&node| !configuration.names(node)).collect();
+        for (nodes, change) in [
+            (&configuration.voters, ConfChangeType::AddNode),
+            (&configuration.learners, ConfChangeType::AddLearnerNode),
+            (&leavers, ConfChangeType::RemoveNode),
+        ] {
+            nodes.iter().for_each(|&node| self.tell_raft(node, change));
+        }
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.apply_configuration(&configuration, self.me);
+            // Do not send a replica its own removal. It could then neither stand for election nor
+            // vote for a shorter log.
+            self.raft.msgs.retain(|message| configuration.names(NodeId(message.to as u32)));
+        }
+    }
+
+    fn tell_raft(&mut self, node: NodeId, change_type: ConfChangeType) {
+        let one = ConfChangeSingle { change_type, node_id: codec::id(node), ..Default::default() };
+        let change = ConfChangeV2 { changes: vec![one].into(), ..Default::default() };
+        self.raft.apply_conf_change(&change).expect("a configuration has a voter");
+    }
+}

@@ -1,0 +1,429 @@
+//! What only a leader does: propose its speculative state's mutations, prove that it still leads,
+//! and watch its followers. All of this state is dropped when the term ends.
+//!
+//! A read index round succeeds once a majority has accepted the leader's term after the round was
+//! requested. That proves that no later leader existed at the time of the request. A committed
+//! entry is such a proof too, so a round uses the next entry if one is about to be sent.
+//!
+//! An entry is committed once any majority of the voters has flushed it, with or without the
+//! leader. Whatever waited for its mutations to be durable is released then. The entry is applied
+//! only once it is flushed here too, so snapshots, digests, trimming and changes of configuration
+//! never pass this replica's own disk. A leader that loses its unflushed entries has restarted, and
+//! `rejoin` stops it from voting for any candidate that lacks them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use raft::{ProgressState, eraftpb};
+use tessel_base::Time;
+use tessel_state::{FULL_BATCH_BYTES, Position, SpeculativeState};
+use tessel_wire::log::{Configuration, Point};
+use tessel_wire::replica::Body;
+use tessel_wire::{NodeId, Term};
+
+use super::election::ELECTION_TIMEOUT_TICKS;
+use super::fanout::{APPENDS_IN_FLIGHT, Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
+use super::leader_transfer::LeaderTransfer;
+use super::slowness::Comparison;
+use super::snapshot_transfer::Outgoing;
+use super::{Replica, codec};
+use crate::rules;
+use crate::timing;
+use crate::timing::{ABSENCE_TICKS, STUCK_DISK_TICKS};
+
+/// While this many entries are uncommitted, the next batch stays open and grows.
+const ENTRIES_IN_FLIGHT: usize = 2;
+/// A batch below this size is small. An entry costs two packets and two flushes whatever its size,
+/// so a small one waits a little while an earlier entry is uncommitted.
+const SMALL_BATCH_BYTES: usize = 2 << 10;
+/// A full batch gains nothing by waiting, so a few more may be uncommitted.
+const FULL_ENTRIES_IN_FLIGHT: usize = 4;
+/// A leader proposes nothing while its own disk lacks this many committed entries, or this many
+/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch
+/// up.
+const MAX_UNFLUSHED_ENTRIES: usize = 512;
+const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
+
+/// See the [module](self).
+pub struct LeaderState {
+    pub term: Term,
+    /// Whether the entry that opened the term is applied.
+    pub serving: bool,
+    pub checked_round: u64,
+    /// The highest read index round that has been sent, alone or with an entry.
+    sent_round: u64,
+    /// The last round that was sent alone. Only one such round is open at a time.
+    asked_round: u64,
+    asked_at: Time,
+    uncommitted: VecDeque<Proposed>,
+    /// The entries that are committed and wait for this replica's disk, and their size.
+    unapplied: VecDeque<Proposed>,
+    unapplied_bytes: usize,
+    last_proposed: Time,
+    pub followers: BTreeMap<NodeId, Follower>,
+    /// How many voters make a majority, and how many of those must be followers.
+    quorum: usize,
+    pub needed: usize,
+    /// Where the log ended at the last few ticks, oldest first.
+    last_ends: [u64; IDLE_HEARTBEAT_TICKS],
+    pub hedge_delay: HedgeDelay,
+    /// When to send to the spares too, unless a majority answers first.
+    pub hedge_at: Time,
+    /// How many snapshots have been sent.
+    pub streams: u64,
+    pub leader_transfer: LeaderTransfer,
+}
+
+struct Proposed {
+    index: u64,
+    position: Position,
+    round: u64,
+    at: Time,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Follower {
+    pub flow: Flow,
+    pub comparison: Comparison,
+    pub silent_ticks: usize,
+    pub snapshot_transfer: Option<Outgoing>,
+    /// Whether the follower is a voter, and not only a learner.
+    pub votes: bool,
+    pub retiring: bool,
+    /// The last read index round that the follower has answered.
+    checked_round: u64,
+    /// Whether the follower was keeping up at the last tick.
+    kept_up: bool,
+    /// The last entry that the follower had acknowledged at the last tick, and for how many ticks
+    /// it has been stuck there while later entries existed.
+    pub matched: u64,
+    pub stuck_ticks: usize,
+    /// The size so far of the snapshot that the follower is being sent, or is catching up from.
+    pub snapshot_bytes: usize,
+}
+
+impl Follower {
+    /// Whether the follower has the recent entries and the configuration, and is still answering.
+    pub fn is_caught_up(&self) -> bool {
+        self.kept_up && self.silent_ticks <= IDLE_HEARTBEAT_TICKS + 1
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.silent_ticks >= 2 * ELECTION_TIMEOUT_TICKS
+    }
+}
+
+impl LeaderState {
+    pub fn new(term: Term, configuration: &Configuration, me: NodeId) -> Self {
+        let mut leader_state = Self {
+            term,
+            serving: false,
+            checked_round: 0,
+            sent_round: 0,
+            asked_round: 0,
+            asked_at: Time(0),
+            uncommitted: VecDeque::new(),
+            unapplied: VecDeque::new(),
+            unapplied_bytes: 0,
+            last_proposed: Time(0),
+            followers: BTreeMap::new(),
+            quorum: 0,
+            needed: 0,
+            last_ends: Default::default(),
+            hedge_delay: HedgeDelay::default(),
+            hedge_at: Time::NEVER,
+            streams: 0,
+            leader_transfer: LeaderTransfer::default(),
+        };
+        leader_state.apply_configuration(configuration, me);
+        leader_state
+    }
+
+    pub fn apply_configuration(&mut self, configuration: &Configuration, me: NodeId) {
+        self.followers.retain(|&node, _| configuration.names(node));
+        for node in configuration.nodes().filter(|&node| node != me) {
+            let follower = self.followers.entry(node).or_default();
+            (follower.votes, follower.kept_up) = (configuration.voters.contains(&node), false);
+        }
+        self.quorum = configuration.voters.len() / 2 + 1;
+        self.needed = self.quorum - usize::from(configuration.voters.contains(&me));
+    }
+
+    /// Whether the others could elect a leader without this replica.
+    pub fn has_successor(&self) -> bool {
+        let staying = self.voters().filter(|follower| !follower.is_lost() && !follower.retiring);
+        staying.count() >= self.quorum
+    }
+
+    /// The next follower after `node`. This lets a loop visit the followers while it changes the
+    /// replica.
+    pub fn follower_after(&self, node: NodeId) -> Option<NodeId> {
+        self.followers.keys().copied().find(|&next| next > node)
+    }
+
+    /// The read index round that is waiting for answers, if there is one.
+    pub fn open_check(&self) -> Option<u64> {
+        (self.asked_round > self.checked_round).then_some(self.asked_round)
+    }
+
+    /// When the oldest entry or read index request that still lacks a majority was sent.
+    pub fn waiting_since(&self) -> Option<Time> {
+        let check = self.open_check().map(|_| self.asked_at);
+        self.uncommitted.front().map(|proposed| proposed.at).into_iter().chain(check).min()
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Follower> {
+        self.followers.values().filter(|follower| follower.votes)
+    }
+
+    fn is_cut_off(&self, timeout_ticks: usize) -> bool {
+        // The first answers take a whole round trip, however long that is.
+        let timeout = if self.serving { timeout_ticks } else { 2 * timeout_ticks };
+        self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed
+    }
+
+    /// Notes that the entries up to `index` are committed.
+    pub fn note_committed(&mut self, index: u64, speculative: &mut SpeculativeState) {
+        while let Some(proposed) = self.uncommitted.pop_front_if(|it| it.index <= index) {
+            speculative.note_durable(proposed.position);
+            self.checked_round = self.checked_round.max(proposed.round);
+            if rules::SnapshotsWaitForOwnDisk.kept() {
+                self.unapplied_bytes += proposed.bytes;
+                self.unapplied.push_back(proposed);
+            } else {
+                speculative.settle(proposed.position);
+            }
+        }
+    }
+
+    /// Notes that this term's entry at `index` is committed, and flushed here.
+    pub fn settle(&mut self, index: u64, speculative: &mut SpeculativeState) {
+        self.serving = true;
+        if let Some(proposed) = self.unapplied.pop_front_if(|proposed| proposed.index == index) {
+            self.unapplied_bytes -= proposed.bytes;
+            speculative.settle(proposed.position);
+        }
+    }
+
+    fn is_far_ahead_of_disk(&self) -> bool {
+        (self.unapplied.len() >= MAX_UNFLUSHED_ENTRIES
+            || self.unapplied_bytes >= MAX_UNFLUSHED_BYTES)
+            && rules::LeaderStaysNearOwnDisk.kept()
+    }
+}
+
+impl Replica {
+    pub(super) fn propose(&mut self, now: Time) {
+        if self.proposal_due() <= now {
+            self.append_batch(now);
+        }
+    }
+
+    /// When the open batch may be proposed, unless an entry is committed or applied first.
+    pub(super) fn proposal_due(&self) -> Time {
+        let Some(leader_state) = &self.leader_state else { return Time::NEVER };
+        match (self.speculative.batch_bytes(), leader_state.uncommitted.len()) {
+            _ if leader_state.is_far_ahead_of_disk() => Time::NEVER,
+            (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
+                Time::NEVER
+            }
+            (..SMALL_BATCH_BYTES, 1..) => leader_state.last_proposed + timing::SMALL_ENTRY_SPACING,
+            _ => Time(0),
+        }
+    }
+
+    /// Proposes the oldest batch, and says whether there was one.
+    pub(super) fn append_batch(&mut self, now: Time) -> bool {
+        let Some(leader_state) = &mut self.leader_state else { return false };
+        let Some((data, position)) = self.speculative.take_batch() else { return false };
+        assert!(leader_state.serving, "only a serving leader makes mutations");
+        #[cfg(next_format)]
+        let data = super::unpack::pack(data, self.assignment.format);
+        let bytes = data.len();
+        leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
+        let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
+        assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
+        let (index, round) = (self.raft.raft_log.last_index(), self.wanted_round);
+        leader_state.uncommitted.push_back(Proposed { index, position, round, at: now, bytes });
+        (leader_state.sent_round, leader_state.last_proposed) = (round, now);
+        self.raft.bcast_append();
+        true
+    }
+
+    pub(super) fn ask_for_check(&mut self, now: Time) {
+        let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
+        else {
+            return;
+        };
+        let round = self.wanted_round;
+        if leader_state.needed == 0 {
+            leader_state.checked_round = round;
+        } else if round > leader_state.sent_round
+            && leader_state.asked_round <= leader_state.checked_round
+            && self.speculative.batch_bytes() == 0
+        {
+            (leader_state.sent_round, leader_state.asked_round) = (round, round);
+            leader_state.asked_at = now;
+        }
+    }
+
+    pub(super) fn handle_checked(&mut self, from: NodeId, round: u64) {
+        let Some(leader_state) = self.leader_state.as_mut().filter(|it| round <= it.asked_round)
+        else {
+            return;
+        };
+        let Some(follower) = leader_state.followers.get_mut(&from) else { return };
+        follower.checked_round = follower.checked_round.max(round);
+        let backers =
+            leader_state.voters().filter(|follower| follower.checked_round >= round).count();
+        if backers >= leader_state.needed || !rules::CheckNeedsMajority.kept() {
+            leader_state.checked_round = leader_state.checked_round.max(round);
+        }
+    }
+
+    pub(super) fn tick_as_leader(&mut self) {
+        let Some(leader_state) = &mut self.leader_state else { return };
+        leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
+        let outrun = self.raft.raft_log.committed > self.raft.raft_log.persisted;
+        if leader_state.is_cut_off(self.timeout_ticks)
+            || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
+        {
+            let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
+            let uncommitted = (committed + 1..=log.end().index).map(|index| log.entry(index));
+            if let Some(bytes) = super::log::largest(uncommitted) {
+                self.patience.note_wasted(self.term(), bytes);
+            }
+            // Tell the followers, if they can still hear this leader, so that they need not wait
+            // for their own timeout.
+            self.tell_all(&Body::Resign);
+            return self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        for node in self.follower_nodes() {
+            if self.follower(node).is_some_and(|follower| follower.silent_ticks == ABSENCE_TICKS) {
+                self.forget_follower(node);
+            }
+            self.tick_snapshot_transfer(node);
+        }
+        self.note_who_keeps_up();
+        self.tell_laggards();
+        self.compare_machines();
+        self.tick_leader_transfer();
+    }
+
+    fn note_who_keeps_up(&mut self) {
+        let (end, configuration) = (self.end().index, self.configuration().at.index);
+        let Some(leader_state) = &mut self.leader_state else { return };
+        // A follower keeps up if it has the log as of a spare's last batch. If round trips are
+        // long, it need only have what is committed.
+        let last_end = std::mem::replace(&mut leader_state.last_ends[0], end);
+        leader_state.last_ends.rotate_left(1);
+        let level = last_end.min(self.raft.raft_log.committed).max(configuration).max(1);
+        for (&node, follower) in &mut leader_state.followers {
+            let progress = self.raft.prs().get(codec::id(node));
+            follower.kept_up = progress.is_some_and(|progress| progress.matched >= level);
+            if follower.kept_up {
+                follower.snapshot_bytes = 0;
+            }
+        }
+    }
+
+    pub(super) fn follower_nodes(&self) -> Vec<NodeId> {
+        self.leader_state
+            .iter()
+            .flat_map(|leader_state| leader_state.followers.keys().copied())
+            .collect()
+    }
+
+    /// Handles a follower's answer to a heartbeat.
+    ///
+    /// Raft would take that answer to mean that the unanswered appends are lost, and would send
+    /// them again. But heartbeats overtake large appends, so on a slow link each heartbeat would
+    /// add a duplicate to the queue. The leader sends an empty append instead. That keeps its place
+    /// behind the others, and the answer to it shows whether they were lost.
+    pub(super) fn handle_alive(&mut self, node: NodeId) {
+        let Some(is_held) = self.follower(node).map(|it| it.flow.is_held()) else { return };
+        let (progress, log) = (self.progress(node), self.raft.store());
+        let last_sent = progress.next_idx - 1;
+        let lacks_entries = progress.matched < if is_held { last_sent } else { self.end().index }
+            && progress.state != ProgressState::Snapshot
+            && last_sent >= log.base().index;
+        if lacks_entries && !progress.is_paused() {
+            self.raft.send_append(codec::id(node));
+        } else if lacks_entries && let Ok(term) = self.raft.raft_log.term(last_sent) {
+            // Send the empty append through Raft's outbox, so that it follows the appends that are
+            // still there.
+            let after = Point { term: Term(term), index: last_sent };
+            let commit = self.raft.raft_log.committed;
+            let empty = Body::Append { after, entries: Vec::new(), commit };
+            self.raft.msgs.extend(codec::to_raft(self.me, node, self.term(), empty));
+        }
+        self.heard_from_follower(node);
+    }
+
+    pub(super) fn handle_appended(&mut self, node: NodeId, index: u64) {
+        if self.follower(node).is_none() {
+            return;
+        }
+        let is_large = self.raft.store().has_large_entry_after(index);
+        let progress = self.progress_mut(node);
+        let is_probed = progress.state == ProgressState::Probe && progress.next_idx == index + 1;
+        if is_probed && progress.paused && is_large && rules::ProbeIsSentOnce.kept() {
+            // An empty append has overtaken the probe. Raft would send the probe's entry again, ahead of
+            // all later ones. If the probe was lost after all, the next append will show that.
+            progress.become_replicate();
+            progress.optimistic_update(index + 1);
+        } else if is_probed && progress.matched == index {
+            // Raft ends a probe only on news of a later entry, which an empty append does not bring.
+            progress.become_replicate();
+            self.raft.send_append(codec::id(node));
+        }
+        self.step(node, self.term(), Body::Appended { index });
+        self.heard_from_follower(node);
+    }
+
+    pub(super) fn heard_from_follower(&mut self, node: NodeId) {
+        let Some(follower) = self.follower(node) else { return };
+        follower.silent_ticks = 0;
+        self.set_window(node);
+        self.send_snapshot_if_needed(node);
+    }
+
+    /// Forgets all that the leader knows of `node`'s log, as at the start of the term.
+    pub(super) fn forget_follower(&mut self, node: NodeId) {
+        let Some(follower) = self.follower(node) else { return };
+        (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
+        (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
+        follower.comparison = Comparison::default();
+        let next = self.end().index + 1;
+        *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
+    }
+
+    /// The index after which entries must be kept, because some follower that answers still lacks
+    /// them.
+    pub(super) fn oldest_needed(&self) -> u64 {
+        let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
+        let present = followers.filter(|(_, follower)| follower.silent_ticks < ABSENCE_TICKS);
+        let needs = present.map(|(&node, _)| {
+            let progress = self.progress(node);
+            match progress.state {
+                ProgressState::Probe => progress.next_idx - 1,
+                ProgressState::Replicate => progress.matched,
+                ProgressState::Snapshot => progress.pending_snapshot,
+            }
+        });
+        needs.min().unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
+        self.leader_state.as_mut()?.followers.get_mut(&node)
+    }
+
+    pub(super) fn progress(&self, node: NodeId) -> &raft::Progress {
+        self.raft.prs().get(codec::id(node)).expect("Raft tracks every replica")
+    }
+
+    pub(super) fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
+        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every replica")
+    }
+}

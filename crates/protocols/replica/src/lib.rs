@@ -1,0 +1,597 @@
+//! One replica of one host: a member of its Raft group, and the state that the group's log builds.
+//!
+//! The `raft` crate decides who leads and what is committed. Around it:
+//!
+//! - `peers` pins each message to one incarnation of its sender and one of its receiver;
+//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
+//! - `witness` does what `rejoin` does for a replica that was its host's only replica;
+//! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
+//!   home;
+//! - `patience` waits longer for a leader while elections keep throwing large entries away;
+//! - `slowness` moves the leadership to a replica on a much quicker machine;
+//! - `configuration` moves the replicas to where the map wants them;
+//! - `leader_state` proposes a leader's mutations, and checks that it still leads;
+//! - `fanout` decides which follower is sent what, and when;
+//! - `consistency` compares the replicas' states, and keeps one that differs from serving;
+//! - `unpack` reads the mutations in another leader's entries;
+//! - `stall` notices a log that has stopped committing, and `lag` a follower that is behind;
+//! - `writer` logs and saves, and holds back votes and acknowledgements until they are flushed;
+//! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
+//!
+//! Between calls, the settled part of the speculative state equals the log up to the applied entry,
+//! and that entry is both committed and flushed here. Only a leader that has applied its own first
+//! entry has mutations beyond that.
+
+mod codec;
+mod configuration;
+mod consistency;
+mod election;
+mod fanout;
+mod lag;
+mod leader_state;
+mod leader_transfer;
+mod log;
+mod patience;
+mod peers;
+mod rejoin;
+pub mod rules;
+mod slowness;
+mod snapshot_transfer;
+mod stall;
+#[cfg(test)]
+mod tests;
+mod timing;
+mod unpack;
+mod witness;
+mod writer;
+
+use std::collections::BTreeMap;
+
+use raft::{Raft, StateRole};
+use tessel_base::Time;
+use tessel_io::Effect;
+use tessel_io::disk::{DiskEvent, StoredReplica};
+use tessel_state::{Fetched, SpeculativeState};
+use tessel_wire::log::{Mutation, Point};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Incarnation, Message};
+use tessel_wire::status::{ReplicaStatus, Role};
+use tessel_wire::{HostId, NodeId, Runs, Term, VarId};
+
+pub use self::configuration::Assignment;
+use self::consistency::Checker;
+use self::lag::Lag;
+use self::leader_state::LeaderState;
+use self::log::Log;
+use self::patience::Patience;
+use self::peers::Peers;
+use self::rejoin::Rejoin;
+use self::slowness::Slowness;
+use self::snapshot_transfer::Incoming;
+use self::stall::Stall;
+use self::unpack::Unpacker;
+pub use self::witness::Seeds;
+use self::writer::Writer;
+
+/// Who leads, as far as this replica knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lead {
+    /// This replica leads, and has applied everything that earlier leaders committed.
+    Serving(Term),
+    /// This replica leads, but is transferring the leadership. It takes no new mutations, and
+    /// serves again if the transfer fails.
+    Draining(Term),
+    /// Another replica leads, or none is ready to.
+    Elsewhere(Option<NodeId>),
+}
+
+/// How much a replica keeps and sends at a time.
+#[derive(Clone, Copy, Debug)]
+struct Sizes {
+    /// Applied entries kept in memory, in case a replica turns out to lag.
+    tail_bytes: usize,
+    /// The most kept for a replica that is known to need them, and is catching up. A snapshot
+    /// transfer [adds](Replica::kept_for_snapshots) to this.
+    catch_up_bytes: usize,
+    /// The size of one append, one chunk of a snapshot or one step of applying, unless a single
+    /// entry or mutation is larger.
+    message_bytes: usize,
+}
+
+const SIZES: Sizes =
+    Sizes { tail_bytes: 8 << 20, catch_up_bytes: 256 << 20, message_bytes: 256 << 10 };
+
+/// See the [module](self).
+pub struct Replica {
+    host: HostId,
+    me: NodeId,
+    assignment: Assignment,
+    /// The configuration that Raft was last told of.
+    applied_configuration: Option<Point>,
+    retiring: bool,
+    sizes: Sizes,
+    raft: Raft<Log>,
+    speculative: SpeculativeState,
+    peers: Peers,
+    rejoin: Rejoin,
+    /// The epoch of the newest map that each node has said is on its disk.
+    witness_epochs: BTreeMap<NodeId, u64>,
+    /// The epoch of the map on this node's disk.
+    saved_epoch: u64,
+    writer: Writer,
+    unpacker: Unpacker,
+    checker: Checker,
+    stall: Stall,
+    lag: Lag,
+    slowness: Slowness,
+    /// Whether the next entry to apply loads dormant variables that are still on the disk.
+    awaits_fetch: bool,
+    /// It is `Some` exactly while Raft says that this replica leads.
+    leader_state: Option<LeaderState>,
+    incoming: Option<Incoming>,
+    /// How many elections in a row this replica has called that chose no leader.
+    failed_elections: u32,
+    /// For how many ticks a leader or its followers may be silent.
+    timeout_ticks: usize,
+    patience: Patience,
+    /// The highest round given to [`Self::request_read_index`].
+    wanted_round: u64,
+    awaited: bool,
+    next_tick: Time,
+    outbox: Vec<Effect>,
+}
+
+impl Replica {
+    /// Starts from what was on disk. `seed` must be drawn afresh at every start.
+    pub fn start(
+        host: HostId,
+        me: NodeId,
+        assignment: Assignment,
+        stored: StoredReplica,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        Self::start_with(SIZES, host, me, assignment, stored, seed, now)
+    }
+
+    fn start_with(
+        sizes: Sizes,
+        host: HostId,
+        me: NodeId,
+        assignment: Assignment,
+        stored: StoredReplica,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        let (base, state) =
+            stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
+        let configuration = state.configuration().unwrap_or(&assignment.settled).clone();
+        let log = Log::new(me, configuration, stored.ballot, base, stored.entries);
+        let mut replica = Self {
+            host,
+            me,
+            sizes,
+            speculative: SpeculativeState::new(state),
+            peers: Peers::new(seed, me),
+            rejoin: Rejoin::new(me, log.known_replicas()),
+            witness_epochs: BTreeMap::new(),
+            saved_epoch: 0,
+            writer: Writer::new(stored.ballot, &log),
+            raft: election::member(me, log, sizes),
+            unpacker: Unpacker::default(),
+            checker: Checker::default(),
+            stall: Stall::default(),
+            lag: Lag::default(),
+            slowness: Slowness::default(),
+            awaits_fetch: false,
+            leader_state: None,
+            incoming: None,
+            failed_elections: 0,
+            timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
+            patience: Patience::default(),
+            wanted_round: 0,
+            awaited: true,
+            next_tick: now,
+            outbox: Vec::new(),
+            assignment: assignment.clone(),
+            applied_configuration: None,
+            retiring: false,
+        };
+        replica.checker.note_restart(me);
+        replica.apply_configuration();
+        replica.set_assignment(assignment, now);
+        replica
+    }
+
+    /// Takes in another replica's message. One that makes no sense is dropped.
+    pub fn handle_message(&mut self, from: NodeId, message: Message, now: Time) {
+        if from == self.me || from == NodeId(0) {
+            return;
+        }
+        match message {
+            Message::Ask { incarnation, question, .. } => {
+                self.handle_ask(from, incarnation, question)
+            }
+            Message::Answer {
+                incarnation,
+                question,
+                term,
+                end,
+                known_replicas,
+                saved_epoch,
+                ..
+            } => {
+                self.meet(from, incarnation);
+                if codec::is_sane(term.max(known_replicas.since.term).0)
+                    && self.peers.confirm(from, question)
+                {
+                    self.note_witness_epoch(from, saved_epoch);
+                    self.handle_answer(from, term, end, known_replicas);
+                }
+            }
+            Message::Linked { link, term, body } => {
+                let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
+                if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
+                    self.handle_linked(from, term, body);
+                } else {
+                    self.call_back(from, now);
+                }
+            }
+        }
+        self.keep_up();
+    }
+
+    /// Takes in news of this host from the disk.
+    pub fn handle_disk(&mut self, event: DiskEvent, _now: Time) {
+        match event {
+            DiskEvent::Flushed(_, number) => self.handle_flushed(number),
+            DiskEvent::Saved(_, point) => self.handle_saved(point),
+            DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
+            DiskEvent::WantSnapshot(_) => self.free_old_log(),
+            DiskEvent::Fetched(..)
+            | DiskEvent::Discarded(_)
+            | DiskEvent::MapSaved(_)
+            | DiskEvent::RunsSaved(_) => {}
+        }
+        self.keep_up();
+    }
+
+    /// Notes the epoch of the map on this node's disk.
+    pub fn set_saved_epoch(&mut self, epoch: u64) {
+        self.saved_epoch = epoch;
+    }
+
+    /// Takes in dormant variables from the disk, and applies the entry that was waiting for them,
+    /// if any. Returns the variables that are still dormant.
+    pub fn handle_fetched(&mut self, fetched: Fetched) -> Vec<VarId> {
+        let mut vars = self.speculative.end_fetch(fetched);
+        self.awaits_fetch = false;
+        self.keep_up();
+        vars.retain(|&var| self.speculative.state().heap().is_dormant(var));
+        vars
+    }
+
+    /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
+    pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
+        self.doubt(node);
+    }
+
+    /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.
+    ///
+    /// Any commit that only `gone` still held is lost. That node must not return with its old disk.
+    pub fn override_wait(&mut self, gone: NodeId, _now: Time) {
+        self.rejoin.waive(gone);
+        self.try_to_join();
+        self.keep_up();
+    }
+
+    /// Runs the timers, proposes the speculative state's batch, and appends all there is to do to `effects`.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let ticks = now >= self.next_tick;
+        if ticks {
+            self.tick(now);
+        }
+        self.campaign_if_due();
+        self.keep_up();
+        self.propose_configuration(now);
+        if ticks || !self.may_defer() {
+            self.propose(now);
+            self.ask_for_check(now);
+        }
+        self.fan_out(ticks, now);
+        self.hand_over_if_drained();
+        self.write();
+        self.watch_for_stall(now);
+        self.dispatch();
+        effects.append(&mut self.outbox);
+    }
+
+    /// Sets whether a caller is waiting for the pending mutations or the read index. If none is,
+    /// they go with the next entry that a caller waits for, or at the next tick, and so seldom cost
+    /// a flush or a packet of their own.
+    pub fn set_awaited(&mut self, awaited: bool) {
+        self.awaited = awaited;
+    }
+
+    fn may_defer(&self) -> bool {
+        let is_small = self.speculative.batch_bytes() < self.sizes.message_bytes;
+        let will_tick = self.next_tick != Time::NEVER;
+        !self.awaited && is_small && will_tick && matches!(self.lead(), Lead::Serving(_))
+    }
+
+    /// When to poll again, if nothing else happens first. It may be in the past.
+    pub fn next_timer(&self) -> Time {
+        let hedge_at = self.leader_state.as_ref().map_or(Time::NEVER, |it| it.hedge_at);
+        let timer = self.next_tick.min(self.stall.next_timer()).min(hedge_at);
+        match (self.can_apply(), self.may_defer()) {
+            (true, _) => Time::default(),
+            (false, true) => timer,
+            (false, false) => timer.min(self.proposal_due()),
+        }
+    }
+
+    /// Who leads.
+    pub fn lead(&self) -> Lead {
+        match &self.leader_state {
+            Some(_) if self.is_divergent() => Lead::Elsewhere(None),
+            Some(leader_state) if leader_state.leader_transfer.is_draining() => {
+                Lead::Draining(leader_state.term)
+            }
+            Some(leader_state) if leader_state.serving => Lead::Serving(leader_state.term),
+            Some(_) => Lead::Elsewhere(None),
+            None => Lead::Elsewhere(self.leader()),
+        }
+    }
+
+    /// The newest term that this replica has seen.
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    /// The host's state.
+    pub fn speculative(&self) -> &SpeculativeState {
+        &self.speculative
+    }
+
+    /// The host's state. It may be changed only while this replica is [`Lead::Serving`].
+    pub fn speculative_mut(&mut self) -> &mut SpeculativeState {
+        &mut self.speculative
+    }
+
+    /// Asks for proof that this replica still leads. Rounds only rise, across terms too.
+    pub fn request_read_index(&mut self, round: u64) {
+        self.wanted_round = self.wanted_round.max(round);
+    }
+
+    /// The highest round for which this replica was proven, in its current term, to lead at some
+    /// moment after [`Self::request_read_index`] was called. Zero if there is none.
+    pub fn checked(&self) -> u64 {
+        self.leader_state.as_ref().map_or(0, |leader_state| leader_state.checked_round)
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> ReplicaStatus {
+        let role =
+            if self.leader_state.is_some() { Role::Leader } else { self.role_as_non_leader() };
+        ReplicaStatus {
+            role,
+            term: self.term(),
+            leader: self.leader(),
+            last_index: self.end().index,
+            applied_index: self.raft.raft_log.applied,
+            voters: self.configuration().voters.clone(),
+            unheard_seeds: self.unheard_seeds().to_vec(),
+            hindrance: self.hindrance(),
+            divergent: self.divergent_replicas(),
+            checks_passed: self.checker.passed(),
+            stalled: self.stall.is_stalled(),
+            lagging: self.leader_state.is_none() && self.lag.is_lagging(),
+        }
+    }
+
+    /// Advances every timeout by one tick. Several missed ticks count as one, so a replica never
+    /// mistakes its own pause for another's silence.
+    fn tick(&mut self, now: Time) {
+        // Ticks fall on a common grid, so that a node's replicas wake together and share their
+        // packets.
+        let period = timing::HEARTBEAT.as_micros() as u64;
+        let alone = self.configuration().is_exactly(&[self.me])
+            && self.wanted() == [self.me]
+            && self.rejoin.has_joined();
+        self.next_tick =
+            if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
+        self.writer.tick();
+        let has_heard = self.raft.election_elapsed < election::ELECTION_TIMEOUT_TICKS;
+        self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
+        self.lag.tick();
+        self.ask_around();
+        self.drop_abandoned_snapshot();
+        self.tick_consistency();
+        if self.leader_state.is_some() {
+            self.tick_as_leader();
+        } else {
+            self.tick_election();
+        }
+    }
+
+    fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
+        self.meet(from, incarnation);
+        let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
+        let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        self.send(
+            from,
+            Message::Answer {
+                incarnation,
+                question,
+                term,
+                end,
+                known_replicas,
+                saved_epoch,
+                runs: Runs::new(),
+            },
+        );
+    }
+
+    fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
+        let current = term == self.term();
+        if let Body::Append { entries, .. } = &body
+            && term < self.term()
+            && let Some(bytes) = log::largest(entries)
+        {
+            self.patience.note_wasted(term, bytes);
+        }
+        if let Body::Append { commit, .. } | Body::Heartbeat { leaders_commit: commit, .. } = body
+            && term >= self.term()
+        {
+            self.lag.hear_of(commit);
+        }
+        match body {
+            Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
+            Body::Behind { end } if current => self.stall.hear_of(end),
+            Body::Slowness { delays, probation_ticks } if current => {
+                self.handle_slowness(from, delays, probation_ticks)
+            }
+            Body::Resign if current => self.doubt(from),
+            Body::Check { round } if current => self.tell(from, Body::Checked { round }),
+            Body::Checked { round } if current => self.handle_checked(from, round),
+            Body::Retiring => self.follower(from).into_iter().for_each(|it| it.retiring = true),
+            Body::Chunk(chunk) if current => self.handle_chunk(from, chunk),
+            Body::Received { stream, chunks } if current => {
+                self.handle_received(from, stream, chunks)
+            }
+            Body::Consistency(message) if current => self.handle_consistency(from, message),
+            Body::TakeOver if self.is_divergent() => {}
+            Body::TakeOver if self.retiring || !self.may_campaign() || self.has_backlog() => {}
+            Body::Append { .. } if self.writer.is_swamped() => {}
+            // Raft assumes that these messages name an entry that it has, so check that first.
+            Body::Heartbeat { commit: index, .. } | Body::Appended { index }
+                if term >= self.term() && index > self.end().index => {}
+            Body::Alive if current => self.handle_alive(from),
+            Body::Appended { index } if current => self.handle_appended(from, index),
+            Body::Mismatch { .. } if current => {
+                self.step(from, term, body);
+                self.heard_from_follower(from);
+            }
+            _ => self.step(from, term, body),
+        }
+    }
+
+    fn step(&mut self, from: NodeId, term: Term, body: Body) {
+        if let Some(message) = codec::to_raft(from, self.me, term, body) {
+            self.raft.step(message).expect("Raft refuses only proposals");
+        }
+    }
+
+    /// Brings the leader state and the speculative state into line with whatever Raft has just decided.
+    fn keep_up(&mut self) {
+        let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
+        if leads != self.leader_state.as_ref().map(|leader_state| leader_state.term) {
+            tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
+            self.speculative.roll_back();
+            self.leader_state =
+                leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
+        }
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.note_committed(self.raft.raft_log.committed, &mut self.speculative);
+            self.lag.hear_of(self.raft.raft_log.committed);
+        }
+        self.lag.note_committed(self.raft.raft_log.committed);
+        self.observe_own_log();
+        if self.can_apply() {
+            self.apply_some();
+            self.trim_log();
+        }
+    }
+
+    /// Whether an entry that is committed, and flushed here, is yet to be applied.
+    fn has_backlog(&self) -> bool {
+        self.raft.raft_log.has_next_entries()
+    }
+
+    fn can_apply(&self) -> bool {
+        self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
+    }
+
+    /// Applies a bounded amount of the log. A restarted replica has its whole log to apply, and
+    /// must not keep its node from other work.
+    fn apply_some(&mut self) {
+        let mut bytes = 0;
+        while bytes < self.sizes.message_bytes && self.has_backlog() {
+            let index = self.raft.raft_log.applied + 1;
+            bytes += self.raft.store().entry(index).data.len();
+            self.awaits_fetch = !self.apply(index);
+            if self.awaits_fetch {
+                return;
+            }
+            self.patience.note_applied(self.raft.store().entry(index).data.len());
+            self.raft.commit_apply(index);
+            self.raft.mut_store().note_applied(index);
+            self.hash_if_asked();
+        }
+    }
+
+    /// Applies one entry, and returns whether it could.
+    fn apply(&mut self, index: u64) -> bool {
+        let entry = self.raft.store().entry(index);
+        match &mut self.leader_state {
+            Some(leader_state) if entry.point.term == leader_state.term => {
+                leader_state.settle(index, &mut self.speculative)
+            }
+            _ => match self.unpacker.mutations(&entry.data) {
+                Ok(mutations) if !self.speculative.can_wake(&woken_by(&mutations)) => return false,
+                Ok(mutations) => self.speculative.follow(mutations),
+                // Entries are checked on arrival, so the disk has damaged this one. Skipping it
+                // would make the replicas differ.
+                Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
+            },
+        }
+        true
+    }
+
+    fn trim_log(&mut self) {
+        let (applied, needed) = (self.raft.raft_log.applied, self.oldest_needed());
+        let most = self.sizes.catch_up_bytes + self.kept_for_snapshots();
+        let log = self.raft.mut_store();
+        log.trim(applied.min(needed), self.sizes.tail_bytes);
+        log.trim(applied, most);
+    }
+
+    /// The last entry of the log, flushed or not.
+    fn end(&self) -> Point {
+        let log = &self.raft.raft_log;
+        Point { term: Term(log.last_term()), index: log.last_index() }
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        codec::node(self.raft.leader_id)
+    }
+
+    /// Sends `body` in the current term, if the link to `to` is up.
+    fn tell(&mut self, to: NodeId, body: Body) {
+        if let Some(message) = self.peers.seal(to, self.term(), body) {
+            self.send(to, message);
+        }
+    }
+
+    fn tell_all(&mut self, body: &Body) {
+        for to in self.follower_nodes() {
+            self.tell(to, body.clone());
+        }
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        if let Message::Linked { body: Body::Alive | Body::Appended { .. }, .. } = message
+            && self.leader() == Some(to)
+        {
+            self.report_slowness(to);
+        }
+        self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
+    }
+}
+
+fn woken_by(mutations: &[Mutation]) -> Vec<VarId> {
+    let woken = mutations
+        .iter()
+        .flat_map(|mutation| if let Mutation::Wake(vars) = mutation { &vars[..] } else { &[] });
+    woken.copied().collect()
+}

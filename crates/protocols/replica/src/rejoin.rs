@@ -1,0 +1,346 @@
+//! Rejoining after a start. A replica cannot tell from its own disk whether that disk is old, so
+//! after every start it assumes that it has forgotten votes and entries.
+//!
+//! Every vote or acknowledgement that it gave went to another replica. So it asks them all for
+//! their terms and the ends of their logs, and takes no part until all have answered. Then:
+//!
+//! - it adopts the highest term that it heard, as if it had already voted in that term;
+//! - it votes for no candidate whose log is behind the furthest end that it heard, its **floor**;
+//! - once its own log reaches the floor, Raft's usual voting rule implies the same, and it has
+//!   rejoined.
+//!
+//! Those answers make its votes safe, but may not show every entry that it forgot. A leader keeps
+//! counting its earlier acknowledgements until the question arrives, and may meanwhile commit an
+//! entry with a follower that has already answered. If the leader then crashes before its own
+//! flush, no answer includes that entry, and only one disk has it. So once all have answered, the
+//! replica asks them all again. It does not count as caught up until it has those second answers.
+//!
+//! The floor may be an entry that was never flushed and is now lost, which no replica can ever
+//! reach. So the replica keeps asking. Any answer from the second on covers all that the replica
+//! forgot, so it keeps the lowest such answer from each peer. The floor can therefore fall, and
+//! never rises under load.
+//!
+//! An old disk also has an old configuration. So each answer says which replicas the host has now,
+//! and the replica waits for all those in the newest [`KnownReplicas`] that it hears of. That set
+//! is the true one: if a newer configuration had been committed, some replica in the set would have
+//! it in its log, and would have reported it.
+//!
+//! That argument fails for a replica that remembers being its host's only one, since it may have
+//! committed newer configurations by itself. Such a replica gets the newest map from its witnesses
+//! (`witness`), and also asks every node to which that map has ordered its host's replicas.
+//!
+//! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
+//! from its node's latest. `node/fencing.rs` makes that so. There is no short cut after a clean
+//! stop: fewer answers might all come from a superseded process.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_base::Time;
+use tessel_wire::log::Point;
+use tessel_wire::replica::{Incarnation, KnownReplicas};
+use tessel_wire::status::{Hindrance, Role};
+use tessel_wire::{NodeId, Term};
+
+use super::peers::Peers;
+use super::{Replica, codec};
+use crate::rules;
+use crate::timing;
+
+/// Where a founded log starts.
+const FIRST: Point = Point { term: Term(1), index: 1 };
+
+/// See the [module](self).
+pub struct Rejoin {
+    phase: Phase,
+    me: NodeId,
+    /// It stands still once all have answered.
+    known_replicas: KnownReplicas,
+    /// The answer of each known replica except this one.
+    answers: BTreeMap<NodeId, Answer>,
+    waived: BTreeSet<NodeId>,
+    /// Nodes that may have replicas, even if no known configuration names them.
+    suspects: BTreeSet<NodeId>,
+    term: Term,
+    /// Nodes that have written to this replica without a link.
+    callers: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Asking,
+    Behind,
+    CaughtUp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Answer {
+    Awaited,
+    /// An operator has said not to wait for this replica.
+    Waived,
+    /// An answer that was given before all the others had answered.
+    First(Point),
+    End(Point),
+}
+
+impl Answer {
+    fn end(self) -> Point {
+        if let Self::First(end) | Self::End(end) = self { end } else { Point::default() }
+    }
+}
+
+impl Rejoin {
+    pub fn new(me: NodeId, known_replicas: KnownReplicas) -> Self {
+        let answers = known_replicas.nodes.iter().filter(|&&node| node != me);
+        let answers = answers.map(|&node| (node, Answer::Awaited)).collect();
+        Self {
+            phase: Phase::Asking,
+            me,
+            known_replicas,
+            answers,
+            waived: BTreeSet::new(),
+            suspects: BTreeSet::new(),
+            term: Term(1),
+            callers: BTreeSet::new(),
+        }
+    }
+
+    pub fn hear_of(&mut self, known_replicas: KnownReplicas) {
+        if !self.is_asking() || !rules::AskCurrentReplicas.kept() {
+            return;
+        }
+        self.known_replicas.merge(known_replicas);
+        let nodes = &self.known_replicas.nodes | &self.suspects;
+        self.answers.retain(|node, _| nodes.contains(node));
+        for node in nodes.into_iter().filter(|&node| node != self.me) {
+            let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
+            self.answers.entry(node).or_insert(answer);
+        }
+    }
+
+    /// Takes effect with the next set of known replicas that this replica hears of.
+    pub fn suspect(&mut self, nodes: &[NodeId]) {
+        self.suspects = nodes.iter().copied().collect();
+    }
+
+    /// Whether some replica or witness has yet to answer, and this replica still wants it to.
+    pub fn is_asking(&self) -> bool {
+        self.phase == Phase::Asking
+    }
+
+    pub fn has_joined(&self) -> bool {
+        !self.is_asking()
+    }
+
+    /// Whether this replica may vote for a candidate, perhaps itself, whose log ends at `end`.
+    pub fn may_back(&self, end: Point) -> bool {
+        match self.phase {
+            Phase::Asking => false,
+            Phase::Behind => end >= self.floor() || !rules::BackNoOneBehind.kept(),
+            Phase::CaughtUp => true,
+        }
+    }
+
+    pub fn waive(&mut self, gone: NodeId) {
+        self.waived.insert(gone);
+        self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
+    }
+
+    pub fn is_waived(&self, node: NodeId) -> bool {
+        self.waived.contains(&node)
+    }
+
+    fn floor(&self) -> Point {
+        // The newest configuration may be one that only a waived replica had, or one that a lone
+        // replica has lost.
+        let is_waived = |&answer: &Answer| answer == Answer::Waived;
+        let may_be_lost = self.answers.is_empty() || self.answers.values().any(is_waived);
+        self.furthest_end().max(if may_be_lost {
+            Point::default()
+        } else {
+            self.known_replicas.since
+        })
+    }
+
+    fn furthest_end(&self) -> Point {
+        self.answers.values().map(|answer| answer.end()).max().unwrap_or_default()
+    }
+
+    fn those(&self, test: impl Fn(Answer) -> bool) -> Vec<NodeId> {
+        self.answers.iter().filter(|&(_, &answer)| test(answer)).map(|(&node, _)| node).collect()
+    }
+}
+
+impl Replica {
+    /// Whether all have answered this replica, so that it may have voted.
+    pub fn has_joined(&self) -> bool {
+        self.rejoin.has_joined()
+    }
+
+    /// Whether this replica's configuration names any other.
+    pub fn has_peers(&self) -> bool {
+        self.configuration().nodes().any(|node| node != self.me)
+    }
+
+    /// Notes that `node` has a later run than the one that may have answered. If this replica has
+    /// joined, that run has yet to ask it, and so started afterwards.
+    fn forget_answer(&mut self, node: NodeId) {
+        if self.rejoin.is_asking() {
+            let is_waived = self.rejoin.is_waived(node);
+            let answer = if is_waived { Answer::Waived } else { Answer::Awaited };
+            self.rejoin.answers.entry(node).and_modify(|it| *it = answer);
+            self.witness_epochs.remove(&node);
+        }
+    }
+
+    /// Notes that `node` has a later run, and stops talking to the earlier one.
+    pub fn note_later_run(&mut self, node: NodeId) {
+        self.forget_answer(node);
+        self.peers.forget_briefings();
+        if rules::LaterRunsTakeLinksDown.kept() {
+            self.peers.unlink(node);
+        }
+    }
+
+    /// Becomes a new incarnation that no one has answered. The replica must not have taken part with
+    /// any other.
+    pub fn ask_afresh(&mut self, seed: u64, now: Time) {
+        self.peers = Peers::new(seed, self.me);
+        self.rejoin.those(|_| true).into_iter().for_each(|node| self.forget_answer(node));
+        self.next_tick = now;
+    }
+
+    /// Notes whether this replica's own log has caught up.
+    pub(super) fn observe_own_log(&mut self) {
+        if self.rejoin.phase != Phase::Behind {
+            return;
+        }
+        // A replica that has since been removed may never answer again, and no longer counts.
+        let is_unconfirmed =
+            |node| matches!(self.rejoin.answers.get(&node), Some(Answer::First(_)));
+        let is_confirmed = !self.configuration().nodes().any(is_unconfirmed);
+        let end = self.end();
+        if end.index > 0 && end >= self.rejoin.floor() && is_confirmed {
+            self.rejoin.phase = Phase::CaughtUp;
+        }
+    }
+
+    pub(super) fn ask_around(&mut self) {
+        let mut nodes = std::mem::take(&mut self.rejoin.callers);
+        let acquainted = self.configuration().nodes().chain(self.wanted().iter().copied());
+        nodes.extend(acquainted.filter(|&node| node != self.me && self.peers.owes_answer(node)));
+        if self.rejoin.phase != Phase::CaughtUp {
+            nodes.extend(self.rejoin.answers.keys());
+        }
+        nodes.extend(self.unheard_witnesses());
+        if let Some(Hindrance::Witnesses(behind)) = self.hindrance() {
+            nodes.extend(behind);
+        }
+        for node in nodes {
+            self.send(node, self.peers.question(node));
+        }
+    }
+
+    /// Asks `node` too. It may be a leader that this replica has never heard of, and that knows an
+    /// earlier incarnation of it.
+    pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
+        if !self.peers.is_linked(node) {
+            self.rejoin.callers.insert(node);
+            self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
+        }
+    }
+
+    /// The host's replicas, according to this replica's log and its map.
+    pub fn known_replicas(&self) -> KnownReplicas {
+        let mut known_replicas = self.raft.store().known_replicas();
+        known_replicas.merge((&self.assignment.settled).into());
+        known_replicas
+    }
+
+    /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
+    pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
+        if self.peers.meet(node, incarnation) {
+            self.raft.msgs.retain(|message| message.to != codec::id(node));
+            if rules::LeaderForgetsAcks.kept() {
+                self.forget_follower(node);
+            }
+            self.checker.note_restart(node);
+            self.doubt(node);
+            self.send(node, self.peers.question(node));
+        }
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        from: NodeId,
+        term: Term,
+        end: Point,
+        known_replicas: KnownReplicas,
+    ) {
+        if end == Point::default() {
+            self.checker.note_blank(from);
+        }
+        self.rejoin.hear_of(known_replicas);
+        let is_first = self.rejoin.is_asking() && rules::AskAgainOnceAllHaveAnswered.kept();
+        let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
+        *answer = match *answer {
+            _ if is_first => Answer::First(end),
+            Answer::Awaited | Answer::Waived | Answer::First(_) => Answer::End(end),
+            Answer::End(old) if rules::AskUntilCaughtUp.kept() => Answer::End(old.min(end)),
+            Answer::End(old) => Answer::End(old),
+        };
+        self.rejoin.term = self.rejoin.term.max(term);
+        self.try_to_join();
+    }
+
+    /// The replicas that must still answer before this replica takes part.
+    fn awaited(&self) -> BTreeSet<NodeId> {
+        let replicas = self.rejoin.those(|answer| answer == Answer::Awaited);
+        replicas.into_iter().chain(self.unheard_witnesses()).collect()
+    }
+
+    pub(super) fn try_to_join(&mut self) {
+        let has_heard_all = || self.awaited().is_empty() && self.unheard_seeds().is_empty();
+        if !self.rejoin.is_asking() || (!has_heard_all() && rules::AskBeforeVoting.kept()) {
+            return;
+        }
+        self.start_after(self.rejoin.term);
+        self.rejoin.phase = Phase::Behind;
+        for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
+            self.peers.renew_question(node);
+            self.send(node, self.peers.question(node));
+        }
+        self.observe_own_log();
+    }
+
+    /// Begins to take part, in terms after the last in which this replica may have voted.
+    fn start_after(&mut self, term: Term) {
+        if rules::NoVoteInLearntTerm.kept() {
+            let term = term.max(self.rejoin.known_replicas.since.term).max(self.term());
+            self.raft.become_follower(term.0, raft::INVALID_ID);
+            // A vote for itself, in a race that it is not running, can elect no one.
+            self.raft.vote = self.raft.id;
+        }
+        if self.me == self.configuration().voters[0] {
+            self.expire_election_timer();
+        }
+    }
+
+    pub(super) fn role_as_non_leader(&self) -> Role {
+        let end = self.end();
+        match self.rejoin.phase {
+            Phase::Asking if self.leader().is_some() => Role::CatchingUp,
+            Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
+            Phase::CaughtUp if self.raft.promotable() => Role::Follower,
+            Phase::CaughtUp => Role::CatchingUp,
+            Phase::Behind if self.leader().is_some() => Role::CatchingUp,
+            Phase::Behind
+                if self.rejoin.furthest_end().max(end) < self.rejoin.floor().max(FIRST) =>
+            {
+                Role::Blank
+            }
+            Phase::Behind => Role::Waiting(
+                self.rejoin.those(|it| it.end() > end || matches!(it, Answer::First(_))),
+            ),
+        }
+    }
+}

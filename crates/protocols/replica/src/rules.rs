@@ -1,0 +1,68 @@
+//! This crate's safety rules, each of which a test can switch off.
+
+tessel_base::rules! {
+    // Committing.
+
+    /// A large entry is not sent to a follower again because an empty append has overtaken it.
+    ProbeIsSentOnce,
+    /// The election timeout doubles while elections keep throwing large entries away.
+    ElectionsWaitForLargeEntries,
+    /// A snapshot or a digest leaves out what only other replicas' disks have made durable.
+    SnapshotsWaitForOwnDisk,
+    /// A leader stops proposing when its own disk is far behind what is committed.
+    LeaderStaysNearOwnDisk,
+
+    // Restarting.
+
+    /// A restarted replica takes no part until all the others have answered it.
+    AskBeforeVoting,
+    /// A restarted replica adopts the highest term that it learnt, and never votes in that term.
+    NoVoteInLearntTerm,
+    /// A restarted replica votes for no candidate, itself included, whose log ends before the
+    /// furthest end that it learnt.
+    BackNoOneBehind,
+    /// A restarted replica keeps asking until it has caught up, since that end may never have been
+    /// flushed.
+    AskUntilCaughtUp,
+    /// A restarted replica is not caught up until all have answered again, after the last of their
+    /// first answers.
+    AskAgainOnceAllHaveAnswered,
+    /// A leader forgets what a restarted replica had acknowledged.
+    LeaderForgetsAcks,
+    /// A message from or to a replica's earlier incarnation is dropped.
+    OldIncarnationsAreIgnored,
+    /// A replica acknowledges an entry, or casts a vote, only once it is flushed.
+    AckWaitsForDisk,
+
+    // One process at a time counts as a node.
+
+    /// A replica that hears of a later run from a third node stops talking to the earlier one.
+    LaterRunsTakeLinksDown,
+    /// A leader tells all the replicas of each other's latest runs before it gives a learner a vote.
+    NewcomersAreBriefed,
+
+    // Moving replicas.
+
+    /// A restarted replica asks the replicas that there are now, not those that its disk remembers.
+    AskCurrentReplicas,
+    /// A leader changes the configuration only once its last change is applied, and on every voter.
+    OneStepAtATime,
+    /// A read index needs a majority of the voters. A learner does not count, and four voters need
+    /// three.
+    CheckNeedsMajority,
+    /// A map older than a replica's configuration neither moves nor deletes that replica.
+    OldMapsAreIgnored,
+    /// A replica whose disk dates from when it was its host's only replica is discarded, once it
+    /// learns that the host has moved on.
+    LoneReplicaGivesWay,
+    /// A replica that remembers being the only one first asks its witnesses, which its map and its
+    /// node's seeds name.
+    LoneReplicaAsksWitnesses,
+    /// It also asks the nodes of an order that a later one has replaced.
+    LoneReplicaAsksAllVisited,
+    /// A host's only replica gains others only once its witnesses have saved the order.
+    GrowthIsWitnessed,
+    /// If a node has the directory's only replica, that host grows only once one of the node's
+    /// seeds is a member.
+    GrowthNeedsSeeds,
+}

@@ -1,0 +1,54 @@
+//! The durations that only this crate waits for, beside [the shared ones](tessel_base::timing).
+
+use std::time::Duration;
+
+pub use tessel_base::timing::*;
+
+// Logging, forgetting and backing up.
+
+/// A small log entry does not follow an unsettled one more closely than this.
+pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
+/// A leader waits at least this long for its quickest followers before it sends an entry to the
+/// spare ones.
+pub const MIN_HEDGE_DELAY: Duration = part(HEARTBEAT, 1, 50);
+/// A log that has had entries to apply for this long, and has applied none, is reported as stalled.
+pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
+
+// Slow machines.
+
+/// A machine whose delays add up to less than this is not slow, however quick the others are.
+pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
+
+// A worker's connection.
+
+/// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
+pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
+
+// A replica's other waits, in ticks of one heartbeat.
+
+/// How long a candidate waits for votes at first. The wait doubles with each failed election, for
+/// slow disks and links.
+pub const CANDIDATE_TICKS: usize = ELECTION_TICKS as usize / 2;
+/// A replica keeps a longer election timeout for this long after a term last wasted a large entry.
+pub const PATIENCE_TICKS: usize = 600;
+/// A host that has been led for this long between two such terms is not stuck on one entry. Leaders that
+/// are paused more often than this are taken for stuck, so it is kept short.
+pub const UNSTUCK_TICKS: usize = 40;
+/// A replica whose disk has finished nothing for this long answers no poll.
+pub const DISK_STALL_TICKS: usize = 2;
+/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
+pub const STUCK_DISK_TICKS: usize = 20;
+/// A leader tells a follower that it is behind, once it has acknowledged nothing for this long.
+pub const LAGGARD_TICKS: usize = 20;
+/// A follower is not ready while it may lack an entry that was committed this long ago.
+pub const LAG_TICKS: u64 = 40;
+/// A leader stops keeping entries for a follower that has been silent for this long.
+pub const ABSENCE_TICKS: usize = 60;
+/// How long a successor must have kept up before the first try at transferring the lead to it.
+pub const STEADY_TICKS: u32 = ELECTION_TICKS;
+/// How long the first try at transferring the lead may take. Each later one gets a tick more.
+pub const DRAIN_TICKS: u32 = 3;
+/// A stalled window of a snapshot's chunks is sent again after this long, and then at doubling gaps.
+pub const RESEND_TICKS: u32 = 4;
+/// The longest of those gaps.
+pub const LONGEST_RESEND_TICKS: u32 = 32;

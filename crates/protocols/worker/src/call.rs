@@ -1,0 +1,550 @@
+//! The retry loop, which runs one attempt after another until one commits or is confirmed.
+//!
+//! - No result reaches the caller unless the state it came from is confirmed or committed.
+//! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
+//!   or runs again.
+//! - However a call ends, it leaves no request, lock or reservation behind.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::mem;
+use std::pin::{Pin, pin};
+use std::task::Poll;
+
+use tessel_wire::worker::{Park, Reason, Request, Response};
+use tessel_wire::{Answer, HostId, Key, Part, Query, ReadCondition, Refusal, Timestamp};
+
+use super::attempt::Attempt;
+use super::fetch::Asks;
+use super::locks::Locks;
+use super::pending::Pending;
+use super::prefetch::Prefetch;
+use super::session::Use;
+use super::tx::State;
+use super::{Error, Failure, InDoubt, Kind, Resolution, Stop, Tx, Worker};
+use crate::rules;
+
+/// The most asks that are sent with a park. A rerun that has more fetches them for itself.
+const HANDED_OVER: usize = 256;
+
+/// The result of a call to [`Worker::atomically`].
+#[derive(Debug)]
+pub struct Outcome<T, E> {
+    /// The result of its last attempt.
+    pub result: Result<T, Failure<E>>,
+    /// How many times the body was started.
+    pub attempts: u32,
+    /// The commit's timestamp, if it wrote anything.
+    pub timestamp: Option<Timestamp>,
+}
+
+/// What follows an attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finish {
+    /// The body's result is final, whether it is a value or an error.
+    Done,
+    /// Begin another attempt.
+    Rerun,
+    /// The worker was closed while the commit's outcome was unknown, or that outcome has been
+    /// forgotten because the worker was declared gone.
+    InDoubt(InDoubt),
+}
+
+/// One transaction that the caller drives by hand. Call [`begin`](Self::begin), run the body, call
+/// [`finish`](Self::finish), and repeat until it is done.
+pub struct Call {
+    worker: Worker,
+    kind: Kind,
+    reason: Reason,
+    /// Whether it has waited for its credit, which it does only once.
+    has_credit: bool,
+    attempts: u32,
+    /// How many of its commits were refused for their registrations.
+    revocations: u32,
+    timestamp: Option<Timestamp>,
+    /// The attempt that has begun. It owns the call's locks while it runs.
+    tx: Option<Tx>,
+    locks: Option<Locks>,
+    /// While the call is parked, the locks of its rerun, for which the gateway may reserve an item.
+    next: Option<Locks>,
+    prefetch: Prefetch,
+    /// Whether the last attempt's body retried.
+    retried: bool,
+    /// Whether a connection ended while the last attempt's commit was pending.
+    was_interrupted: bool,
+    /// The prefetched answers that came with the wakeup.
+    handed: Option<(Asks, Vec<Answer>)>,
+    /// The pending commit is kept here, so that it outlives a `finish` future that is dropped.
+    commit: Option<Pending>,
+    /// The commit whose refusal proves nothing yet.
+    doubt: Option<Box<InDoubt>>,
+}
+
+impl Worker {
+    /// Runs `body` as a transaction, as many times as it takes or until `cancel` is ready.
+    pub fn atomically<T, E>(
+        &self,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        cancel: impl Future<Output = ()>,
+    ) -> impl Future<Output = Outcome<T, E>> {
+        self.atomically_as(Kind::of(&body), body, cancel)
+    }
+
+    /// As [`Self::atomically`], but the call waits for credit as one of this `kind`.
+    pub async fn atomically_as<T, E>(
+        &self,
+        kind: Kind,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        cancel: impl Future<Output = ()>,
+    ) -> Outcome<T, E> {
+        let mut cancel = pin!(cancel);
+        // A backlog of millions may wait here, so the state of a running call is allocated only
+        // later. Touching that much new memory would take the CPU that the running calls need.
+        if let Err(error) = until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
+            return Outcome { result: Err(error.into()), attempts: 0, timestamp: None };
+        }
+        Box::pin(async {
+            let mut call = self.call(kind);
+            call.has_credit = true;
+            let result = call.run(body, cancel).await;
+            let (attempts, timestamp) = (call.attempts, call.timestamp);
+            let result = match result {
+                Err(Failure::Error(Error::Timeout)) => {
+                    Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
+                }
+                result => result,
+            };
+            Outcome { result, attempts, timestamp }
+        })
+        .await
+    }
+
+    /// Starts a transaction that the caller drives by hand.
+    pub fn call(&self, kind: Kind) -> Call {
+        Call {
+            worker: self.clone(),
+            kind,
+            reason: Reason::First,
+            has_credit: false,
+            attempts: 0,
+            revocations: 0,
+            timestamp: None,
+            tx: None,
+            locks: None,
+            next: None,
+            handed: None,
+            prefetch: Prefetch::default(),
+            retried: false,
+            was_interrupted: false,
+            commit: None,
+            doubt: None,
+        }
+    }
+}
+
+impl Call {
+    /// How many attempts have begun.
+    pub fn attempts(&self) -> u32 {
+        self.attempts
+    }
+
+    /// Begins an attempt.
+    pub async fn begin(&mut self) -> Result<Tx, Error> {
+        assert!(self.tx.is_none() && self.commit.is_none(), "the last attempt has not finished");
+        if IN_BODY.get() {
+            return Err(Error::Nested);
+        }
+        let home = self.worker.ready().await?.home;
+        if !self.has_credit {
+            self.worker.await_credit(self.kind).await;
+            self.has_credit = true;
+        }
+        let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
+        let mut expected = self.worker.session().patterns.of(self.kind);
+        expected.is_read_only &= self.attempts == 0;
+        let expected = (locks.attempt == 1).then_some(expected);
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
+        let tx = self.tx.insert(tx);
+        if self.attempts > 0 {
+            // A failed prefetch is ignored. If the body still needs those keys, it will ask for
+            // them itself.
+            let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
+                (Some((asks, answers)), _) => tx.hand_over(asks, answers),
+                // A body that retried must be rerun in time, however long its locks take.
+                (None, prefetch) if self.retried => tx.prefetch_at_first_read(prefetch),
+                (None, prefetch) => tx.prefetch(prefetch).await,
+            };
+            tx.resume(0);
+        }
+        self.attempts += 1;
+        Ok(tx.clone())
+    }
+
+    /// Ends the attempt whose body has returned: commits it, confirms it, or parks until it is
+    /// worth running again. After an error the call is over.
+    pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
+        let tx = self.tx.as_ref().expect("an attempt has begun");
+        if succeeded {
+            tx.require_finished_operations();
+        }
+        if succeeded
+            && tx.stopped().is_none()
+            && let Err(Stop::Error(error)) = tx.take_locks().await
+        {
+            return Err(error);
+        }
+        let State { attempt, locks, noted, asked, first_pop, .. } =
+            self.tx.take().expect("as above").end();
+        self.locks = Some(locks);
+        (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
+        let may_pop_in_batch = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
+        let presumed = !attempt.presumed.is_empty();
+        let finish = match &noted {
+            Some(Stop::Error(error)) => return Err(error.clone()),
+            // Only a commit checks a presumed deduction. An attempt that would end in any other way
+            // reruns without presuming.
+            _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
+            Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
+                return self.park(&attempt).await;
+            }
+            Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
+            None if succeeded => self.commit(&attempt).await?,
+            None if rules::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
+            None => Finish::Done,
+        };
+        if finish == Finish::Rerun {
+            self.plan_rerun(&attempt, noted.is_none(), may_pop_in_batch);
+        } else if finish == Finish::Done && attempt.is_holding() {
+            self.worker.session().holds.confirm(attempt.obtained());
+        }
+        Ok(finish)
+    }
+
+    /// Ends the call at its deadline. Unless this returns an `InDoubt`, nothing is ever applied.
+    pub fn give_up(mut self) -> Option<InDoubt> {
+        self.doubt.take().map(|doubt| *doubt).or_else(|| self.commit.take()?.give_up())
+    }
+
+    async fn run<T, E>(
+        &mut self,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        mut cancel: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<T, Failure<E>> {
+        loop {
+            let tx = until(cancel.as_mut(), pin!(self.begin())).await??;
+            let result = {
+                let body = body.clone();
+                let mut body = pin!(as_body(|| body(&tx)));
+                until(cancel.as_mut(), pin!(poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))))
+                    .await?
+            };
+            // A body that overran its deadline can still be stopped before its commit is sent.
+            if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
+                return Err(Error::Timeout.into());
+            }
+            match until(cancel.as_mut(), pin!(self.finish(result.is_ok()))).await?? {
+                Finish::Done => return result.map_err(Failure::Body),
+                Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
+                Finish::Rerun => {}
+            }
+        }
+    }
+
+    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_in_batch: bool) {
+        self.reason = Reason::Conflict;
+        if (mem::take(&mut self.was_interrupted) && self.locks().try_again_after_interruption())
+            || (may_pop_in_batch && self.locks().try_pop_again())
+        {
+            self.prefetch = Prefetch::default();
+            return;
+        }
+        // An attempt that presumed a deduction probably met no conflicting call, and locks would
+        // only hold up a busy count.
+        if attempt.presumed.is_empty() {
+            let changes: Vec<_> = attempt.changes.accesses().collect();
+            // Little is known of an attempt that was cut short, so it gets one try at a batch.
+            let is_likely =
+                if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
+            self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
+            self.locks().advance(&changes, saw_the_end);
+            self.prefetch.changes = changes;
+        }
+    }
+
+    fn draw_priority(&self) -> Locks {
+        Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
+    }
+
+    /// Tells the session what to expect of the calls that follow this one. Returns whether the
+    /// attempt was a pop that a batch can answer.
+    fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) -> bool {
+        let (view, session) = (&attempt.view, &mut *self.worker.session());
+        let mut pattern = session.patterns.of(self.kind);
+        pattern.is_read_only = ran_to_end
+            && attempt.changes.is_empty()
+            && view.is_one_answer()
+            && !attempt.is_holding();
+        // A consumer that has found nothing to take has not shown what it does with an item.
+        let has_popped =
+            first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));
+        if has_popped {
+            pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
+        }
+        session.patterns.learn(self.kind, pattern);
+        if let [first, rest @ ..] = self.prefetch.takes()
+            && view.known(*first).is_some_and(|known| known.had_no_item)
+        {
+            session.take_history.learn(*first, rest);
+        }
+        has_popped && !pattern.pops_alone
+    }
+
+    fn locks(&mut self) -> &mut Locks {
+        self.locks.as_mut().expect("the attempt has handed back its locks")
+    }
+
+    async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        let mut parts = attempt.changes.parts(&attempt.view);
+        if parts.is_empty() {
+            let presumed = !attempt.presumed.is_empty();
+            return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
+        }
+        self.worker.refuse_dangling(&attempt.changes, parts.values())?;
+        self.worker.session().holds.note_commit();
+        let first = parts.keys().next().copied();
+        attempt.register(&mut parts);
+        let stores =
+            parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0).collect();
+        let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
+        self.worker.adopt_unconfirmed(attempt, used);
+        self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
+        let enrolled_at = self.enrol(attempt, stores, first).await?;
+        for (&host, part) in &mut parts {
+            if let Some(registration) = &mut part.registration {
+                let clock = self.worker.session().holds.enrolments.registration(host);
+                registration.enrolled_at = clock.unwrap_or_default();
+            }
+        }
+        if self.revocations >= self.worker.session().holds.enrolments.firm_after {
+            let &mut Locks { priority, attempt, .. } = self.locks();
+            Box::pin(self.worker.register_firmly(&mut parts, priority, attempt)).await?;
+        }
+        for (host, conditions) in attempt.view.conditions() {
+            let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
+            parts.entry(host).or_default().conditions = conditions.collect();
+        }
+        for (&key, &bounds) in &attempt.presumed {
+            parts
+                .entry(key.host())
+                .or_default()
+                .conditions
+                .push(ReadCondition::Within(key, bounds));
+        }
+        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
+        let after = attempt.view.start().max(enrolled.unwrap_or_default());
+        let hosts = parts.keys().copied();
+        let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
+        let hosts = Vec::from_iter(parts.keys().copied());
+        let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
+        let connections_lost = self.worker.session().connections_lost;
+        let pending =
+            self.worker.submit(Request::Commit { id, priority, parts }, enrolled_at.clone())?;
+        self.worker.set_uncommitted(&attempt.changes, false);
+        let mut response = self.commit.insert(pending).await;
+        self.was_interrupted = self.worker.session().connections_lost != connections_lost;
+        if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
+            return Ok(Finish::InDoubt(doubt));
+        }
+        if response == Ok(Response::Refused(Refusal::PerhapsForgotten)) {
+            let doubt =
+                InDoubt { cluster: self.worker.session().cluster(), id, hosts: hosts.clone() };
+            let doubt = self.doubt.insert(Box::new(doubt));
+            let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
+            let doubt = *self.doubt.take().expect("it was just set");
+            response = match resolution {
+                Ok(Resolution::Committed(timestamp)) => Ok(Response::Committed(timestamp)),
+                Ok(Resolution::NotApplied) => Ok(Response::Refused(Refusal::Conflict)),
+                Ok(Resolution::Forgotten) | Err(_) => return Ok(Finish::InDoubt(doubt)),
+            };
+        }
+        if !matches!(response, Ok(Response::Committed(_))) {
+            self.worker.set_uncommitted(&attempt.changes, true);
+        }
+        match response? {
+            Response::Committed(timestamp) => {
+                (self.timestamp, self.locks) = (Some(timestamp), None);
+                Ok(Finish::Done)
+            }
+            Response::Refused(Refusal::NotEnrolled) => {
+                self.revocations += 1;
+                enrolled_at
+                    .into_iter()
+                    .for_each(|host| self.worker.session().holds.enrolments.revoke(host));
+                Ok(Finish::Rerun)
+            }
+            Response::Refused(refusal) => self.refused(attempt, refusal).await,
+            Response::Stuck => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
+            _ => unreachable!("the session passes on only a response that suits"),
+        }
+    }
+
+    /// Waits until each of these hosts has answered a query. A rerun that began sooner might have
+    /// nothing to read there, and its commit would be handed back again at once.
+    async fn await_hosts(&mut self, hosts: Vec<HostId>) -> Result<(), Error> {
+        let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
+        let queries = hosts.into_iter().map(|host| (host, nothing.clone())).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        self.worker.query(priority, attempt, queries, Vec::new()).await.map(drop)
+    }
+
+    async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
+        let error = match refusal {
+            _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
+            Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
+            Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
+            Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
+            Refusal::Missing(key) => Error::NotFound(key),
+            Refusal::WrongKind(key) => Error::WrongKind(key),
+            Refusal::Overflow(key) => Error::Overflow(key),
+        };
+        // The body may have made the bad write only because what it read was stale.
+        match self.confirm_conditions(attempt, true).await? {
+            Finish::Done => Err(error),
+            rerun => Ok(rerun),
+        }
+    }
+
+    async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
+        self.enrol_adopted(attempt.view.hosts()).await?;
+        self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await?;
+        // A single answer came from a single state. So only that state's durability needs
+        // confirming, unless a reference in it may have been reclaimed while the answer was in
+        // flight.
+        let has_refs = attempt.is_holding() && rules::RefsAreConfirmed.kept();
+        let must_stand = has_refs || !attempt.view.is_one_answer();
+        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
+            return Ok(Finish::Done);
+        }
+        self.confirm_conditions(attempt, must_stand).await
+    }
+
+    /// Protects the handles on these hosts' variables that came from outside any attempt, such as
+    /// from a pickle.
+    async fn enrol_adopted(&mut self, hosts: impl Iterator<Item = HostId>) -> Result<(), Error> {
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        for host in hosts.filter(|_| rules::CallsEnrolAdoptions.kept()) {
+            if self.worker.session().holds.enrolments.has_adopted_at(host, u64::MAX) {
+                Box::pin(self.worker.enrol_adopted(host, priority, attempt)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Enrols the connection where the attempt got references and where it `stores` them, and returns
+    /// those hosts. If no host has logged a session that needs it, one of them does, or else `any`.
+    async fn enrol(
+        &mut self,
+        attempt: &Attempt,
+        stores: Vec<HostId>,
+        any: Option<HostId>,
+    ) -> Result<Vec<HostId>, Error> {
+        let mut uses =
+            BTreeMap::from_iter(attempt.sources().into_iter().map(|host| (host, Use::Get)));
+        uses.extend(stores.into_iter().map(|host| (host, Use::Store)));
+        let hosts = Vec::from_iter(uses.keys().copied());
+        for (host, term) in hosts.iter().filter_map(|&host| Some((host, attempt.view.term(host)?)))
+        {
+            self.worker.session().holds.enrolments.note_term(host, term);
+        }
+        if self.worker.session().holds.are_unlogged() {
+            uses.extend(hosts.first().copied().or(any).map(|host| (host, Use::Store)));
+        }
+        if !uses.is_empty() {
+            let &mut Locks { priority, attempt, .. } = self.locks();
+            self.worker.enrol(&Vec::from_iter(uses), priority, attempt).await?;
+        }
+        Ok(hosts)
+    }
+
+    async fn confirm_conditions(
+        &mut self,
+        attempt: &Attempt,
+        must_stand: bool,
+    ) -> Result<Finish, Error> {
+        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources()));
+        if view.has_speculative_value() {
+            return Ok(Finish::Rerun);
+        }
+        let confirm = |(host, conditions)| {
+            let conditions = if must_stand { conditions } else { Vec::new() };
+            (host, Query::Confirm { conditions, at: view.start() })
+        };
+        let queries = view.conditions().map(confirm).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        let answers = self.worker.query(priority, attempt, queries, sources).await?;
+        Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
+    }
+
+    async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        let reads = attempt.view.parked();
+        if reads.is_empty() {
+            return Err(Error::EmptyRetry);
+        }
+        let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
+        let &mut Locks { priority, attempt: number, .. } = self.locks();
+        self.worker.enrol_for_pins(pinned.collect(), priority, number).await?;
+        let next = self.next.insert(self.draw_priority());
+        let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.prefetch.asks(next)));
+        let prefetch = asks.as_ref().map(|asks| asks.queries(Timestamp::NEVER)).unwrap_or_default();
+        let park = Park { priority, reads, next: next.priority, prefetch, repeated: false };
+        let Response::Rerun(reason, answers) = self.worker.request(Request::Park(park)).await?
+        else {
+            unreachable!("the session passes on only a response that suits");
+        };
+        (self.reason, self.locks) = (reason, self.next.take());
+        self.handed = asks.map(|asks| (asks, answers));
+        Ok(Finish::Rerun)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.commit = None;
+        let locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
+        for locks in locks.iter().chain(&self.next).filter(|locks| locks.may_hold) {
+            self.worker.notify(Request::Leave(locks.priority));
+        }
+    }
+}
+
+/// Runs `work`, unless `cancel` becomes ready while it waits. `work` is passed pinned, to avoid
+/// copying it.
+async fn until<T>(
+    mut cancel: Pin<&mut impl Future<Output = ()>>,
+    mut work: Pin<&mut impl Future<Output = T>>,
+) -> Result<T, Error> {
+    poll_fn(|cx| match work.as_mut().poll(cx) {
+        Poll::Ready(result) => Poll::Ready(Ok(result)),
+        Poll::Pending => cancel.as_mut().poll(cx).map(|()| Err(Error::Timeout)),
+    })
+    .await
+}
+
+thread_local! {
+    static IN_BODY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs part of a body. A transaction begun meanwhile on this thread fails with [`Error::Nested`],
+/// since it would commit again each time the outer body reran.
+pub fn as_body<T>(run: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IN_BODY.set(self.0);
+        }
+    }
+    let _restore = Restore(IN_BODY.replace(true));
+    run()
+}

@@ -1,0 +1,286 @@
+//! How a worker makes sure that no variable is reclaimed while it has a reference to it.
+//!
+//! An attempt holds every variable that it creates, or reads or writes a reference to. Before it
+//! ends, its connection is enrolled at each host where it did so, and its reads are confirmed. So
+//! each reference that reaches the program was still stored after its hold was declared, and
+//! references in flight need no protocol. A commit that stores a reference also has the variable's
+//! host as a participant, which lists the host that stores the reference.
+//!
+//! A reference can also dangle because its variable never came to exist: it escaped from a branch
+//! or an attempt that was abandoned. The session marks its hold on each new variable as
+//! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tessel_wire::reclaim::Enrolment;
+use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
+
+use super::attempt::Attempt;
+use super::changes::Changes;
+use super::session::Use;
+use super::{Error, Forking, Hold, Worker};
+use crate::rules;
+
+impl Worker {
+    /// Holds a variable. The hold is certainly in time if an attempt or this session holds the
+    /// variable already. Otherwise something else must keep the variable alive until
+    /// [`Self::enrol_holds`] returns, or until a call that uses the variable does.
+    pub fn hold(&self, var: VarId) -> Hold {
+        self.update(|session, _| session.holds.adopt(var)).anchored(self.0.driver.anchor())
+    }
+
+    /// As [`Self::hold`], for a handle that may have come from outside any attempt, such as from a
+    /// pickle. An attempt that holds the variable is no help to it, since that attempt may be parked
+    /// and never be confirmed.
+    pub fn adopt(&self, var: VarId) -> Hold {
+        let hold = self.hold(var);
+        if rules::OutsideHandlesAreAdopted.kept() {
+            self.update(|session, _| session.holds.adopt_if_unconfirmed(var));
+        }
+        hold
+    }
+
+    /// Whether a handle or an attempt holds `var` through this session.
+    pub fn is_holding(&self, var: VarId) -> bool {
+        self.session().holds.is_in_use(var)
+    }
+
+    /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
+    pub fn is_sure_of(&self, var: VarId) -> bool {
+        self.session().holds.is_settled(var)
+    }
+
+    /// Makes the host keep `var`, which the caller holds, for at least `life`, even if no worker
+    /// holds it.
+    pub async fn export(&self, var: VarId, life: Duration) -> Result<(), Error> {
+        let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
+        self.ask(var.host, Query::Export(var, life_ms)).await.map(drop)
+    }
+
+    /// Returns whether the export of `var` is still in force. Call it after holding the exported
+    /// variable, because a collection that has already found the export expired deletes that
+    /// variable, even if it has been read since.
+    pub async fn confirm_import(&self, var: VarId) -> Result<bool, Error> {
+        let answer = self.ask(var.host, Query::Import(var)).await?;
+        Ok(answer != Answer::Conflict || !rules::HostConfirmsImport.kept())
+    }
+
+    /// Call just before the process forks, and drop the result just after. The session keeps all
+    /// that it holds meanwhile until `is_dependent` returns false, which it must do only once the
+    /// child has [enrolled](Self::enrol_holds) a session of its own, or is gone.
+    pub fn fork(&self, is_dependent: impl Fn() -> bool + Send + 'static) -> Forking {
+        self.session().holds.fork(Box::new(is_dependent))
+    }
+
+    /// Protects the holds that came from outside any attempt, such as a forked child's. Once this
+    /// returns they are kept, whatever happens to the gateway or to the process that they came
+    /// from.
+    pub async fn enrol_holds(&self) -> Result<(), Error> {
+        self.ready().await?;
+        let (priority, hosts) = self.update(|session, now| {
+            session.holds.adopt_all();
+            (session.names.priority(now), session.holds.enrolments.adopted_hosts())
+        });
+        for host in hosts {
+            self.enrol_adopted(host, priority, 1).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`Self::enrol_holds`], for the hold on `var` alone. It sends nothing if that is sure already.
+    pub async fn enrol_hold(&self, var: VarId) -> Result<(), Error> {
+        if !self.session().holds.enrolments.is_adopted(var) {
+            return Ok(());
+        }
+        self.ready().await?;
+        let priority = self.update(|session, now| session.names.priority(now));
+        self.enrol_adopted(var.host, priority, 1).await
+    }
+
+    /// Has `host` acknowledge the holds that have been adopted on its variables so far.
+    pub(super) async fn enrol_adopted(
+        &self,
+        host: HostId,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let count = self.session().holds.enrolments.adoptions();
+        while self.session().holds.enrolments.has_adopted_at(host, count) {
+            self.enrol_once(&[(host, Use::Get)], count, priority, attempt).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the session take sponsors once it needs more hosts than this. Tests use it to meet
+    /// sponsors in a small cluster.
+    pub fn limit_direct_enrolments(&self, hosts: usize) {
+        self.session().holds.enrolments.direct_limit = hosts;
+    }
+
+    /// Has calls take firm registrations after this many refusals. Tests use it to meet more of those.
+    pub fn register_firmly_after(&self, refusals: u32) {
+        self.session().holds.enrolments.firm_after = refusals;
+    }
+
+    /// Gives each part that needs a registration one that no collection revokes. It covers only what
+    /// the session holds by now, so no other commit may use it.
+    pub(super) async fn register_firmly(
+        &self,
+        parts: &mut BTreeMap<HostId, Part>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let registered =
+            parts.iter_mut().filter_map(|(&host, part)| Some((host, part.registration.as_mut()?)));
+        let (hosts, registrations): (Vec<_>, Vec<_>) = registered.unzip();
+        let query = |host| {
+            let enrolment = self.session().holds.enrolments.apply(host, Use::Store, 0).enrolment;
+            (host, Query::Enrol(Enrolment { is_firm: true, ..enrolment }.into()))
+        };
+        let answers = self
+            .query(priority, attempt, hosts.into_iter().map(query).collect(), Vec::new())
+            .await?;
+        for (registration, answer) in registrations.into_iter().zip(answers) {
+            if let Answer::Holds { clock, .. } = answer {
+                registration.enrolled_at = clock;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts one query to one host, outside any transaction.
+    pub(super) async fn ask(&self, host: HostId, query: Query) -> Result<Answer, Error> {
+        let priority = self.drive(|session, now| session.names.priority(now));
+        Ok(self.query(priority, 1, vec![(host, query)], Vec::new()).await?.remove(0))
+    }
+
+    /// Fails if these parts of a commit would store a reference to an uncommitted variable, other
+    /// than one that the same commit creates.
+    pub(super) fn refuse_dangling<'a>(
+        &self,
+        changes: &Changes,
+        parts: impl Iterator<Item = &'a Part>,
+    ) -> Result<(), Error> {
+        let mut others = parts.flat_map(Part::refs).filter(|&var| changes.created(var).is_none());
+        let dangling = others.find(|&var| self.session().holds.is_uncommitted(var));
+        dangling.map_or(Ok(()), |var| Err(Error::Dangling(var)))
+    }
+
+    /// Adopts those of the `used` variables that have unconfirmed holds, unless this attempt has
+    /// itself read or created them. The program must have obtained them from outside.
+    pub(super) fn adopt_unconfirmed(&self, attempt: &Attempt, used: impl Iterator<Item = VarId>) {
+        let holds = &mut self.session().holds;
+        let mut vars = holds.unconfirmed(used);
+        if !vars.is_empty() && rules::UnconfirmedHoldsAreAdopted.kept() {
+            attempt.obtained().for_each(|var| _ = vars.remove(&var));
+            vars.into_iter().for_each(|var| holds.adopt_held(var));
+        }
+    }
+
+    /// Marks or unmarks the variables that `changes` creates.
+    pub(super) fn set_uncommitted(&self, changes: &Changes, uncommitted: bool) {
+        changes
+            .created_vars()
+            .for_each(|var| self.session().holds.set_uncommitted(var, uncommitted));
+    }
+
+    /// Enrols this connection for each of these uses, unless it is. The attempt needs those hosts anyway.
+    pub(super) async fn enrol(
+        &self,
+        uses: &[(HostId, Use)],
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        while tessel_base::rules::EnrolFirst.kept() {
+            let is_missing =
+                |&(host, usage): &_| !self.session().holds.enrolments.allows(host, usage);
+            match Vec::from_iter(uses.iter().copied().filter(is_missing)) {
+                missing if missing.is_empty() => break,
+                missing => self.enrol_once(&missing, 0, priority, attempt).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Enrols the connection at the hosts where a park is about to have pins. It does so directly, as
+    /// if to store a reference, since a host does not learn when a sponsored session ends.
+    pub(super) async fn enrol_for_pins(
+        &self,
+        hosts: BTreeSet<HostId>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        if hosts.is_empty() {
+            return Ok(());
+        }
+        self.session().holds.note_pin();
+        self.enrol(
+            &Vec::from_iter(hosts.into_iter().map(|host| (host, Use::Store))),
+            priority,
+            attempt,
+        )
+        .await
+    }
+
+    /// One round of enrolments, which also tell of some of the first `adoptions`.
+    async fn enrol_once(
+        &self,
+        uses: &[(HostId, Use)],
+        adoptions: u64,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let apply =
+            |&(host, usage): &_| self.session().holds.enrolments.apply(host, usage, adoptions);
+        let applications = Vec::from_iter(uses.iter().map(apply));
+        let queries =
+            applications.iter().map(|it| (it.host, Query::Enrol(it.enrolment.clone().into())));
+        let answers = self.query(priority, attempt, queries.collect(), Vec::new()).await?;
+        for (application, answer) in applications.into_iter().zip(answers) {
+            if let Answer::Holds { clock, term } = answer {
+                self.update(|session, _| {
+                    session.holds.enrolments.note_answer(application, term, clock)
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Attempt {
+    /// The variables that the attempt has created, or read a reference to.
+    pub(super) fn obtained(&self) -> impl Iterator<Item = VarId> {
+        self.view.refs().map(|(_, var)| var).chain(self.changes.created_vars())
+    }
+
+    /// The hosts from which the attempt has read references.
+    pub(super) fn sources(&self) -> BTreeSet<HostId> {
+        let refs = self.is_holding().then(|| self.view.refs());
+        refs.into_iter().flatten().map(|(host, _)| host).collect()
+    }
+
+    /// Gives a registration to each part that creates a variable or stores a reference, and to the
+    /// host of each variable referred to. A reference that the attempt read from the host that is to
+    /// store it again is listed already, so it adds no participant.
+    pub(super) fn register(&self, parts: &mut BTreeMap<HostId, Part>) {
+        if !self.is_holding() {
+            return;
+        }
+        let listed: BTreeSet<_> = self.view.refs().collect();
+        let mut lists = BTreeMap::<(HostId, HostId), BTreeSet<VarId>>::new();
+        for (&host, part) in parts.iter_mut().filter(|(_, part)| part.refs().next().is_some()) {
+            part.registration = Some(Box::default());
+            let is_new = |var: &VarId| {
+                var.host != host && !var.is_inborn() && !listed.contains(&(host, *var))
+            };
+            for var in part.refs().filter(is_new).filter(|_| rules::ReferrersAreListed.kept()) {
+                lists.entry((var.host, host)).or_default().insert(var);
+            }
+        }
+        for ((owner, referrer), vars) in lists {
+            let registration = parts.entry(owner).or_default().registration.get_or_insert_default();
+            registration.referrers.push((referrer, vars.into_iter().collect()));
+        }
+    }
+}

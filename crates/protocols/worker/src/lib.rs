@@ -1,0 +1,237 @@
+//! The worker's side of the protocol: running bodies, and talking to a gateway on their behalf.
+//!
+//! Everything here is untyped and pure. The library drives it with sockets and the simulator with
+//! simulated time, through a [`Driver`] and [`Worker::poll`]. Its futures need no particular
+//! runtime.
+//!
+//! ```text
+//!  Call ── one after another ──► Attempt ── View: what it saw, always one consistent state
+//!    │     (the retry loop)         │   └── Changes: what it would write
+//!    │                              Tx: the body's handle on it
+//!    └────────────► Session: requests in flight, across reconnections
+//! ```
+
+mod attempt;
+mod branch;
+mod call;
+mod changes;
+mod doubt;
+mod error;
+mod fetch;
+mod holding;
+mod locks;
+mod operations;
+mod pending;
+mod prefetch;
+mod resolve;
+pub mod rules;
+mod session;
+mod taken;
+#[cfg(test)]
+mod tests;
+mod timers;
+mod timing;
+mod tx;
+mod view;
+mod work_queue;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+
+use tessel_base::Time;
+use tessel_wire::VarId;
+use tessel_wire::reclaim::Process;
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
+
+pub use self::branch::Branch;
+pub use self::call::{Call, Finish, Outcome, as_body};
+pub use self::doubt::InDoubt;
+pub use self::error::{Error, Failure, Stop};
+pub use self::operations::OperationId;
+pub use self::resolve::Resolution;
+use self::session::Session;
+pub use self::session::{Anchor, Forking, Hold, Kind};
+pub use self::tx::Tx;
+pub use self::work_queue::{Claim, Lease, WorkQueue};
+
+/// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.
+pub trait Driver: Send + Sync + 'static {
+    /// The time on a monotonic clock.
+    fn now(&self) -> Time;
+
+    /// Asks for a call to [`Worker::poll`]. It is asked at most once between two polls.
+    fn wake(&self);
+
+    /// Asks for calls to [`Worker::keep_alive`], from a thread that no body can block.
+    fn wake_keeper(&self);
+
+    /// The worker's process, so that a node can later tell that it is gone.
+    fn process(&self) -> Process;
+
+    /// Something that keeps the session from ending. Each [`Hold`] that the program has owns one.
+    fn anchor(&self) -> Option<Anchor> {
+        None
+    }
+}
+
+/// What the driver is to do after a poll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Next {
+    /// When to poll again. It seldom changes while requests are outstanding.
+    pub timer: Time,
+    /// The node has stalled: drop the connection, and try another node.
+    pub hang_up: bool,
+}
+
+/// A variable that holds items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Items {
+    /// Concurrent consumers each get a different item.
+    Bag(VarId),
+    /// Strictly first in, first out.
+    Queue(VarId),
+}
+
+impl Items {
+    /// The variable itself.
+    pub fn var(self) -> VarId {
+        let (Self::Bag(var) | Self::Queue(var)) = self;
+        var
+    }
+}
+
+/// One session with a cluster, shared by any number of concurrent calls.
+#[derive(Clone)]
+pub struct Worker(Arc<Shared>);
+
+impl PartialEq for Worker {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+struct Shared {
+    session: Mutex<Session>,
+    driver: Arc<dyn Driver>,
+}
+
+/// The program's side.
+impl Worker {
+    /// A worker with no connection yet. `seed` is its session's [`Secret`](tessel_wire::Secret),
+    /// and must be drawn at random each time a program starts.
+    pub fn new(seed: u64, driver: Arc<dyn Driver>) -> Self {
+        let session = Mutex::new(Session::new(seed, driver.process(), driver.now()));
+        Self(Arc::new(Shared { session, driver }))
+    }
+
+    /// The welcome from the most recent node.
+    pub fn welcome(&self) -> Option<Arc<Welcome>> {
+        self.session().welcome.clone()
+    }
+
+    /// Waits until some node has welcomed this worker.
+    pub async fn ready(&self) -> Result<Arc<Welcome>, Error> {
+        if let Some(welcome) = self.welcome() {
+            return Ok(welcome);
+        }
+        self.request(Request::Ping).await?;
+        Ok(self.welcome().expect("no request is sent before a welcome"))
+    }
+
+    /// Sends a request that is safe to repeat, and waits for its response.
+    pub async fn request(&self, request: Request) -> Result<Response, Error> {
+        self.submit(request, Vec::new())?.await
+    }
+
+    /// Ends the session. Calls fail from now on, and one more poll yields the last messages.
+    pub fn close(&self) {
+        self.update(|session, _| session.close());
+    }
+
+    /// Makes calls fail from now on, as closing does, but goes on holding variables.
+    pub fn end_calls(&self) {
+        self.update(|session, _| session.end_calls());
+    }
+
+    /// Whether the worker has been closed, or [`Self::end_calls`] has been called.
+    pub fn has_ended_calls(&self) -> bool {
+        self.session().has_ended_calls()
+    }
+}
+
+/// The driver's side.
+impl Worker {
+    /// Reports that a connection has opened. A `watched` connection cannot fail silently, because
+    /// the driver will report it if the node [stalls](Self::stalled). Poll afterwards.
+    pub fn connected(&self, watched: bool) {
+        self.drive(|session, now| session.connected(watched, now));
+    }
+
+    /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be
+    /// behind it, so that shows as well that the node is running.
+    pub fn receiving(&self) {
+        self.drive(Session::receiving);
+    }
+
+    /// A watched node has stopped running, after all the messages so far. Poll afterwards.
+    pub fn stalled(&self) {
+        self.session().stalled();
+    }
+
+    /// Handles a message. Poll afterwards. An error means that the connection must be dropped.
+    pub fn handle(&self, message: ToWorker) -> Result<(), Error> {
+        self.drive(|session, now| session.handle(message, now))
+    }
+
+    /// The connection is gone. Poll afterwards.
+    pub fn disconnected(&self) {
+        self.drive(Session::disconnected);
+    }
+
+    /// Runs the timers, and appends the messages to send. From now on they count as possibly sent.
+    pub fn poll(&self, out: &mut Vec<FromWorker>) -> Next {
+        self.drive(|session, now| session.poll(out, now))
+    }
+
+    /// Renews the locks of bodies that are taking a while. Call it again at the time that it
+    /// returns, or else after the next [`Driver::wake_keeper`].
+    pub fn keep_alive(&self) -> Option<Time> {
+        self.update(Session::keep_alive)
+    }
+}
+
+impl Worker {
+    fn session(&self) -> MutexGuard<'_, Session> {
+        lock(&self.0.session)
+    }
+
+    /// Changes the session, then wakes the calls that can go on.
+    fn drive<T>(&self, change: impl FnOnce(&mut Session, Time) -> T) -> T {
+        let mut session = self.session();
+        let result = change(&mut session, self.0.driver.now());
+        let woken = std::mem::take(&mut session.woken);
+        drop(session);
+        woken.into_iter().for_each(Waker::wake);
+        result
+    }
+
+    /// As [`Self::drive`], for a change that the driver may need to hear of.
+    fn update<T>(&self, change: impl FnOnce(&mut Session, Time) -> T) -> T {
+        let (result, needs_poll) =
+            self.drive(|session, now| (change(session, now), session.ask_for_poll(now)));
+        if needs_poll {
+            self.0.driver.wake();
+        }
+        result
+    }
+
+    /// Sends a request that gets no response, if there is a connection to send it on.
+    fn notify(&self, request: Request) {
+        self.update(|session, _| session.notify(request));
+    }
+}
+
+/// No body runs under a lock, so a poisoned one only means that a panic is already unwinding.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

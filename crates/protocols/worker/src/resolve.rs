@@ -1,0 +1,91 @@
+//! Learning the outcome of a commit that was left in doubt.
+//!
+//! A gateway says "refused" if some participant has no record of the commit. That means "not
+//! applied" unless the host has dropped the record, which it does only once the commit's session is
+//! gone (`reclaim/outcomes.rs`). So the worker believes a refusal only if a participant says that
+//! it has dropped no record that old, or some host says that the session is still enrolled.
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp};
+
+use super::{Error, InDoubt, Worker};
+use crate::rules;
+
+/// What became of a commit that was in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It was applied, at this timestamp.
+    Committed(Timestamp),
+    /// It was not applied, and never will be.
+    NotApplied,
+    /// Its worker is gone, and its hosts can no longer tell which of those happened.
+    Forgotten,
+}
+
+impl Worker {
+    /// Waits for a commit's outcome.
+    pub async fn resolve(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
+        let found = loop {
+            match self.ready().await {
+                // Returning this error would be mistaken for "not applied".
+                Err(Error::Unreachable(_)) => {}
+                ready => break ready?.cluster,
+            }
+        };
+        if found != doubt.cluster {
+            return Err(Error::WrongCluster { expected: doubt.cluster, found });
+        }
+        match self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() }).await? {
+            Response::Committed(timestamp) => Ok(Resolution::Committed(timestamp)),
+            _ if !rules::ForgottenIsNotRefused.kept() => Ok(Resolution::NotApplied),
+            _refused => self.await_explanation(doubt).await,
+        }
+    }
+
+    /// Waits to learn whether a commit that has been refused had been applied before.
+    pub(super) async fn await_explanation(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
+        loop {
+            match self.explain_refusal(doubt).await {
+                Err(Error::Unreachable(_)) => {}
+                resolution => return resolution,
+            }
+        }
+    }
+
+    /// The first participant can nearly always explain the refusal. Failing that, any host may have
+    /// the session enrolled.
+    async fn explain_refusal(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
+        let of_participants = self.ask_in_turn(doubt, doubt.hosts.clone()).await?;
+        if of_participants != Resolution::Forgotten {
+            return Ok(of_participants);
+        }
+        let Response::Map(map) = self.request(Request::Map).await? else {
+            unreachable!("the session passes on only a response that suits");
+        };
+        let is_other = |host: &HostId| !doubt.hosts.contains(host);
+        self.ask_in_turn(doubt, map.hosts.keys().copied().filter(is_other).collect()).await
+    }
+
+    /// Returns `Forgotten` if all these hosts answer, and none of them knows the outcome.
+    async fn ask_in_turn(&self, doubt: &InDoubt, hosts: Vec<HostId>) -> Result<Resolution, Error> {
+        let mut otherwise = Ok(Resolution::Forgotten);
+        for host in hosts {
+            match self.ask(host, Query::Recollect(doubt.id)).await {
+                Ok(Answer::Recollection(it)) => match it {
+                    Recollection::Committed(timestamp) => {
+                        return Ok(Resolution::Committed(timestamp));
+                    }
+                    Recollection::SessionLasts => return Ok(Resolution::NotApplied),
+                    Recollection::NoneForgotten if doubt.hosts.contains(&host) => {
+                        return Ok(Resolution::NotApplied);
+                    }
+                    Recollection::NoneForgotten | Recollection::PerhapsForgotten => {}
+                },
+                Ok(other) => return Err(Error::Invalid(format!("a host answered {other:?}"))),
+                Err(error @ Error::Unreachable(_)) => otherwise = Err(error),
+                Err(error) => return Err(error),
+            }
+        }
+        otherwise
+    }
+}

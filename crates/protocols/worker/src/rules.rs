@@ -1,0 +1,62 @@
+//! This crate's safety rules, each of which a test can switch off.
+
+tessel_base::rules! {
+    // Reading.
+
+    /// Before a body sees an answer outside its interval, the earlier reads are confirmed.
+    IntervalsOverlap,
+    /// An attempt that meets two terms of one host reruns.
+    OneTermPerHost,
+
+    // Committing.
+
+    /// A body's own error is confirmed like a read-only transaction.
+    ErrorIsConfirmed,
+    /// A request for a commit's outcome that is handed back says nothing of that outcome.
+    StuckIsNoOutcome,
+
+    // Batches.
+
+    /// A body that sees a speculative value sees only the answers that came with that value.
+    SpeculativeValuesComeAlone,
+
+    // Timers and leases.
+
+    /// A job is finished only by a transaction that finds its lease's timer still armed.
+    FinishNeedsLease,
+    /// The lease of a job's last try leads to the dead-letter queue.
+    LastTryIsDeadLettered,
+
+    // Reclaiming.
+
+    /// A commit that stores a reference has the variable's own host list the host that stores it.
+    ReferrersAreListed,
+    /// A reference reaches a program only if it is still stored after its hold was declared.
+    RefsAreConfirmed,
+    /// A connection enrols again when it meets a new term, in case an operator's override has cut
+    /// the log short.
+    EnrolInEachTerm,
+    /// A call that uses a host first has it log the holds that the session has adopted on its variables.
+    CallsEnrolAdoptions,
+    /// A connection relies on its sponsors only once both have logged it.
+    SponsorsComeFirst,
+    /// A call adopts a variable that it uses, if only unconfirmed attempts have given the session its hold.
+    UnconfirmedHoldsAreAdopted,
+    /// A handle that comes from outside any attempt is adopted at once, even if an unconfirmed attempt holds its variable.
+    OutsideHandlesAreAdopted,
+    /// A session keeps its hold on a work queue until its adoption of the queue's dead letters has been acknowledged.
+    QueueWaitsForDeadLetters,
+    /// A session keeps what it held at a fork until the child has enrolled or is gone.
+    ForkKeepsHolds,
+    /// A session that closes before its forked child has enrolled sends no goodbye.
+    GoodbyeWaitsForChildren,
+    /// An import succeeds only if the host still keeps the export after the importer holds it.
+    HostConfirmsImport,
+
+    // Dropping the outcomes of sessions that are gone.
+
+    /// A session is enrolled before its first commit, whether or not it holds anything.
+    CommittersEnrol,
+    /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
+    ForgottenIsNotRefused,
+}

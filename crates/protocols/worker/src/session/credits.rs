@@ -1,0 +1,156 @@
+//! Making new calls wait, before their bodies run, until the gateway has room for them.
+//!
+//! The gateway grants each session a number of **credits**, as in Breakwater (Cho et al., OSDI
+//! 2020). A call starts only while the session has fewer requests outstanding than that. A waiting
+//! call has no priority, id or reads that could grow stale, so it costs the cluster nothing and can
+//! be cancelled without any message.
+//!
+//! - Only a call's start waits. Reruns, woken bodies and commits go ahead at once.
+//! - Parked calls and running bodies use no credit, so calls cannot deadlock over credits.
+//! - Calls are grouped by the code of their body (their [`Kind`]). The kinds are served
+//!   round-robin, and the calls of each kind oldest first. A backlog of one kind therefore does not
+//!   hold up the others.
+//! - A query that the gateway has handed back as stuck is **set aside**, and uses no credit. After a
+//!   pause it takes turns with the new calls. Its call holds no locks meanwhile. A request to resolve a
+//!   commit is set aside in the same way.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
+
+use tessel_base::Time;
+use tessel_wire::{RequestId, limits};
+
+use crate::timing;
+
+/// Distinguishes the calls that run different code.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Kind(pub u64);
+
+impl Kind {
+    /// The kind of every call whose body has the same type as `body`.
+    pub fn of<T>(body: &T) -> Self {
+        Self(std::any::type_name_of_val(body).as_ptr().addr() as u64)
+    }
+}
+
+/// A waiting call's kind, and its number in the order of arrival.
+pub type Place = (Kind, u64);
+
+/// What a credit has been given to.
+pub enum Start {
+    Call(Waker),
+    /// A query that was set aside.
+    Query(RequestId),
+}
+
+pub struct Credits {
+    granted: usize,
+    waiting: BTreeMap<Place, Waker>,
+    arrivals: u64,
+    /// The kind of the call that was started last.
+    served: Kind,
+    /// When each reservation ends, soonest first. A reservation keeps a credit for a call that has
+    /// been woken, and has yet to run and make its next request.
+    reservations: VecDeque<Time>,
+    /// The queries that are set aside, each with the end of its pause, soonest first.
+    set_aside: VecDeque<(Time, RequestId)>,
+    /// Whether the last credit went to one of those.
+    was_query_last: bool,
+}
+
+impl Credits {
+    pub fn new() -> Self {
+        let (waiting, arrivals, served, reservations) = Default::default();
+        let (granted, set_aside, was_query_last) = (limits::MIN_CREDITS, VecDeque::new(), false);
+        Self { granted, waiting, arrivals, served, reservations, set_aside, was_query_last }
+    }
+
+    pub fn grant(&mut self, credits: usize) {
+        self.granted = credits.max(1);
+    }
+
+    /// Whether a new call may start without waiting, given the requests that are `outstanding`.
+    pub fn is_free(&self, outstanding: usize) -> bool {
+        self.waiting.is_empty() && self.has_spare(outstanding)
+    }
+
+    pub fn join(&mut self, kind: Kind, waker: &Waker) -> Place {
+        self.arrivals += 1;
+        self.waiting.insert((kind, self.arrivals), waker.clone());
+        (kind, self.arrivals)
+    }
+
+    /// Whether the call at `place` is still waiting. If so, `waker` is woken when it may start.
+    pub fn is_waiting(&mut self, place: Place, waker: &Waker) -> bool {
+        self.waiting.get_mut(&place).map(|old| old.clone_from(waker)).is_some()
+    }
+
+    /// The call at `place` is gone, and will make no request.
+    pub fn leave(&mut self, place: Place) {
+        if self.waiting.remove(&place).is_none() {
+            self.end_reservation();
+        }
+    }
+
+    /// Withholds a credit from the waiting calls, for a call that is about to make a request.
+    pub fn reserve(&mut self, now: Time) {
+        if !self.waiting.is_empty() {
+            self.reservations.push_back(now + timing::KEEPALIVE);
+        }
+    }
+
+    pub fn end_reservation(&mut self) {
+        self.reservations.pop_back();
+    }
+
+    pub fn set_aside(&mut self, id: RequestId, now: Time) {
+        self.set_aside.push_back((now + timing::SET_ASIDE_PAUSE, id));
+    }
+
+    pub fn forget_set_aside(&mut self) {
+        self.set_aside.clear();
+    }
+
+    /// Whether [`Self::start_next`] would start anything.
+    pub fn can_start(&self, outstanding: usize, now: Time) -> bool {
+        (!self.waiting.is_empty() || self.query_due() <= now) && self.has_spare(outstanding)
+    }
+
+    /// Lets one more call or query start, if there is a credit for it.
+    pub fn start_next(&mut self, outstanding: usize, now: Time) -> Option<Start> {
+        while self.reservations.pop_front_if(|end| *end <= now).is_some() {}
+        if !self.can_start(outstanding, now) {
+            return None;
+        }
+        self.was_query_last =
+            self.waiting.is_empty() || (self.query_due() <= now && !self.was_query_last);
+        if self.was_query_last {
+            return self.set_aside.pop_front().map(|(_, id)| Start::Query(id));
+        }
+        let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
+        let (&place, _) = places.next()?;
+        self.reserve(now);
+        self.served = place.0;
+        self.waiting.remove(&place).map(Start::Call)
+    }
+
+    /// Lets every call start, so that each can find out that it must fail.
+    pub fn start_all(&mut self) -> impl Iterator<Item = Waker> + use<> {
+        std::mem::take(&mut self.waiting).into_values()
+    }
+
+    pub fn next_timer(&self, now: Time) -> Time {
+        let is_due = self.query_due() <= now;
+        let first = self.reservations.front().filter(|_| is_due || !self.waiting.is_empty());
+        let pause_ends = if is_due { Time::NEVER } else { self.query_due() };
+        first.map_or(pause_ends, |&first| first.min(pause_ends))
+    }
+
+    fn query_due(&self) -> Time {
+        self.set_aside.front().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    fn has_spare(&self, outstanding: usize) -> bool {
+        outstanding + self.reservations.len() < self.granted
+    }
+}

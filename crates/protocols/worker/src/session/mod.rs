@@ -1,0 +1,419 @@
+//! A worker's requests in flight, carried across its connections.
+//!
+//! - Nothing is sent on a connection before its welcome, and every welcome is from one cluster.
+//! - A commit is sent only once. After that, a `Resolve` is sent wherever it would be repeated.
+//! - A commit that has been sent ends in its outcome or in doubt, never in an error.
+//! - A commit is released only if it succeeded and no `InDoubt` for it was returned.
+
+mod credits;
+mod deferred;
+mod enrolments;
+mod health;
+mod holds;
+mod keeper;
+mod names;
+mod open;
+mod releases;
+mod room;
+mod sending;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use smallvec::SmallVec;
+use tessel_base::Time;
+use tessel_wire::reclaim::Process;
+use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
+use tessel_wire::{ClusterId, HostId, Refusal, RequestId};
+
+use self::credits::Credits;
+pub use self::credits::{Kind, Place};
+use self::deferred::DeferredReads;
+pub use self::enrolments::Use;
+use self::health::Health;
+use self::holds::Holds;
+pub use self::holds::{Anchor, Forking, Hold};
+use self::keeper::Keeper;
+use self::names::Names;
+use self::open::{Open, Stage};
+use self::releases::Releases;
+use self::room::Room;
+use super::prefetch::{Patterns, TakeHistory};
+use super::{Error, InDoubt};
+use crate::timing;
+
+/// The id of messages whose response, if any, no call is waiting for.
+const NO_ID: RequestId = RequestId(0);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Down,
+    /// Connected, but not yet welcomed.
+    Greeting,
+    Up,
+}
+
+pub struct Session {
+    pub names: Names,
+    pub take_history: TakeHistory,
+    pub patterns: Patterns,
+    pub holds: Holds,
+    pub welcome: Option<Arc<Welcome>>,
+    closed: bool,
+    /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
+    refuses_calls: bool,
+
+    link: Link,
+    /// Whether this connection has been shown the session's secret.
+    is_identified: bool,
+    /// When the last welcomed connection ended.
+    lost: Time,
+    /// How many welcomed connections have ended.
+    pub connections_lost: u64,
+    health: Health,
+
+    credits: Credits,
+    open: BTreeMap<RequestId, Open>,
+    last_id: RequestId,
+    unsent: VecDeque<RequestId>,
+    /// Requests that are also unsent, but may not be sent yet.
+    deferred: DeferredReads,
+    /// The parks and requests to resolve that the gateway was not ready for, each with the end of its
+    /// pause, soonest first. Their calls have started, so they wait for no credit.
+    put_off: VecDeque<(Time, RequestId)>,
+    room: Room,
+    /// How many requests are [`Stage::Sent`]: parks, and the others.
+    parks: usize,
+    awaited: usize,
+    /// Messages that get no response, and mean nothing on a later connection.
+    notices: Vec<FromWorker>,
+    releases: Releases,
+    last_sent: Time,
+
+    /// The time at which the driver has been told to poll.
+    timer: Time,
+    poll_asked: bool,
+    /// To be woken once the session is unlocked.
+    pub woken: SmallVec<[Waker; 2]>,
+
+    pub keeper: Keeper,
+}
+
+/// The operations that calls use.
+impl Session {
+    pub fn new(seed: u64, process: Process, now: Time) -> Self {
+        let names = Names::new(seed);
+        Self {
+            holds: Holds::new(names.session, process),
+            health: Health::new(names.session.0),
+            names,
+            take_history: TakeHistory::default(),
+            patterns: Patterns::default(),
+            welcome: None,
+            closed: false,
+            refuses_calls: false,
+            link: Link::Down,
+            is_identified: false,
+            lost: now,
+            connections_lost: 0,
+            credits: Credits::new(),
+            open: BTreeMap::new(),
+            last_id: NO_ID,
+            unsent: VecDeque::new(),
+            deferred: DeferredReads::default(),
+            put_off: VecDeque::new(),
+            room: Room::default(),
+            parks: 0,
+            awaited: 0,
+            notices: Vec::new(),
+            releases: Releases::default(),
+            last_sent: now,
+            timer: Time::NEVER,
+            poll_asked: false,
+            woken: SmallVec::new(),
+            keeper: Keeper::default(),
+        }
+    }
+
+    /// Ready once a new call may start. Until then the call keeps its `place` among those waiting.
+    pub fn poll_credit(
+        &mut self,
+        kind: Kind,
+        place: &mut Option<Place>,
+        waker: &Waker,
+        now: Time,
+    ) -> Poll<()> {
+        *place = match *place {
+            Some(place) => self.credits.is_waiting(place, waker).then_some(place),
+            None if self.credits.is_free(self.outstanding()) => None,
+            None if self.refuses_calls || self.is_unreachable(now) => None,
+            None => Some(self.credits.join(kind, waker)),
+        };
+        if place.is_some() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    pub fn stop_waiting_for_credit(&mut self, place: Place) {
+        self.credits.leave(place);
+    }
+
+    /// `has_locks` is whether the request's call may hold locks already.
+    pub fn submit(
+        &mut self,
+        request: Request,
+        enrolled_at: Vec<HostId>,
+        has_locks: bool,
+    ) -> Result<RequestId, Error> {
+        if self.refuses_calls {
+            return Err(Error::Closed);
+        }
+        self.credits.end_reservation();
+        self.last_id.0 += 1;
+        self.open.insert(self.last_id, Open::new(request, enrolled_at, has_locks));
+        self.unsent.push_back(self.last_id);
+        Ok(self.last_id)
+    }
+
+    pub fn notify(&mut self, request: Request) {
+        if self.link == Link::Up {
+            self.notices.push(FromWorker { id: NO_ID, request });
+        }
+    }
+
+    /// Returns a request's response, once. A commit ended by [`Error::Closed`] is kept, so that it
+    /// can be reported as in doubt.
+    pub fn collect(
+        &mut self,
+        id: RequestId,
+        waker: &Waker,
+        now: Time,
+    ) -> Poll<Result<Response, Error>> {
+        let open = self.open.get_mut(&id).expect("a request is open until it is collected");
+        match open.stage {
+            Stage::Ended(_) => Poll::Ready(self.retire(id, now)),
+            _ if self.refuses_calls => Poll::Ready(Err(Error::Closed)),
+            _ => {
+                open.waker = Some(waker.clone());
+                Poll::Pending
+            }
+        }
+    }
+
+    /// Called when the call is gone and has returned no `InDoubt`. Its commit is still tracked, so
+    /// that it can be released.
+    pub fn abandon(&mut self, id: RequestId, now: Time) {
+        let Some(open) = self.open.get_mut(&id) else { return };
+        match open.stage {
+            Stage::Ended(_) => drop(self.retire(id, now)),
+            _ if open.left.is_some() => (open.wanted, open.waker) = (false, None),
+            _ => drop(self.cancel(id)),
+        }
+    }
+
+    /// Stops waiting for a commit. Unless this returns an `InDoubt`, the commit is never applied.
+    pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
+        let open = self.cancel(id)?;
+        let (id, hosts) = open.left?;
+        let failed = match open.stage {
+            Stage::Ended(Ok(Response::Refused(refusal))) => refusal != Refusal::PerhapsForgotten,
+            ref stage => matches!(stage, Stage::Ended(Err(_) | Ok(Response::Stuck))),
+        };
+        (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts })
+    }
+
+    /// The cluster that a commit has been sent to.
+    pub fn cluster(&self) -> ClusterId {
+        self.welcome.as_ref().expect("no commit leaves before a welcome").cluster
+    }
+
+    pub fn close(&mut self) {
+        self.closed = true;
+        self.holds.end().into_iter().for_each(|request| self.notify(request));
+        self.unsent.clear();
+        self.put_off.clear();
+        self.credits.forget_set_aside();
+        self.end_calls();
+    }
+
+    pub fn has_ended_calls(&self) -> bool {
+        self.refuses_calls
+    }
+
+    pub fn end_calls(&mut self) {
+        self.refuses_calls = true;
+        self.woken.extend(self.credits.start_all());
+        self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
+    }
+
+    fn cancel(&mut self, id: RequestId) -> Option<Open> {
+        let open = self.open.remove(&id)?;
+        self.deferred.cancel(id);
+        match open.stage {
+            Stage::Unsent => {
+                self.unsent.retain(|&unsent| unsent != id);
+                open.need.inspect(|&need| self.room.withdraw(id, need));
+            }
+            Stage::Sent => {
+                open.need.inspect(|&need| self.room.give_back(need));
+                *self.tally(open.is_park()) -= 1;
+                self.notices.push(FromWorker { id, request: Request::Cancel });
+            }
+            Stage::Ended(_) => {}
+        }
+        Some(open)
+    }
+
+    fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
+        let Some(Open { stage: Stage::Ended(result), left, .. }) = self.open.remove(&id) else {
+            unreachable!("only a request that has ended is retired");
+        };
+        if let (Some((id, hosts)), &Ok(Response::Committed(timestamp))) = (left, &result) {
+            self.releases.push(Receipt { id, hosts, timestamp, secret: self.names.secret }, now);
+        }
+        result
+    }
+
+    /// The requests that count against the session's credits.
+    fn outstanding(&self) -> usize {
+        self.unsent.len() + self.deferred.len() + self.room.backlog() + self.awaited
+    }
+
+    fn tally(&mut self, park: bool) -> &mut usize {
+        if park { &mut self.parks } else { &mut self.awaited }
+    }
+}
+
+/// The operations that the connection uses.
+impl Session {
+    pub fn connected(&mut self, watched: bool, now: Time) {
+        self.disconnected(now);
+        (self.link, self.is_identified) = (Link::Greeting, false);
+        self.health.connected(watched, self.open.values().any(Open::is_park), now);
+    }
+
+    pub fn receiving(&mut self, now: Time) {
+        if self.link == Link::Up {
+            self.health.heard(now);
+        }
+    }
+
+    pub fn stalled(&mut self) {
+        self.health.stalled();
+        self.notify(Request::Ping);
+        // The node's silence so far counts against it after all.
+        self.timer = Time::default();
+    }
+
+    pub fn disconnected(&mut self, now: Time) {
+        if mem::replace(&mut self.link, Link::Down) != Link::Up {
+            return;
+        }
+        (self.lost, self.parks, self.awaited) = (now, 0, 0);
+        self.connections_lost += 1;
+        self.notices.clear();
+        self.unsent.clear();
+        (self.deferred, self.put_off, self.room) = Default::default();
+        self.credits.forget_set_aside();
+        self.releases.disconnected();
+        for (&id, open) in &mut self.open {
+            if !matches!(open.stage, Stage::Ended(_)) {
+                open.unsend();
+                self.unsent.push_back(id);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
+        let ToWorker { id, clock, credits, response } = message;
+        if let Response::Committed(_) | Response::Answers(_) = response {
+            self.releases.note_service(self.open.get(&id).into_iter().flat_map(Open::hosts), now);
+        }
+        if id == NO_ID && matches!(response, Response::Pong) {
+            self.health.ponged();
+        }
+        match (self.link, response) {
+            (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Up, Response::Enrolled(host)) => self.holds.enrolments.note_enrolled(host),
+            (Link::Up, Response::Fallbacks(fallbacks)) => {
+                let welcome = self.welcome.as_mut().expect("a link is up only after a welcome");
+                Arc::make_mut(welcome).fallbacks = fallbacks;
+            }
+            (Link::Up, response) => self.respond(id, response, now)?,
+            (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
+            _ => return Err(Error::Invalid("the node spoke before its welcome".into())),
+        }
+        self.names.clock.observe(clock, now);
+        self.credits.grant(credits as usize);
+        self.health.heard(now);
+        self.deferred.let_go(&mut self.unsent, now);
+        Ok(())
+    }
+
+    fn greet(&mut self, welcome: Welcome) -> Result<(), Error> {
+        let expected = self.welcome.as_ref().map_or(welcome.cluster, |first| first.cluster);
+        if welcome.cluster != expected {
+            return Err(Error::WrongCluster { expected, found: welcome.cluster });
+        }
+        self.holds.welcomed(&welcome);
+        (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
+        Ok(())
+    }
+
+    fn respond(&mut self, id: RequestId, response: Response, now: Time) -> Result<(), Error> {
+        // A response may cross with its request's cancellation.
+        let Some(open @ Open { stage: Stage::Sent, .. }) = self.open.get_mut(&id) else {
+            return Ok(());
+        };
+        if !open.suits(&response) {
+            return Err(Error::Invalid(format!("the node's response does not fit: {response:?}")));
+        }
+        if open.leads_to_another(&response) {
+            self.credits.reserve(now);
+        }
+        open.need.inspect(|&need| self.room.give_back(need));
+        let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());
+        let is_resolve = !is_commit && matches!(open.request, Request::Resolve { .. });
+        *self.tally(park) -= 1;
+        if let Response::Committed(timestamp) = response {
+            self.names.clock.observe(timestamp, now);
+        }
+        self.deferred.note_back(id);
+        let stage = match response {
+            Response::Later => {
+                self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
+                self.deferred.put(id);
+                return Ok(());
+            }
+            Response::Stuck if !is_commit => {
+                self.open.get_mut(&id).expect("it is open").unsend();
+                self.credits.set_aside(id, now);
+                return Ok(());
+            }
+            Response::Again if is_resolve || park => {
+                self.open.get_mut(&id).expect("it is open").unsend();
+                self.put_off.push_back((now + timing::PUT_OFF_PAUSE, id));
+                return Ok(());
+            }
+            Response::Again => Stage::Unsent,
+            Response::Unreachable(host) => Stage::Ended(Err(Error::Unreachable(Some(host)))),
+            Response::Invalid(why) => Stage::Ended(Err(Error::Invalid(why))),
+            response => Stage::Ended(Ok(response)),
+        };
+        self.advance(id, stage, now);
+        Ok(())
+    }
+
+    fn advance(&mut self, id: RequestId, stage: Stage, now: Time) {
+        let open = self.open.get_mut(&id).expect("only an open request advances");
+        open.stage = stage;
+        match open.stage {
+            Stage::Unsent => {
+                open.unsend();
+                self.unsent.push_back(id)
+            }
+            _ if open.wanted => self.woken.extend(open.waker.take()),
+            _ => drop(self.retire(id, now)),
+        }
+    }
+}

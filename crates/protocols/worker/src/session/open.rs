@@ -1,0 +1,166 @@
+//! One request, from when a call makes it until the call collects its response.
+
+use std::mem;
+use std::task::Waker;
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
+
+use super::Use;
+use super::holds::Holds;
+use super::room::Need;
+use crate::Error;
+use crate::rules;
+
+/// A request whose response has not been collected.
+pub struct Open {
+    /// What to send, or to send again.
+    pub request: Request,
+    /// The hosts at which it gets or stores references, and where its connection must be enrolled.
+    enrolled_at: Vec<HostId>,
+    pub stage: Stage,
+    /// The room that it takes while it is sent. A commit's `Resolve` takes only its own.
+    pub need: Option<Need>,
+    /// Set once a commit may have reached a node.
+    pub left: Option<(TxId, Vec<HostId>)>,
+    /// Whether it was sent on an earlier connection.
+    resolving: bool,
+    /// Whether a call still wants the response. Only a commit outlives its call.
+    pub wanted: bool,
+    pub waker: Option<Waker>,
+}
+
+pub enum Stage {
+    Unsent,
+    Sent,
+    Ended(Result<Response, Error>),
+}
+
+impl Open {
+    pub fn new(request: Request, enrolled_at: Vec<HostId>, has_locks: bool) -> Self {
+        Self {
+            need: Need::of(&request, has_locks),
+            request,
+            enrolled_at,
+            stage: Stage::Unsent,
+            left: None,
+            resolving: false,
+            wanted: true,
+            waker: None,
+        }
+    }
+
+    pub fn is_park(&self) -> bool {
+        matches!(self.request, Request::Park(_))
+    }
+
+    /// The hosts that it is a query or a commit for, once it has been sent.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        let queries =
+            if let Request::Query { queries, .. } = &self.request { &queries[..] } else { &[] };
+        queries.iter().map(|it| it.0).chain(self.left.iter().flat_map(|it| it.1.iter().copied()))
+    }
+
+    /// Whether a call that gets this response usually goes on to make another request.
+    pub fn leads_to_another(&self, response: &Response) -> bool {
+        match (&self.request, response) {
+            (Request::Query { queries, .. }, Response::Answers(_)) => {
+                !matches!(queries[0].1, Query::Confirm { .. } | Query::ConfirmedRead(_))
+            }
+            (_, response) => matches!(response, Response::Refused(_)),
+        }
+    }
+
+    /// The response to give locally, if the request must not be sent because the connection is not
+    /// enrolled.
+    pub fn unenrolled(&self, holds: &Holds) -> Option<Response> {
+        let parts =
+            if let Request::Commit { parts, .. } = &self.request { &parts[..] } else { &[] };
+        let is_enrolled = self.enrolled_at.iter().all(|&host| {
+            let stores = parts.iter().any(|(at, part)| *at == host && part.registration.is_some());
+            holds.enrolments.allows(host, if stores { Use::Store } else { Use::Get })
+        });
+        match &self.request {
+            _ if is_enrolled || !tessel_base::rules::EnrolFirst.kept() => None,
+            Request::Commit { .. } if self.left.is_none() => {
+                Some(Response::Refused(Refusal::Conflict))
+            }
+            Request::Query { queries, .. } => {
+                Some(Response::Answers(vec![Answer::Conflict; queries.len()]))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it is to wait for a connection however long that takes.
+    pub fn outlasts_outage(&self) -> bool {
+        self.left.is_some() || matches!(self.request, Request::Park(_) | Request::Resolve { .. })
+    }
+
+    /// The request to put on the wire this time.
+    pub fn send(&mut self) -> Request {
+        (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
+        let Request::Commit { id, ref parts, .. } = self.request else {
+            let request = self.request.clone();
+            if let Request::Park(park) = &mut self.request {
+                park.repeated = true;
+            }
+            return request;
+        };
+        let hosts: Vec<_> = parts.iter().map(|&(host, _)| host).collect();
+        self.left = Some((id, hosts.clone()));
+        if !tessel_base::rules::PrepareOnce.kept() {
+            return self.request.clone();
+        }
+        mem::replace(&mut self.request, Request::Resolve { id, hosts })
+    }
+
+    /// Notes that it is to be sent again. It must not be taking any room.
+    pub fn unsend(&mut self) {
+        self.stage = Stage::Unsent;
+        if self.left.is_some() {
+            self.need = Need::of(&self.request, false);
+        }
+    }
+
+    /// Whether what was last sent is a commit itself, and not a request to resolve it.
+    pub fn was_sent_as_commit(&self) -> bool {
+        self.left.is_some() && !(self.resolving && rules::StuckIsNoOutcome.kept())
+    }
+
+    /// Whether a correct gateway could give this response.
+    pub fn suits(&self, response: &Response) -> bool {
+        match (&self.request, response) {
+            (Request::Query { queries, .. }, Response::Answers(answers)) => {
+                queries.len() == answers.len()
+            }
+            (Request::Park(park), Response::Rerun(_, answers)) => {
+                answers.is_empty() || answers.len() == park.prefetch.len()
+            }
+            (
+                Request::Query { .. } | Request::Park(_) | Request::Resolve { .. },
+                Response::Again,
+            )
+            | (Request::Query { .. }, Response::Later | Response::Stuck)
+            | (Request::Ping, Response::Pong)
+            | (Request::Map, Response::Map(_))
+            | (Request::Why(_), Response::Why(_))
+            | (Request::Residences(_), Response::Residences(_))
+            | (
+                Request::Status
+                | Request::Override { .. }
+                | Request::OverrideSeed(_)
+                | Request::Found(_)
+                | Request::Condemn(_),
+                Response::Status(_),
+            )
+            | (
+                Request::Commit { .. } | Request::Resolve { .. },
+                Response::Committed(_) | Response::Refused(_) | Response::Stuck,
+            ) => true,
+            // "Nothing was done" says nothing of a commit sent on an earlier connection.
+            (_, Response::Unreachable(_) | Response::Invalid(_)) => !self.resolving,
+            _ => false,
+        }
+    }
+}

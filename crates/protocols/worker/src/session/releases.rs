@@ -1,0 +1,141 @@
+//! Telling hosts that they may forget a commit.
+//!
+//! A release needs no packet of its own if anything else is sent within a second. It is not
+//! acknowledged, so the recent ones are repeated on the next connection. A release counts as recent
+//! until each of its hosts has been seen to be up some time afterwards. A lost release only costs a
+//! host a little memory.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tessel_base::Time;
+use tessel_wire::HostId;
+use tessel_wire::worker::{Receipt, Request};
+
+use crate::timing;
+
+/// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
+/// its speed. An overloaded node may still lose a release a second after it was sent, so this is more
+/// than a second's commits of a worker that floods.
+const MAX_KEPT: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Releases {
+    /// The recent releases, in the order in which they are to be reviewed.
+    recent: VecDeque<Release>,
+    /// How many of them have been sent on this connection.
+    sent: usize,
+    /// When each host last answered.
+    heard: FxHashMap<HostId, Time>,
+}
+
+struct Release {
+    /// When its commit was known, and when it is next to be reviewed.
+    known: Time,
+    review_at: Time,
+    receipt: Receipt,
+    /// The hosts are stored inline, because memory that is freed seconds later has left the cache and
+    /// is the next to be allocated.
+    hosts: SmallVec<[HostId; 4]>,
+}
+
+impl Releases {
+    pub fn push(&mut self, mut receipt: Receipt, now: Time) {
+        let hosts = SmallVec::from_slice(&std::mem::take(&mut receipt.hosts));
+        self.recent.push_back(Release {
+            known: now,
+            review_at: now + timing::RELEASE_KEPT,
+            receipt,
+            hosts,
+        });
+    }
+
+    /// When the oldest unsent release has waited long enough.
+    pub fn due(&self) -> Time {
+        self.recent.get(self.sent).map_or(Time::NEVER, |it| it.known + timing::RELEASE_LINGER)
+    }
+
+    pub fn take_unsent(&mut self) -> impl Iterator<Item = Request> {
+        let first = std::mem::replace(&mut self.sent, self.recent.len());
+        self.recent.range(first..).map(|Release { receipt, hosts, .. }| {
+            Request::Release(Receipt { hosts: hosts.to_vec(), ..*receipt })
+        })
+    }
+
+    /// Records that the node has delivered these hosts' answers. The node's own answer would not be
+    /// enough, since it may have been removed from the cluster.
+    pub fn note_service(&mut self, hosts: impl Iterator<Item = HostId>, now: Time) {
+        hosts.for_each(|host| _ = self.heard.insert(host, now));
+        while self.sent > 0 && (self.recent[0].review_at < now || self.recent.len() > MAX_KEPT) {
+            let is_crowded = self.recent.len() > MAX_KEPT;
+            let release = self.recent.pop_front().expect("one has been sent");
+            let delivered = release.known + timing::RELEASE_DELIVERED;
+            let was_up = |host| self.heard.get(host).is_some_and(|&heard| heard > delivered);
+            if is_crowded || release.hosts.iter().all(was_up) {
+                self.sent -= 1;
+            } else {
+                let review_at = now + timing::RELEASE_KEPT;
+                self.recent.insert(self.sent - 1, Release { review_at, ..release });
+            }
+        }
+    }
+
+    pub fn disconnected(&mut self) {
+        self.sent = 0;
+    }
+}
+
+#[test]
+fn a_seconds_releases_of_a_flood_are_all_repeated() {
+    use tessel_wire::{Secret, Timestamp, TxId};
+
+    const FLOOD: u32 = 30_000;
+    let (mut releases, secret, hosts) = (Releases::default(), Secret(1), [HostId(1)]);
+    for number in 0..FLOOD {
+        let now = Time(0) + std::time::Duration::from_secs(1) * number / FLOOD;
+        let timestamp = Timestamp(number.into());
+        let id = TxId::new(timestamp, secret.session(), hosts);
+        releases.note_service(hosts.into_iter(), now);
+        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
+        assert_eq!(releases.take_unsent().count(), 1);
+    }
+    releases.disconnected();
+    assert_eq!(releases.take_unsent().count(), FLOOD as usize);
+}
+
+#[test]
+fn a_release_is_repeated_until_its_own_host_has_answered_later() {
+    use tessel_wire::{Secret, Timestamp, TxId};
+
+    let at = |seconds| Time(0) + std::time::Duration::from_secs(seconds);
+    let (mut releases, secret, timestamp) = (Releases::default(), Secret(1), Timestamp(1));
+    for hosts in [vec![HostId(1)], vec![HostId(1), HostId(2)]] {
+        let id = TxId::new(timestamp, secret.session(), hosts.iter().copied());
+        releases.push(Receipt { id, hosts, timestamp, secret }, at(0));
+    }
+    assert_eq!(releases.take_unsent().count(), 2);
+    for (seconds, host, repeated) in [(1, 2, 2), (4, 1, 1), (60, 1, 1), (61, 2, 1), (64, 1, 0)] {
+        releases.note_service([HostId(host)].into_iter(), at(seconds));
+        assert_eq!(releases.take_unsent().count(), 0);
+        releases.disconnected();
+        assert_eq!(releases.take_unsent().count(), repeated, "after {seconds} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the release was dropped")]
+fn known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another() {
+    use tessel_wire::{Secret, Timestamp, TxId};
+
+    let (mut releases, secret, [away, up]) = (Releases::default(), Secret(1), [1, 2].map(HostId));
+    for number in 0..2 * MAX_KEPT as u32 {
+        let now = Time(0) + std::time::Duration::from_micros(10) * number;
+        let (timestamp, hosts) = (Timestamp(number.into()), [if number == 0 { away } else { up }]);
+        let id = TxId::new(timestamp, secret.session(), hosts);
+        releases.note_service([up].into_iter(), now);
+        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
+        releases.take_unsent().for_each(drop);
+    }
+    assert!(releases.recent.iter().any(|it| it.hosts[0] == away), "the release was dropped");
+}

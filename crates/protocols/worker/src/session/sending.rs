@@ -1,0 +1,185 @@
+//! What a session sends, and when it needs to be polled.
+//!
+//! A transaction costs the driver a poll for each round and nothing else: requests made between
+//! two polls leave together, and a busy session seldom moves its timer.
+
+use std::mem;
+
+use tessel_base::Time;
+use tessel_wire::RequestId;
+use tessel_wire::worker::{FromWorker, Request};
+
+use super::credits::Start;
+use super::health::{Expecting, Verdict};
+use super::open::Stage;
+use super::{Link, NO_ID, Session};
+use crate::timing;
+use crate::{Error, Next};
+
+impl Session {
+    pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
+        self.poll_asked = false;
+        // A cancellation may have made room.
+        self.deferred.let_go(&mut self.unsent, now);
+        while let Some((_, id)) = self.put_off.pop_front_if(|(due, _)| *due <= now) {
+            // It may have been cancelled meanwhile.
+            self.unsent.extend(self.open.contains_key(&id).then_some(id));
+        }
+        let mut hang_up = false;
+        if self.timer <= now {
+            self.timer = Time::NEVER;
+            hang_up = self.run_timers(now);
+        }
+        if self.has_output(now) {
+            self.transmit(out, now);
+        }
+        // This comes after sending, because a park gives its credit back as it leaves.
+        while self.use_credits(now) && self.has_output(now) {
+            self.transmit(out, now);
+        }
+        // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
+        // would wake a sleeping process for nothing, so it is moved once it draws near.
+        let next = self.next_timer(now);
+        let is_idle = self.awaited == 0 && self.link == Link::Up;
+        let is_put_off = is_idle && (self.timer < now + timing::TIMER_SLACK || next == Time::NEVER);
+        self.timer = if is_put_off { next } else { self.timer.min(next) };
+        Next { timer: self.timer, hang_up }
+    }
+
+    /// Whether the driver needs to poll, and has not yet been asked to.
+    pub fn ask_for_poll(&mut self, now: Time) -> bool {
+        let has_work = || self.has_output(now) || self.credits.can_start(self.outstanding(), now);
+        let ask = !self.poll_asked && (has_work() || self.next_timer(now) < self.timer);
+        self.poll_asked |= ask;
+        ask
+    }
+
+    pub fn keep_alive(&mut self, now: Time) -> Option<Time> {
+        let (speak, again) = self.keeper.tick(self.last_sent, now);
+        if speak && self.notices.is_empty() {
+            self.notify(Request::Alive);
+        }
+        again
+    }
+
+    /// Starts all that there are credits for. Returns whether that has left more to send.
+    fn use_credits(&mut self, now: Time) -> bool {
+        let unsent = self.unsent.len();
+        while let Some(start) = self.credits.start_next(self.outstanding(), now) {
+            match start {
+                Start::Call(call) => self.woken.push(call),
+                // It may have been cancelled meanwhile.
+                Start::Query(id) => self.unsent.extend(self.open.contains_key(&id).then_some(id)),
+            }
+        }
+        self.unsent.len() > unsent
+    }
+
+    fn has_output(&self, now: Time) -> bool {
+        let due = self.releases.due();
+        let releases = due <= now || (self.closed && due != Time::NEVER);
+        let unprompted = releases || self.holds_due() <= now;
+        self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || unprompted)
+    }
+
+    fn holds_due(&self) -> Time {
+        if self.closed { Time::NEVER } else { self.holds.due() }
+    }
+
+    fn can_send(&self) -> bool {
+        !self.closed && (!self.unsent.is_empty() || self.room.next_ready().is_some())
+    }
+
+    /// Takes the next request that there is room for. Those that have waited for room go first.
+    fn next_to_send(&mut self) -> Option<RequestId> {
+        if let Some(id) = self.room.next_ready() {
+            self.open[&id].need.inspect(|&need| self.room.withdraw(id, need));
+            return Some(id);
+        }
+        let mut unsent = std::iter::from_fn(|| self.unsent.pop_front());
+        unsent.find(|&id| self.open[&id].need.is_none_or(|need| self.room.admit(id, need)))
+    }
+
+    fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
+        self.last_sent = now;
+        if !mem::replace(&mut self.is_identified, true) {
+            out.push(FromWorker { id: NO_ID, request: Request::Identify(self.names.secret) });
+        }
+        out.append(&mut self.notices);
+        if !self.closed {
+            self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
+        }
+        self.health.limit_silence(self.holds.max_silence());
+        while !self.closed
+            && let Some(id) = self.next_to_send()
+        {
+            let open = self.open.get_mut(&id).expect("an unsent request is open");
+            if let Some(conflict) = open.unenrolled(&self.holds) {
+                // The request was made for an earlier connection. Its rerun enrols this one.
+                self.advance(id, Stage::Ended(Ok(conflict)), now);
+                continue;
+            }
+            open.need.inspect(|&need| self.room.take(need));
+            let (request, park) = (open.send(), open.is_park());
+            *self.tally(park) += 1;
+            self.health.sent(matches!(request, Request::Query { .. }));
+            out.push(FromWorker { id, request });
+        }
+        if self.awaited > 0 {
+            self.health.asked(now);
+        }
+        out.extend(self.releases.take_unsent().map(|request| FromWorker { id: NO_ID, request }));
+    }
+
+    fn expecting(&self) -> Expecting {
+        match (self.awaited, self.parks) {
+            (1.., 1..) => Expecting::Both,
+            (1.., 0) => Expecting::Response,
+            (0, 1..) => Expecting::Wakeup,
+            _ => Expecting::Nothing,
+        }
+    }
+
+    fn next_timer(&self, now: Time) -> Time {
+        let check = self.health.next_check(self.expecting());
+        let unreachable = match self.unsent.is_empty() {
+            true => Time::NEVER,
+            false => (self.lost + timing::CONNECT_TIMEOUT).max(now + timing::CONNECT_LAST_CHANCE),
+        };
+        let pause_ends = self.put_off.front().map_or(Time::NEVER, |&(due, _)| due);
+        self.credits.next_timer(now).min(pause_ends).min(match self.link {
+            Link::Down => unreachable,
+            Link::Greeting => check,
+            Link::Up => check.min(self.releases.due()).min(self.holds_due()),
+        })
+    }
+
+    /// Whether the session has been without a node for so long that calls fail.
+    pub(super) fn is_unreachable(&self, now: Time) -> bool {
+        self.link != Link::Up && now - self.lost >= timing::CONNECT_TIMEOUT
+    }
+
+    /// Returns whether to hang up.
+    fn run_timers(&mut self, now: Time) -> bool {
+        if self.is_unreachable(now) {
+            self.woken.extend(self.credits.start_all());
+            self.fail_unsent(now);
+        }
+        if self.link == Link::Down {
+            return false;
+        }
+        let verdict = self.health.check(self.expecting(), self.parks > 0, now);
+        if verdict == Verdict::Ping {
+            self.notify(Request::Ping);
+        }
+        verdict == Verdict::HangUp
+    }
+
+    fn fail_unsent(&mut self, now: Time) {
+        for id in mem::take(&mut self.unsent) {
+            let waits = self.open[&id].outlasts_outage();
+            let unreachable = Stage::Ended(Err(Error::Unreachable(None)));
+            self.advance(id, if waits { Stage::Unsent } else { unreachable }, now);
+        }
+    }
+}

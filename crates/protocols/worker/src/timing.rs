@@ -1,0 +1,33 @@
+//! The durations that only this crate waits for, beside [the shared ones](tessel_base::timing).
+
+use std::time::Duration;
+
+pub use tessel_base::timing::*;
+
+// Logging, forgetting and backing up.
+
+/// If a node still reaches hosts this long after a commit, it has passed the release on.
+pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
+/// A host that answers a worker this long after its commit has been there to take the release.
+pub const RELEASE_DELIVERED: Duration = times(RELEASE_LINGER, 2);
+
+// A worker's connection.
+
+/// How much shorter one worker's ticks may be, so that workers do not all leave a node together.
+pub const MAX_PING_JITTER: Duration = part(PING_TICK, 1, 10);
+/// After this long without a hang-up, a worker forgets the earlier ones.
+pub const HANG_UP_MEMORY: Duration = times(WAKE_DEADLINE, 30);
+/// How long calls wait for a connection.
+pub const CONNECT_TIMEOUT: Duration = times(UNREACHABLE_AFTER, 2);
+/// Once that time has passed, each new call still waits this long, so that a caller that loops does
+/// not spin.
+pub const CONNECT_LAST_CHANCE: Duration = part(LAST_CHANCE, 1, 2);
+/// A busy worker moves its timer only when it is this close, and not after every response.
+pub const TIMER_SLACK: Duration = part(RELEASE_LINGER, 7, 10);
+/// A large read that is out for this long no longer holds up those that were deferred behind it.
+pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a worker keeps a query that its gateway has handed back as stuck. A host has a blocked
+/// query sent again as often.
+pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
+/// The pause between the messages in which a worker reports many dropped references.
+pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);

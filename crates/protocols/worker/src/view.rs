@@ -1,0 +1,363 @@
+//! The **view**: everything that an attempt has seen.
+//!
+//! - An answer enters the view only if its validity interval shares a timestamp with those of all
+//!   the read conditions already there. So everything that the body has been shown was true at
+//!   once.
+//! - Everything from one host is from one term.
+//! - A speculative value has no validity interval. So a view that has one contains only the answers
+//!   that came with it from its batch.
+//! - Nothing leaves the view, because what an abandoned branch saw still decided what the body did.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use tessel_wire::worker::Parked;
+use tessel_wire::{
+    Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
+    Timestamp, Value, VarId, Want,
+};
+
+use super::Stop;
+use super::taken::TakenIndexes;
+use crate::rules;
+
+/// One answer from a host, not yet shown to the body.
+pub struct Sighting {
+    pub key: Key,
+    pub want: Want,
+    pub seen: Seen,
+    /// The end of its validity interval.
+    pub until: Timestamp,
+    pub term: Term,
+    /// Which of the attempt's rounds brought it.
+    pub round: u32,
+    /// Whether the host confirmed the answer before it sent it.
+    pub is_confirmed: bool,
+}
+
+impl Sighting {
+    /// Whether the answer is a possible one for the question.
+    pub fn is_apt(&self) -> bool {
+        if let (Want::Item { taken }, Found::Busy) = (&self.want, &self.seen.found) {
+            return taken.window.is_some();
+        }
+        matches!(
+            (&self.want, &self.seen.found),
+            (_, Found::Count(_) | Found::Missing)
+                | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
+                | (Want::Listing(_), Found::Listing(_))
+                | (Want::Within(_), Found::Within)
+                | (Want::Item { .. }, Found::Item { .. } | Found::SpeculativeItem { .. })
+                | (_, Found::WrongKind)
+        )
+    }
+
+    fn condition(&self) -> Option<ReadCondition> {
+        self.seen.condition(self.key, &self.want)
+    }
+}
+
+/// What is known of one key that the body asked about.
+pub struct Known {
+    /// The version to park on: that of the exact answer, or else of the first answer.
+    pub version: Timestamp,
+    /// Since when an exact answer was true. This is after its version only for a table's purged
+    /// value, and for a missing element that may yet come to exist.
+    since: Timestamp,
+    durable: bool,
+    /// Whether a take found it empty.
+    pub had_no_item: bool,
+    /// The key's content, once that is known exactly. The inner `None` means that it does not
+    /// exist.
+    pub exact: Option<Option<Content>>,
+    pub bounds: Bounds,
+    /// If the key is a head, the stored items seen so far with their indexes, in the order of
+    /// arrival.
+    pub items: Vec<(u64, Value)>,
+    pub taken: TakenIndexes,
+    /// If it is a table's head, the listings seen so far, by where they start.
+    pub listings: BTreeMap<u64, Listing>,
+}
+
+struct HostView {
+    term: Term,
+    /// The read conditions, each with the end of its validity interval. The list only grows.
+    conditions: Vec<(ReadCondition, Timestamp)>,
+    /// The lowest of those ends.
+    until: Timestamp,
+}
+
+/// A request that some hosts extend their validity intervals to `at`.
+pub struct Extension {
+    at: Timestamp,
+    /// Each host, and how many conditions it had.
+    hosts: Vec<(HostId, usize)>,
+}
+
+#[derive(Default)]
+pub struct View {
+    keys: FxHashMap<Key, Known>,
+    hosts: BTreeMap<HostId, HostView>,
+    /// No interval starts after this.
+    start: Timestamp,
+    first_round: Option<u32>,
+    many_rounds: bool,
+    has_speculative_value: bool,
+    /// Whether some answer was not confirmed when it was sent.
+    has_unconfirmed: bool,
+}
+
+impl View {
+    pub fn start(&self) -> Timestamp {
+        self.start
+    }
+
+    pub fn known(&self, key: Key) -> Option<&Known> {
+        self.keys.get(&key)
+    }
+
+    /// Whether the attempt has seen a value that may never come true, so that only a commit can
+    /// confirm it.
+    pub fn has_speculative_value(&self) -> bool {
+        self.has_speculative_value
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    /// Fails if the view can admit no further round of answers.
+    pub fn is_open(&self) -> Result<(), Stop> {
+        if self.has_speculative_value && rules::SpeculativeValuesComeAlone.kept() {
+            Err(Stop::Conflict)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// What must be extended before `new` may be admitted, if anything.
+    pub fn extension_for(&mut self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
+        // A count may leave its bounds and come back, so an extended interval starts anew at `at`.
+        // Raising `start` now keeps that true even if `new` is never admitted.
+        self.start = new.iter().map(|new| new.seen.since).fold(self.start, Timestamp::max);
+        let at = self.start;
+        let old = (self.hosts.values().filter(|host| host.until < at))
+            .flat_map(|host| host.conditions.iter().copied());
+        let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
+        let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
+        for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
+            short.entry(condition.key().host()).or_default().push(condition);
+        }
+        if short.is_empty() || !rules::IntervalsOverlap.kept() {
+            return None;
+        }
+        let count = |host| self.hosts.get(host).map_or(0, |host| host.conditions.len());
+        let hosts = short.keys().map(|host| (*host, count(host))).collect();
+        let queries =
+            short.into_iter().map(|(host, conditions)| (host, Query::Extend { conditions, at }));
+        Some((Extension { at, hosts }, queries.collect()))
+    }
+
+    /// Extends only the intervals that were asked about, since more may have been added meanwhile.
+    pub fn extend(
+        &mut self,
+        Extension { at, hosts }: Extension,
+        answers: Vec<Answer>,
+        new: &mut [Sighting],
+    ) -> Result<(), Stop> {
+        for ((id, count), answer) in hosts.into_iter().zip(answers) {
+            let Answer::Holds { clock, term } = answer else { return Err(Stop::Conflict) };
+            let stretch = |until: &mut Timestamp| {
+                if *until < at {
+                    *until = clock.max(at);
+                }
+            };
+            for new in new.iter_mut().filter(|new| new.key.host() == id) {
+                same_term(new.term, term)?;
+                stretch(&mut new.until);
+            }
+            if let Some(host) = self.hosts.get_mut(&id) {
+                same_term(host.term, term)?;
+                host.conditions[..count].iter_mut().for_each(|(_, until)| stretch(until));
+                host.until = host
+                    .conditions
+                    .iter()
+                    .map(|condition| condition.1)
+                    .fold(Timestamp::LIMIT, Timestamp::min);
+            }
+        }
+        Ok(())
+    }
+
+    /// Admits an answer that needs no extension.
+    pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
+        self.has_speculative_value |= new.seen.found.left_by().is_some();
+        self.has_unconfirmed |= !new.is_confirmed;
+        self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
+        if self.many_rounds {
+            self.is_open()?;
+        }
+        let empty = || HostView { term: new.term, conditions: Vec::new(), until: Timestamp::LIMIT };
+        let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
+        same_term(host.term, new.term)?;
+        let (condition, version) = (new.condition(), new.seen.version);
+        let durable = new.seen.durable;
+        let blank = || Known {
+            version,
+            since: Timestamp::NEVER,
+            durable,
+            had_no_item: false,
+            exact: None,
+            bounds: Bounds::ANY,
+            items: Vec::new(),
+            taken: TakenIndexes::default(),
+            listings: BTreeMap::new(),
+        };
+        let known = self.keys.entry(new.key).or_insert_with(blank);
+        if new.seen.found == Found::Missing && new.key != new.key.var.head() {
+            known.since = new.seen.since;
+        }
+        let is_news = known.learn(new.want, new.seen)?;
+        if let Some(condition) = condition.filter(|_| is_news) {
+            host.conditions.push((condition, new.until));
+            host.until = host.until.min(new.until);
+        }
+        Ok(())
+    }
+
+    pub fn conditions(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
+        self.hosts
+            .iter()
+            .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0).collect()))
+    }
+
+    /// Every reference that the attempt has read, with the host that stores it.
+    pub fn refs(&self) -> impl Iterator<Item = (HostId, VarId)> {
+        self.keys.iter().flat_map(|(key, known)| {
+            let exact = known.exact.iter().flatten().flat_map(Content::refs);
+            let items = known.items.iter().flat_map(|(_, value)| value.refs());
+            exact.chain(items).map(|&var| (key.host(), var))
+        })
+    }
+
+    /// The term in which `host` answered, if it has.
+    pub fn term(&self, host: HostId) -> Option<Term> {
+        self.hosts.get(&host).map(|host| host.term)
+    }
+
+    /// The variables that the attempt has asked about.
+    pub fn vars(&self) -> impl Iterator<Item = VarId> {
+        self.keys.keys().map(|key| key.var)
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.hosts.keys().copied()
+    }
+
+    /// What a commit needs of a condition. A bag or queue that was empty need only be empty again,
+    /// however many items have passed through it meanwhile.
+    pub fn weaken(&self, condition: ReadCondition) -> ReadCondition {
+        let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
+        match condition {
+            ReadCondition::Version(head, _) if self.known(head).is_some_and(was_empty) => {
+                ReadCondition::Within(head, Bounds::exactly(0))
+            }
+            _ => condition,
+        }
+    }
+
+    /// Whether the whole view came in one answer from one host, and so from one state.
+    pub fn is_one_answer(&self) -> bool {
+        self.hosts.len() == 1 && !self.many_rounds
+    }
+
+    pub fn is_one_round(&self) -> bool {
+        !self.many_rounds
+    }
+
+    /// Whether each answer was confirmed when it was sent.
+    pub fn came_confirmed(&self) -> bool {
+        !self.has_unconfirmed
+    }
+
+    /// Whether these answers, one from each host that was read, all confirm the view.
+    pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
+        self.hosts.values().zip(answers).all(|(host, answer)| {
+            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
+        })
+    }
+
+    pub fn parked(&self) -> Vec<Parked> {
+        let parked = |(&key, known): (&Key, &Known)| Parked {
+            key,
+            version: known.version.max(known.since),
+            unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
+            digest: known.exact.iter().flatten().find(|_| !known.durable).map(Content::digest),
+            wants_item: known.had_no_item,
+            was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
+        };
+        // A missing element comes to exist with its variable, whose creation changes only the head.
+        // One that has always been missing is beyond its variable's end, and never will.
+        let mut heads = BTreeSet::new();
+        let watched = |(key, known): (&Key, &Known)| {
+            let head = key.var.head();
+            match known.exact {
+                Some(None) if known.since != Timestamp::NEVER => (!self.keys.contains_key(&head)
+                    && heads.insert(head))
+                .then(|| parked((&head, known))),
+                _ => Some(parked((key, known))),
+            }
+        };
+        self.keys.iter().filter_map(watched).collect()
+    }
+}
+
+impl Known {
+    /// Returns whether the answer is new. Concurrent reads may bring the same answer twice.
+    fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
+        self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
+        let content = match (seen.found, want) {
+            (Found::Value(value) | Found::SpeculativeValue { value, .. }, _) => {
+                Some(Content::Value(value))
+            }
+            // The host says that there is no other item, which must agree with the items already
+            // seen.
+            (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
+                return Err(Stop::Conflict);
+            }
+            (Found::Count(count), _) => Some(Content::Count(count)),
+            (Found::Missing, _) => None,
+            (Found::Within, Want::Within(bounds)) => {
+                let before = self.bounds;
+                self.bounds = before.and(bounds);
+                return Ok(self.bounds != before);
+            }
+            (Found::Item { index, value } | Found::SpeculativeItem { index, value, .. }, _) => {
+                self.items.push((index, value));
+                self.taken.insert(index);
+                return Ok(true);
+            }
+            (Found::Busy, Want::Item { .. }) => {
+                self.taken.on_empty_window();
+                return Ok(false);
+            }
+            (Found::Listing(listing), Want::Listing(from)) => {
+                return Ok(self.listings.insert(from, *listing).is_none());
+            }
+            _ => return Ok(false),
+        };
+        if self.exact.is_some() {
+            return if seen.version == self.version { Ok(false) } else { Err(Stop::Conflict) };
+        }
+        if let Some(Content::Value(_)) = content {
+            self.since = seen.since;
+        }
+        (self.version, self.durable, self.exact) = (seen.version, seen.durable, Some(content));
+        Ok(true)
+    }
+}
+
+/// A leader shows mutations before they are durable, and the next leader may not have them.
+fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
+    if earlier != later && rules::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
+}

@@ -1,0 +1,166 @@
+//! The event loop of a node that is a member of a cluster.
+//!
+//! Each **turn** of the loop gives the core the inputs that have arrived, polls it once, starts the
+//! disk's work, and writes once to each connection. The busier the node, the more each flush and
+//! each packet carries.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use tessel_base::{Time, WallClock};
+use tessel_io::disk::DiskJob;
+use tessel_io::{Effect, Input};
+use tessel_node::{Fence, Node as Core, Seeds};
+use tessel_store::{Folder, Store};
+use tessel_wire::worker::Response;
+use tessel_wire::{ClusterMap, NodeId};
+
+use crate::acceptor::Acceptor;
+use crate::mailbox::Mail;
+use crate::network::Network;
+use crate::process::{Machine, ProcessChecker};
+use crate::reactor::Reactor;
+use crate::stalls::Stalls;
+use crate::succession::Tenure;
+use crate::{NodeError, Pace, Retention, system};
+
+pub struct Driver {
+    /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
+    network: Network,
+    /// This field is dropped while the store still has the folder locked.
+    tenure: Tenure,
+    store: Store,
+    core: Core,
+    process_checker: ProcessChecker,
+    id: NodeId,
+    /// This node's, as it was started.
+    address: String,
+    /// The core's time zero.
+    started: Instant,
+    effects: Vec<Effect>,
+}
+
+impl Driver {
+    /// Reads the folder back, which may take a while.
+    pub fn start(
+        folder: Folder,
+        id: NodeId,
+        map: Arc<ClusterMap>,
+        seeds: Seeds,
+        (pace, retention): (Pace, Retention),
+        reactor: Reactor,
+        acceptor: Acceptor,
+    ) -> Result<Self, NodeError> {
+        if map.has_dismissed(id) {
+            return Err(NodeError::Dismissed(id));
+        }
+        let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
+        let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
+        let tenure = Tenure::begin(&folder, &address)?;
+        let runs = folder.runs()?;
+        let (store, stored) = folder.start(move |event| {
+            mailbox.post(match event {
+                Ok(event) => Mail::Input(Input::Disk(event)),
+                Err(error) => Mail::Stop(error.into()),
+            });
+        })?;
+        let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
+        let fence = Fence::new(id, runs, began, system::random());
+        let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
+        Ok(Self {
+            core: core.reclaiming(pace, retention, machine.name().into()),
+            process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
+            address,
+            tenure,
+            network: Network::new(id, map, reactor, acceptor)?,
+            store,
+            id,
+            started: Instant::now(),
+            effects: Vec::new(),
+        })
+    }
+
+    pub fn run(mut self) -> Result<Infallible, NodeError> {
+        let started = self.started;
+        let time = |now: Instant| Time(0) + (now - started);
+        let (mut stalls, mut wake_at) = (Stalls::new(started), None);
+        loop {
+            let now = Instant::now();
+            if let Some(stall) = stalls.check(now, wake_at) {
+                self.core.note_stall(stall.slept, stall.imposed());
+                if stall.is_long() {
+                    tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
+                }
+            }
+            if let Some(took) = self.store.take_flush_time() {
+                self.core.note_flush(took);
+            }
+            self.core.set_wall_clock(SystemTime::now().into(), time(now));
+            self.core.poll(time(now), &mut self.effects);
+            self.check_address()?;
+            if self.core.is_superseded() {
+                return Err(self.tenure.give_way(self.id));
+            }
+            self.network.set_timeout(self.core.timeout(time(now)));
+            self.carry_out(now);
+            let timer = started.checked_add(self.core.next_timer() - Time(0));
+            self.check_ending()?;
+            wake_at = timer.into_iter().chain(stalls.next_timer()).min();
+            if self.core.expects_input() {
+                self.network.stay_awake();
+            }
+            self.network.wait(wake_at)?;
+            self.network.receive(|input, now| self.core.handle(input, time(now)))?;
+        }
+    }
+
+    /// This comes before the map is saved. A folder that had the other's address would take the
+    /// node back at its next start, which a supervisor may make by itself.
+    fn check_address(&self) -> Result<(), NodeError> {
+        match self.core.map().members.get(&self.id).filter(|me| me.address != self.address) {
+            Some(me) => Err(NodeError::Superseded { node: self.id, address: me.address.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    fn check_ending(&self) -> Result<(), NodeError> {
+        if let Some(why) = self.core.outdated() {
+            return Err(NodeError::Outdated(why));
+        }
+        match (self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
+            (false, _) => Ok(()),
+            (true, true) => Err(NodeError::Dismissed(self.id)),
+            (true, false) => Err(NodeError::Stopped),
+        }
+    }
+
+    fn carry_out(&mut self, now: Instant) {
+        let (mut jobs, mut suspects) = (Vec::new(), Vec::new());
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Peer(peer, message) => self.network.send_to_peer(peer, &message, now),
+                Effect::Worker(id, mut message) => {
+                    if let Response::Status(status) = &mut message.response {
+                        status.process = system::process_status();
+                        status.flushes = self.store.flush_times();
+                    }
+                    self.network.send_to_worker(id, &message);
+                }
+                Effect::Expect(peer) => self.network.expect_peer(peer),
+                Effect::Suspect(holder) => suspects.push(holder),
+                Effect::Disk(job) => {
+                    if let DiskJob::Map(map) = &job {
+                        self.network.set_map(map.clone());
+                    }
+                    jobs.push(job);
+                }
+            }
+        }
+        self.process_checker.examine(suspects);
+        if !jobs.is_empty() {
+            self.store.submit(jobs);
+        }
+        self.network.flush(now);
+    }
+}

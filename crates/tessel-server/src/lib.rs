@@ -1,0 +1,49 @@
+//! Drives [`tessel_node::Node`] with real sockets, time and a disk.
+//!
+//! One thread owns the core and every socket, and never blocks but in `epoll`. Whatever could block
+//! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
+//! Workers on the same machine are reached through [shared-memory channels](tessel_shm).
+//!
+//! ```text
+//!  listener ──► acceptor ──┬──► lobby, until the node is a member
+//!            (hellos)  └──► network: workers, links ◄──► driver ◄──► core
+//!                              ▲                           │
+//!        seeds, `Node` ──► mailbox ◄─────── store ◄────────┘
+//! ```
+
+mod acceptor;
+mod call;
+mod connection;
+mod delayed_acks;
+mod driver;
+mod error;
+mod founding;
+mod listener;
+mod liveness;
+mod mailbox;
+mod network;
+mod node;
+mod probe;
+mod process;
+mod reactor;
+mod relocation;
+mod restoring;
+mod seeds;
+mod stalls;
+mod succession;
+mod system;
+mod unjoined;
+
+pub use acceptor::is_reserved;
+pub use call::{CallError, fetch_map, in_parallel, with_advice};
+pub use error::NodeError;
+pub use founding::{FoundError, found_cluster};
+pub use listener::Listener;
+pub use liveness::{LivenessLock, at_exit};
+pub use node::{Config, Node};
+pub use probe::{Line, Probe, in_plain_words};
+pub use process::worker_process;
+pub use restoring::Restoring;
+pub use system::{check_core, machine_identity, raise_file_limit};
+pub use tessel_base::Pace;
+pub use tessel_reclaim::Retention;

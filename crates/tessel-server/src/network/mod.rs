@@ -1,0 +1,184 @@
+//! All of a member's connections, as a source of inputs and a sink for messages.
+//!
+//! Peers and the disk come first, coming in and going out, and workers then get a bounded time. A
+//! crowd of workers therefore makes more turns rather than longer ones, and cannot hold up
+//! replication.
+
+mod addresses;
+mod bulk;
+mod dial;
+mod framing;
+mod links;
+mod shm_channels;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessel_base::ConnId;
+use tessel_io::Input;
+use tessel_io::disk::DiskEvent;
+use tessel_wire::handshake::{Greeting, Hello, Rejection};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::ToWorker;
+use tessel_wire::{ClusterMap, NodeId, limits};
+
+use self::links::Links;
+use self::workers::Workers;
+use crate::NodeError;
+use crate::acceptor::{Acceptor, Caller};
+use crate::mailbox::Mail;
+use crate::reactor::{Owner, Reactor};
+
+/// How long a turn may spend on reading from workers, and again on writing to them.
+const WORKERS_SLICE: Duration = Duration::from_millis(1);
+
+pub struct Network {
+    reactor: Reactor,
+    acceptor: Acceptor,
+    links: Links,
+    workers: Workers,
+    inputs: Vec<Input>,
+}
+
+impl Network {
+    pub fn new(
+        me: NodeId,
+        map: Arc<ClusterMap>,
+        reactor: Reactor,
+        acceptor: Acceptor,
+    ) -> io::Result<Self> {
+        let links =
+            Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
+        let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
+        Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.links.set_map(map, Instant::now(), &mut self.inputs);
+    }
+
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.links.set_timeout(timeout);
+    }
+
+    /// Sleeps until there is something to do, or until `deadline`.
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
+        let deadline = deadline.into_iter().chain(self.next_timer()).min();
+        let mut callers = Vec::new();
+        for (owner, event) in self.reactor.wait(deadline, Some(self.workers.shm_channels()))? {
+            match owner {
+                Owner::Worker(id) => self.workers.note(id, event),
+                Owner::Peer(peer) => self.links.note(peer, event),
+                Owner::Listener | Owner::Stranger(_) => {
+                    callers.extend(self.acceptor.note(owner, event))
+                }
+                Owner::Mailbox | Owner::Founder => {}
+            }
+        }
+        self.workers.note_calls();
+        callers.into_iter().for_each(|(hello, caller)| self.greet(hello, caller));
+        Ok(())
+    }
+
+    /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
+    pub fn stay_awake(&mut self) {
+        self.reactor.expects_input = true;
+    }
+
+    fn next_timer(&self) -> Option<Instant> {
+        let now = Instant::now();
+        if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
+            return Some(now);
+        }
+        let timers = [
+            self.links.next_timer(now),
+            self.acceptor.next_timer(),
+            self.workers.shm_channels().next_timer(),
+        ];
+        timers.into_iter().flatten().min()
+    }
+
+    fn greet(&mut self, hello: Hello, caller: Caller) {
+        match hello {
+            Hello::Worker | Hello::LocalWorker => self.admit_worker(hello, caller),
+            Hello::Peer { cluster, from, to, link, claim } => {
+                match self.links.check(cluster, from, to, link, claim, caller.connection.format()) {
+                    Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
+                    Err(rejection) => self.acceptor.refuse(caller, rejection),
+                }
+            }
+            Hello::Founder | Hello::Map => {
+                self.acceptor.dismiss(caller, &Greeting::Map(self.links.map().clone()));
+            }
+        }
+    }
+
+    /// Admits a worker. A shared-memory channel takes a second descriptor, so none is given out
+    /// once half of the descriptors are in use.
+    fn admit_worker(&mut self, hello: Hello, caller: Caller) {
+        let (used, room) = (self.workers.descriptors(), self.acceptor.room_for_workers());
+        if used >= room || self.workers.len() >= limits::CONNECTIONS {
+            return self.acceptor.refuse(caller, Rejection::Full);
+        }
+        let wants_shm = hello == Hello::LocalWorker && !caller.entrance.is_tcp() && used < room / 2;
+        self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
+    }
+
+    /// Passes `handle` each input that has arrived, with the time. Returns an error if the node
+    /// must stop.
+    pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
+        let mut hand_over = |inputs: &mut Vec<Input>| {
+            let now = Instant::now();
+            inputs.drain(..).for_each(|input| handle(input, now));
+            now
+        };
+        let now = Instant::now();
+        for mail in self.reactor.mailbox.collect() {
+            match mail {
+                Mail::Input(input) => {
+                    if let Input::Disk(DiskEvent::MapSaved(map)) = &input {
+                        self.links.note_saved(map.clone());
+                    }
+                    self.inputs.push(input);
+                }
+                Mail::Attach(stream) => self.acceptor.attach(stream),
+                Mail::Resolved(peer, found) => self.links.resolved(peer, found, now),
+                Mail::Seeded(_) => {}
+                Mail::Stop(why) => return Err(why),
+            }
+        }
+        self.acceptor.poll(now);
+        self.links.poll(now, &mut self.inputs);
+        hand_over(&mut self.inputs);
+        let until = Instant::now() + WORKERS_SLICE;
+        for _ in 0..self.workers.readers() {
+            self.workers.read_next(&mut self.inputs);
+            if hand_over(&mut self.inputs) >= until {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn send_to_peer(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
+        self.links.send(peer, message, now);
+    }
+
+    pub fn expect_peer(&mut self, peer: NodeId) {
+        self.links.expect(peer);
+    }
+
+    pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
+        self.workers.send(id, message, &mut self.inputs);
+    }
+
+    /// Writes once to each connection that has something to send.
+    pub fn flush(&mut self, now: Instant) {
+        self.links.flush(now, &mut self.inputs);
+        self.workers.flush(WORKERS_SLICE, &mut self.inputs);
+    }
+}

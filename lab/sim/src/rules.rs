@@ -1,0 +1,22 @@
+//! The safety rules of all the protocols that run here.
+
+pub use tessel_base::rules::*;
+pub use tessel_gateway::rules::*;
+pub use tessel_host::rules::*;
+pub use tessel_node::rules::*;
+pub use tessel_reclaim::rules::*;
+pub use tessel_replica::rules::*;
+pub use tessel_state::rules::*;
+pub use tessel_worker::rules::*;
+
+/// Each protocol's rules.
+pub const ALL: &[&[Rule]] = &[
+    tessel_base::rules::ALL,
+    tessel_gateway::rules::ALL,
+    tessel_host::rules::ALL,
+    tessel_node::rules::ALL,
+    tessel_reclaim::rules::ALL,
+    tessel_replica::rules::ALL,
+    tessel_state::rules::ALL,
+    tessel_worker::rules::ALL,
+];
