@@ -288,7 +288,7 @@ mod tests {
     use super::*;
 
     const OLD: Format = Format::V0_2;
-    const NEW: Format = Format::of_release(0, 3);
+    const NEW: Format = Format::V0_3;
 
     /// A cluster in the old format. Its nodes know these formats, or are down, and have saved its
     /// map.

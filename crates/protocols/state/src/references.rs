@@ -99,7 +99,7 @@ impl References {
 
     /// Whether any variable has become a suspect since the last [`Suspicion::Examine`].
     pub fn has_fresh_suspects(&self) -> bool {
-        self.suspects.fresh.len() > 0
+        !self.suspects.fresh.is_empty()
     }
 
     /// Whether any reference has been removed that is yet to be added.
