@@ -16,14 +16,13 @@
 //! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
 //! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tessel_base::Time;
 use tessel_wire::log::{Configuration, Mutation, Point};
 use tessel_wire::replica::KnownReplicas;
 use tessel_wire::{ClusterMap, Format, HostId, NodeId};
 
 use super::witness::{Seeds, Witnesses};
-use super::{Lead, Replica, codec};
+use super::{Lead, Replica};
 use crate::rules;
 use crate::timing;
 
@@ -95,7 +94,7 @@ impl Replica {
 
     /// The configuration that carried out the map's order, once it is committed.
     pub fn arrival(&self) -> Option<&Configuration> {
-        let configuration = self.raft.store().settled_configuration();
+        let configuration = self.consensus.log().settled_configuration();
         (Some(configuration.order) == self.assignment.order
             && configuration.is_exactly(&self.assignment.replicas))
         .then_some(configuration)
@@ -118,7 +117,7 @@ impl Replica {
     }
 
     pub(super) fn configuration(&self) -> &Configuration {
-        self.raft.store().configuration()
+        self.consensus.log().configuration()
     }
 
     /// Where the replicas should be, the home first.
@@ -133,8 +132,8 @@ impl Replica {
     /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
     pub(super) fn propose_configuration(&mut self, now: Time) {
         let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
-        let is_free = self.configuration().at.index <= self.raft.raft_log.applied;
-        let serves = matches!(self.lead(), Lead::Serving(_)) && self.raft.promotable();
+        let is_free = self.configuration().at.index <= self.consensus.applied();
+        let serves = matches!(self.lead(), Lead::Serving(_)) && self.consensus.is_voter();
         if !serves || (!is_free && rules::OneStepAtATime.kept()) {
             return;
         }
@@ -203,26 +202,12 @@ impl Replica {
         let configuration = self.configuration().clone();
         self.applied_configuration = Some(configuration.at);
         self.peers.forget_briefings();
-        let tracked = self.raft.prs().iter().filter_map(|(&id, _)| codec::node(id));
-        let leavers: Vec<_> = tracked.filter(|&node| !configuration.names(node)).collect();
-        for (nodes, change) in [
-            (&configuration.voters, ConfChangeType::AddNode),
-            (&configuration.learners, ConfChangeType::AddLearnerNode),
-            (&leavers, ConfChangeType::RemoveNode),
-        ] {
-            nodes.iter().for_each(|&node| self.tell_raft(node, change));
-        }
+        self.consensus.set_configuration(&configuration);
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.apply_configuration(&configuration, self.me);
             // Do not send a replica its own removal. It could then neither stand for election nor
             // vote for a shorter log.
-            self.raft.msgs.retain(|message| configuration.names(NodeId(message.to as u32)));
+            self.consensus.retain_messages(|to| configuration.names(to));
         }
-    }
-
-    fn tell_raft(&mut self, node: NodeId, change_type: ConfChangeType) {
-        let one = ConfChangeSingle { change_type, node_id: codec::id(node), ..Default::default() };
-        let change = ConfChangeV2 { changes: vec![one].into(), ..Default::default() };
-        self.raft.apply_conf_change(&change).expect("a configuration has a voter");
     }
 }

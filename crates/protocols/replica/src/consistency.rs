@@ -272,7 +272,7 @@ impl Replica {
     /// after each entry.
     pub(super) fn hash_if_asked(&mut self) {
         let Some((id, Stage::Awaiting(index))) = self.checker.own else { return };
-        let applied = self.raft.raft_log.applied;
+        let applied = self.consensus.applied();
         if applied == index && !self.checker.is_hashing {
             (self.checker.is_hashing, self.checker.hashing_ticks) = (true, 0);
             self.checker.own = Some((id, Stage::Hashing));

@@ -10,15 +10,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use raft::eraftpb::{self, MessageType};
-use raft::{Raft, StateRole};
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, ElectionKind};
 use tessel_wire::{NodeId, Term};
 
-use super::fanout::APPENDS_IN_FLIGHT;
-use super::log::Log;
-use super::{Replica, Sizes, codec};
+use super::Replica;
+use super::consensus::Stance;
 use crate::timing;
 
 /// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
@@ -28,30 +25,9 @@ pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
 /// one tick less than the election timeout, since replicas tick out of step. It rises with the
 /// failure detector's timeout, so a spare, which hears from its leader less often, cannot depose
 /// the leader by itself.
-const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
+pub const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
 /// How often a candidate's wait for votes may double.
 const CANDIDATE_DOUBLINGS: u32 = 4;
-
-/// This replica's member of the Raft group.
-pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
-    let config = raft::Config {
-        id: codec::id(me),
-        heartbeat_tick: 1,
-        election_tick: LEADER_LEASE_TICKS,
-        max_election_tick: LEADER_LEASE_TICKS + 1,
-        pre_vote: true,
-        check_quorum: true,
-        // Followers learn what is committed from the next append or heartbeat.
-        skip_bcast_commit: true,
-        // With this on, replicas have been seen to commit different entries.
-        batch_append: false,
-        max_size_per_msg: sizes.message_bytes as u64,
-        max_inflight_msgs: APPENDS_IN_FLIGHT,
-        ..raft::Config::default()
-    };
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&config, log, &logger).expect("the configuration is valid")
-}
 
 impl Replica {
     /// Uses the failure detector's latest timeout.
@@ -68,14 +44,14 @@ impl Replica {
             self.tell(leader, Body::Retiring);
         }
         // A candidate's requests leave only once its own vote is flushed.
-        if self.raft.state != StateRole::Candidate || self.is_flushed() {
-            self.raft.election_elapsed += 1;
+        if self.consensus.stance() != Stance::Candidate || self.is_flushed() {
+            self.consensus.set_silent_ticks(self.consensus.silent_ticks() + 1);
         }
         let candidate_ticks =
             (timing::CANDIDATE_TICKS + self.rank(self.me)) << self.failed_elections;
-        match self.raft.state {
-            StateRole::PreCandidate => self.campaign(),
-            StateRole::Candidate if self.raft.election_elapsed >= candidate_ticks => {
+        match self.consensus.stance() {
+            Stance::PreCandidate => self.campaign(),
+            Stance::Candidate if self.consensus.silent_ticks() >= candidate_ticks => {
                 self.failed_elections = (self.failed_elections + 1).min(CANDIDATE_DOUBLINGS);
                 self.campaign();
             }
@@ -84,8 +60,8 @@ impl Replica {
     }
 
     pub(super) fn campaign_if_due(&mut self) {
-        if self.raft.state == StateRole::Follower
-            && self.raft.election_elapsed >= self.timeout_ticks
+        if self.consensus.stance() == Stance::Follower
+            && self.consensus.silent_ticks() >= self.timeout_ticks
         {
             self.campaign();
         }
@@ -106,18 +82,15 @@ impl Replica {
         }
         self.tell_all(&Body::Resign);
         if term > self.term() {
-            self.raft.become_follower(term.0, raft::INVALID_ID);
-            // The replica may have voted in that term and forgotten it. Recording a vote for itself
-            // stops it from voting again, and cannot elect anyone.
-            self.raft.vote = self.raft.id;
+            self.consensus.abstain(term);
         } else {
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.consensus.resign();
         }
         self.keep_up();
     }
 
     pub(super) fn expire_election_timer(&mut self) {
-        self.raft.election_elapsed = self.raft.election_elapsed.max(u32::MAX as usize);
+        self.consensus.set_silent_ticks(self.consensus.silent_ticks().max(u32::MAX as usize));
     }
 
     pub(super) fn handle_vote_request(
@@ -143,7 +116,7 @@ impl Replica {
         if kind == ElectionKind::PreVote && better && self.is_unattached() && self.may_campaign() {
             return self.campaign();
         }
-        self.step(from, term, Body::RequestVote { kind, end });
+        self.consensus.step(from, term, Body::RequestVote { kind, end });
         // This replica has just refused a candidate, so the group is likely to need another.
         if self.end() > end && self.is_unattached() {
             self.expire_election_timer();
@@ -156,27 +129,26 @@ impl Replica {
     pub(super) fn may_campaign(&self) -> bool {
         self.rejoin.may_back(self.end())
             && self.configuration().names(self.me)
-            && !self.raft.store().is_blank()
+            && !self.consensus.log().is_blank()
             && !self.is_installing()
             && self.is_flushed()
     }
 
     fn campaign(&mut self) {
         if self.may_campaign() {
-            let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
-            self.raft.step(hup).expect("Raft refuses only proposals");
+            self.consensus.campaign();
         }
     }
 
     /// Whether this replica has not recently heard from a leader, or supported a candidate.
     fn is_unattached(&self) -> bool {
-        let backs_another = codec::node(self.raft.vote).is_some_and(|node| node != self.me);
+        let backs_another = self.consensus.ballot().vote.is_some_and(|node| node != self.me);
         let attached = self.leader().is_some() || backs_another;
         let lease_ticks = LEADER_LEASE_TICKS + self.timeout_ticks - ELECTION_TIMEOUT_TICKS;
-        match self.raft.state {
-            StateRole::Follower => !attached || self.raft.election_elapsed >= lease_ticks,
-            StateRole::PreCandidate => true,
-            StateRole::Candidate | StateRole::Leader => false,
+        match self.consensus.stance() {
+            Stance::Follower => !attached || self.consensus.silent_ticks() >= lease_ticks,
+            Stance::PreCandidate => true,
+            Stance::Candidate | Stance::Leader => false,
         }
     }
 

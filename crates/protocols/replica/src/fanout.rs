@@ -13,14 +13,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::ProgressState;
 use tessel_base::Time;
 use tessel_wire::NodeId;
 use tessel_wire::log::Entry;
 use tessel_wire::replica::Body;
 
+use super::consensus::Sending;
 use super::leader_state::{Follower, LeaderState};
-use super::{Lead, Replica, codec};
+use super::{Lead, Replica};
 use crate::timing;
 
 pub const IDLE_HEARTBEAT_TICKS: usize = timing::IDLE_HEARTBEAT_TICKS as usize;
@@ -128,9 +128,9 @@ impl Replica {
         self.time_acknowledgements(now);
         let Some(leader_state) = &self.leader_state else { return };
         // While its own disk trails, a leader needs one more follower for a majority.
-        let is_steady = self.raft.raft_log.committed <= self.raft.raft_log.persisted
+        let is_steady = self.consensus.committed() <= self.consensus.flushed()
             && matches!(self.lead(), Lead::Serving(_))
-            && self.configuration().at.index <= self.raft.raft_log.applied;
+            && self.configuration().at.index <= self.consensus.applied();
         let is_late = leader_state.late_at() <= now;
         let mut next = leader_state.follower_after(NodeId(0));
         while let (Some(node), Some(leader_state)) = (next, &self.leader_state) {
@@ -155,7 +155,7 @@ impl Replica {
             return;
         };
         for (&node, Follower { flow, .. }) in followers {
-            let matched = self.raft.prs().get(codec::id(node)).map_or(0, |it| it.matched);
+            let matched = self.consensus.progress(node).matched;
             while let Some(round_trip) = flow.take_sample(matched, now) {
                 if !flow.is_spare {
                     hedge_delay.observe(round_trip);
@@ -167,7 +167,7 @@ impl Replica {
     /// Sends `node` the entries that were held back, unless it `may_wait` and its batch is not due.
     fn send_entries(&mut self, node: NodeId, may_wait: bool, ticks: bool, now: Time) {
         let (end, is_replicating) =
-            (self.end().index, self.progress(node).state == ProgressState::Replicate);
+            (self.end().index, self.consensus.progress(node).sending == Sending::Entries);
         // What a spare lacks fits in one append, so after a failover it catches up in one round
         // trip.
         let batch_bytes = SPARE_BATCH_BYTES.min(self.sizes.message_bytes / 2);
@@ -178,12 +178,12 @@ impl Replica {
             self.set_window(node);
             let mut sent = 0;
             // Raft makes no progress if the window is full, or the entries are trimmed.
-            while (sent + 1..=end).contains(&self.progress(node).next_idx) {
-                sent = self.progress(node).next_idx;
-                self.raft.send_append(codec::id(node));
+            while (sent + 1..=end).contains(&self.consensus.progress(node).next) {
+                sent = self.consensus.progress(node).next;
+                self.consensus.send_append(node);
             }
         }
-        let sent = self.progress(node).next_idx - 1;
+        let sent = self.consensus.progress(node).next - 1;
         let Some(Follower { flow, .. }) = self.follower(node) else { return };
         if !is_replicating {
             flow.in_flight.clear();
@@ -199,13 +199,14 @@ impl Replica {
 
     /// Raft sends entries whenever the window has room, so a window of none holds them back.
     pub(super) fn set_window(&mut self, node: NodeId) {
-        let large = self.raft.store().has_large_entry_after(self.progress(node).matched);
+        let large =
+            self.consensus.log().has_large_entry_after(self.consensus.progress(node).matched);
         let window = match self.follower(node) {
             Some(follower) if follower.flow.is_held() => 0,
             _ if large => LARGE_APPENDS_IN_FLIGHT,
             _ => APPENDS_IN_FLIGHT,
         };
-        self.raft.adjust_max_inflight_msgs(codec::id(node), window);
+        self.consensus.set_window(node, window);
     }
 
     /// Sends `node` the open read index round. A round that is still open at a tick is sent again,
@@ -221,8 +222,8 @@ impl Replica {
     }
 
     fn send_heartbeat_if_due(&mut self, node: NodeId) {
-        let leaders_commit = self.raft.raft_log.committed;
-        let commit = self.progress(node).matched.min(leaders_commit);
+        let leaders_commit = self.consensus.committed();
+        let commit = self.consensus.progress(node).matched.min(leaders_commit);
         let Some(follower) = self.follower(node).filter(|it| it.is_due_a_heartbeat()) else {
             return;
         };

@@ -13,19 +13,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use raft::{ProgressState, eraftpb};
 use tessel_base::Time;
 use tessel_state::{FULL_BATCH_BYTES, Position, SpeculativeState};
-use tessel_wire::log::{Configuration, Point};
+use tessel_wire::log::Configuration;
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
+use super::Replica;
+use super::consensus::Sending;
 use super::election::ELECTION_TIMEOUT_TICKS;
-use super::fanout::{APPENDS_IN_FLIGHT, Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
+use super::fanout::{Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
 use super::leader_transfer::LeaderTransfer;
 use super::slowness::Comparison;
 use super::snapshot_transfer::Outgoing;
-use super::{Replica, codec};
 use crate::rules;
 use crate::timing;
 use crate::timing::{ABSENCE_TICKS, STUCK_DISK_TICKS};
@@ -241,12 +241,9 @@ impl Replica {
         let data = super::unpack::pack(data, self.assignment.format);
         let bytes = data.len();
         leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
-        let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
-        assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
-        let (index, round) = (self.raft.raft_log.last_index(), self.wanted_round);
+        let (index, round) = (self.consensus.propose(data), self.wanted_round);
         leader_state.uncommitted.push_back(Proposed { index, position, round, at: now, bytes });
         (leader_state.sent_round, leader_state.last_proposed) = (round, now);
-        self.raft.bcast_append();
         true
     }
 
@@ -285,11 +282,11 @@ impl Replica {
     pub(super) fn tick_as_leader(&mut self) {
         let Some(leader_state) = &mut self.leader_state else { return };
         leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
-        let outrun = self.raft.raft_log.committed > self.raft.raft_log.persisted;
+        let outrun = self.consensus.committed() > self.consensus.flushed();
         if leader_state.is_cut_off(self.timeout_ticks)
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
-            let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
+            let (log, committed) = (self.consensus.log(), self.consensus.committed());
             let uncommitted = (committed + 1..=log.end().index).map(|index| log.entry(index));
             if let Some(bytes) = super::log::largest(uncommitted) {
                 self.patience.note_wasted(self.term(), bytes);
@@ -297,7 +294,7 @@ impl Replica {
             // Tell the followers, if they can still hear this leader, so that they need not wait
             // for their own timeout.
             self.tell_all(&Body::Resign);
-            return self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.consensus.resign();
         }
         for node in self.follower_nodes() {
             if self.follower(node).is_some_and(|follower| follower.silent_ticks == ABSENCE_TICKS) {
@@ -318,10 +315,9 @@ impl Replica {
         // long, it need only have what is committed.
         let last_end = std::mem::replace(&mut leader_state.last_ends[0], end);
         leader_state.last_ends.rotate_left(1);
-        let level = last_end.min(self.raft.raft_log.committed).max(configuration).max(1);
+        let level = last_end.min(self.consensus.committed()).max(configuration).max(1);
         for (&node, follower) in &mut leader_state.followers {
-            let progress = self.raft.prs().get(codec::id(node));
-            follower.kept_up = progress.is_some_and(|progress| progress.matched >= level);
+            follower.kept_up = self.consensus.progress(node).matched >= level;
             if follower.kept_up {
                 follower.snapshot_bytes = 0;
             }
@@ -343,20 +339,15 @@ impl Replica {
     /// behind the others, and the answer to it shows whether they were lost.
     pub(super) fn handle_alive(&mut self, node: NodeId) {
         let Some(is_held) = self.follower(node).map(|it| it.flow.is_held()) else { return };
-        let (progress, log) = (self.progress(node), self.raft.store());
-        let last_sent = progress.next_idx - 1;
+        let (progress, log) = (self.consensus.progress(node), self.consensus.log());
+        let last_sent = progress.next - 1;
         let lacks_entries = progress.matched < if is_held { last_sent } else { self.end().index }
-            && progress.state != ProgressState::Snapshot
+            && !matches!(progress.sending, Sending::Snapshot(_))
             && last_sent >= log.base().index;
-        if lacks_entries && !progress.is_paused() {
-            self.raft.send_append(codec::id(node));
-        } else if lacks_entries && let Ok(term) = self.raft.raft_log.term(last_sent) {
-            // Send the empty append through Raft's outbox, so that it follows the appends that are
-            // still there.
-            let after = Point { term: Term(term), index: last_sent };
-            let commit = self.raft.raft_log.committed;
-            let empty = Body::Append { after, entries: Vec::new(), commit };
-            self.raft.msgs.extend(codec::to_raft(self.me, node, self.term(), empty));
+        if lacks_entries && !progress.is_paused {
+            self.consensus.send_append(node);
+        } else if lacks_entries {
+            self.consensus.send_empty_append(node, last_sent);
         }
         self.heard_from_follower(node);
     }
@@ -365,20 +356,19 @@ impl Replica {
         if self.follower(node).is_none() {
             return;
         }
-        let is_large = self.raft.store().has_large_entry_after(index);
-        let progress = self.progress_mut(node);
-        let is_probed = progress.state == ProgressState::Probe && progress.next_idx == index + 1;
-        if is_probed && progress.paused && is_large && rules::ProbeIsSentOnce.kept() {
+        let is_large = self.consensus.log().has_large_entry_after(index);
+        let progress = self.consensus.progress(node);
+        let is_probed = progress.sending == Sending::Probes && progress.next == index + 1;
+        if is_probed && progress.is_paused && is_large && rules::ProbeIsSentOnce.kept() {
             // An empty append has overtaken the probe. Raft would send the probe's entry again, ahead of
             // all later ones. If the probe was lost after all, the next append will show that.
-            progress.become_replicate();
-            progress.optimistic_update(index + 1);
+            self.consensus.end_probe(node, Some(index + 1));
         } else if is_probed && progress.matched == index {
             // Raft ends a probe only on news of a later entry, which an empty append does not bring.
-            progress.become_replicate();
-            self.raft.send_append(codec::id(node));
+            self.consensus.end_probe(node, None);
+            self.consensus.send_append(node);
         }
-        self.step(node, self.term(), Body::Appended { index });
+        self.consensus.step(node, self.term(), Body::Appended { index });
         self.heard_from_follower(node);
     }
 
@@ -395,8 +385,7 @@ impl Replica {
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
         (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
         follower.comparison = Comparison::default();
-        let next = self.end().index + 1;
-        *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
+        self.consensus.forget(node);
     }
 
     /// The index after which entries must be kept, because some follower that answers still lacks
@@ -405,11 +394,11 @@ impl Replica {
         let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
         let present = followers.filter(|(_, follower)| follower.silent_ticks < ABSENCE_TICKS);
         let needs = present.map(|(&node, _)| {
-            let progress = self.progress(node);
-            match progress.state {
-                ProgressState::Probe => progress.next_idx - 1,
-                ProgressState::Replicate => progress.matched,
-                ProgressState::Snapshot => progress.pending_snapshot,
+            let progress = self.consensus.progress(node);
+            match progress.sending {
+                Sending::Probes => progress.next - 1,
+                Sending::Entries => progress.matched,
+                Sending::Snapshot(index) => index,
             }
         });
         needs.min().unwrap_or(u64::MAX)
@@ -417,13 +406,5 @@ impl Replica {
 
     pub(super) fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
         self.leader_state.as_mut()?.followers.get_mut(&node)
-    }
-
-    pub(super) fn progress(&self, node: NodeId) -> &raft::Progress {
-        self.raft.prs().get(codec::id(node)).expect("Raft tracks every replica")
-    }
-
-    pub(super) fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
-        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every replica")
     }
 }

@@ -83,7 +83,7 @@ impl Replica {
             followers.get(node).is_some_and(|it| it.votes && it.is_caught_up() && !it.retiring)
                 && !self.checker.is_divergent(*node)
         };
-        if self.retiring || self.is_divergent() || !self.raft.promotable() {
+        if self.retiring || self.is_divergent() || !self.consensus.is_voter() {
             wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
         } else if wanted.contains(&self.me) {
             let quicker = self.much_quicker_followers();
@@ -102,7 +102,7 @@ impl Replica {
         let Some(Phase::Draining(successor)) = phase else { return };
         let drained = self.speculative.head() == self.speculative.durable()
             && self.checked() == self.wanted_round
-            && self.progress(successor).matched == self.end().index;
+            && self.consensus.progress(successor).matched == self.end().index;
         if let Some(leader_state) = self.leader_state.as_mut().filter(|_| drained) {
             leader_state.leader_transfer.phase = Phase::Offered;
             self.note_offer(successor);

@@ -1,6 +1,6 @@
 //! One replica of one host: a member of its Raft group, and the state that the group's log builds.
 //!
-//! The `raft` crate decides who leads and what is committed. Around it:
+//! Raft decides who leads and what is committed, behind the adapter in `consensus`. Around it:
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
@@ -24,6 +24,7 @@
 
 mod codec;
 mod configuration;
+mod consensus;
 mod consistency;
 mod election;
 mod fanout;
@@ -47,7 +48,6 @@ mod writer;
 
 use std::collections::BTreeMap;
 
-use raft::{Raft, StateRole};
 use tessel_base::Time;
 use tessel_io::Effect;
 use tessel_io::disk::{DiskEvent, StoredReplica};
@@ -59,6 +59,7 @@ use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId, Runs, Term, VarId};
 
 pub use self::configuration::Assignment;
+use self::consensus::{Consensus, Stance};
 use self::consistency::Checker;
 use self::lag::Lag;
 use self::leader_state::LeaderState;
@@ -110,7 +111,7 @@ pub struct Replica {
     applied_configuration: Option<Point>,
     retiring: bool,
     sizes: Sizes,
-    raft: Raft<Log>,
+    consensus: Consensus,
     speculative: SpeculativeState,
     peers: Peers,
     rejoin: Rejoin,
@@ -166,7 +167,7 @@ impl Replica {
         let (base, state) =
             stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
         let configuration = state.configuration().unwrap_or(&assignment.settled).clone();
-        let log = Log::new(me, configuration, stored.ballot, base, stored.entries);
+        let log = Log::new(me, configuration, base, stored.entries);
         let mut replica = Self {
             host,
             me,
@@ -177,7 +178,7 @@ impl Replica {
             witness_epochs: BTreeMap::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
-            raft: election::member(me, log, sizes),
+            consensus: Consensus::new(me, stored.ballot, log, sizes.message_bytes),
             unpacker: Unpacker::default(),
             checker: Checker::default(),
             stall: Stall::default(),
@@ -345,7 +346,7 @@ impl Replica {
 
     /// The newest term that this replica has seen.
     pub fn term(&self) -> Term {
-        Term(self.raft.term)
+        self.consensus.term()
     }
 
     /// The host's state.
@@ -378,7 +379,7 @@ impl Replica {
             term: self.term(),
             leader: self.leader(),
             last_index: self.end().index,
-            applied_index: self.raft.raft_log.applied,
+            applied_index: self.consensus.applied(),
             voters: self.configuration().voters.clone(),
             unheard_seeds: self.unheard_seeds().to_vec(),
             hindrance: self.hindrance(),
@@ -401,7 +402,7 @@ impl Replica {
         self.next_tick =
             if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
-        let has_heard = self.raft.election_elapsed < election::ELECTION_TIMEOUT_TICKS;
+        let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
         self.ask_around();
@@ -461,7 +462,8 @@ impl Replica {
             }
             Body::Consistency(message) if current => self.handle_consistency(from, message),
             Body::TakeOver if self.is_divergent() => {}
-            Body::TakeOver if self.retiring || !self.may_campaign() || self.has_backlog() => {}
+            Body::TakeOver
+                if self.retiring || !self.may_campaign() || self.consensus.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft assumes that these messages name an entry that it has, so check that first.
             Body::Heartbeat { commit: index, .. } | Body::Appended { index }
@@ -469,33 +471,27 @@ impl Replica {
             Body::Alive if current => self.handle_alive(from),
             Body::Appended { index } if current => self.handle_appended(from, index),
             Body::Mismatch { .. } if current => {
-                self.step(from, term, body);
+                self.consensus.step(from, term, body);
                 self.heard_from_follower(from);
             }
-            _ => self.step(from, term, body),
-        }
-    }
-
-    fn step(&mut self, from: NodeId, term: Term, body: Body) {
-        if let Some(message) = codec::to_raft(from, self.me, term, body) {
-            self.raft.step(message).expect("Raft refuses only proposals");
+            _ => self.consensus.step(from, term, body),
         }
     }
 
     /// Brings the leader state and the speculative state into line with whatever Raft has just decided.
     fn keep_up(&mut self) {
-        let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
+        let leads = (self.consensus.stance() == Stance::Leader).then(|| self.term());
         if leads != self.leader_state.as_ref().map(|leader_state| leader_state.term) {
-            tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
+            tracing::info!(host = %self.host, term = self.term().0, leads = leads.is_some(), "the lead moved");
             self.speculative.roll_back();
             self.leader_state =
                 leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
         }
         if let Some(leader_state) = &mut self.leader_state {
-            leader_state.note_committed(self.raft.raft_log.committed, &mut self.speculative);
-            self.lag.hear_of(self.raft.raft_log.committed);
+            leader_state.note_committed(self.consensus.committed(), &mut self.speculative);
+            self.lag.hear_of(self.consensus.committed());
         }
-        self.lag.note_committed(self.raft.raft_log.committed);
+        self.lag.note_committed(self.consensus.committed());
         self.observe_own_log();
         if self.can_apply() {
             self.apply_some();
@@ -503,36 +499,30 @@ impl Replica {
         }
     }
 
-    /// Whether an entry that is committed, and flushed here, is yet to be applied.
-    fn has_backlog(&self) -> bool {
-        self.raft.raft_log.has_next_entries()
-    }
-
     fn can_apply(&self) -> bool {
-        self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
+        self.consensus.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
     /// Applies a bounded amount of the log. A restarted replica has its whole log to apply, and
     /// must not keep its node from other work.
     fn apply_some(&mut self) {
         let mut bytes = 0;
-        while bytes < self.sizes.message_bytes && self.has_backlog() {
-            let index = self.raft.raft_log.applied + 1;
-            bytes += self.raft.store().entry(index).data.len();
+        while bytes < self.sizes.message_bytes && self.consensus.has_backlog() {
+            let index = self.consensus.applied() + 1;
+            bytes += self.consensus.log().entry(index).data.len();
             self.awaits_fetch = !self.apply(index);
             if self.awaits_fetch {
                 return;
             }
-            self.patience.note_applied(self.raft.store().entry(index).data.len());
-            self.raft.commit_apply(index);
-            self.raft.mut_store().note_applied(index);
+            self.patience.note_applied(self.consensus.log().entry(index).data.len());
+            self.consensus.note_applied(index);
             self.hash_if_asked();
         }
     }
 
     /// Applies one entry, and returns whether it could.
     fn apply(&mut self, index: u64) -> bool {
-        let entry = self.raft.store().entry(index);
+        let entry = self.consensus.log().entry(index);
         match &mut self.leader_state {
             Some(leader_state) if entry.point.term == leader_state.term => {
                 leader_state.settle(index, &mut self.speculative)
@@ -549,21 +539,19 @@ impl Replica {
     }
 
     fn trim_log(&mut self) {
-        let (applied, needed) = (self.raft.raft_log.applied, self.oldest_needed());
+        let (applied, needed) = (self.consensus.applied(), self.oldest_needed());
         let most = self.sizes.catch_up_bytes + self.kept_for_snapshots();
-        let log = self.raft.mut_store();
-        log.trim(applied.min(needed), self.sizes.tail_bytes);
-        log.trim(applied, most);
+        self.consensus.trim(applied.min(needed), self.sizes.tail_bytes);
+        self.consensus.trim(applied, most);
     }
 
     /// The last entry of the log, flushed or not.
     fn end(&self) -> Point {
-        let log = &self.raft.raft_log;
-        Point { term: Term(log.last_term()), index: log.last_index() }
+        self.consensus.end()
     }
 
     fn leader(&self) -> Option<NodeId> {
-        codec::node(self.raft.leader_id)
+        self.consensus.leader()
     }
 
     /// Sends `body` in the current term, if the link to `to` is up.

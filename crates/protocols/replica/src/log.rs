@@ -5,23 +5,18 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{self, ConfState, HardState};
-use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tessel_wire::NodeId;
-use tessel_wire::log::{Ballot, Configuration, Entry, Point};
+use tessel_wire::log::{Configuration, Entry, Point};
 use tessel_wire::replica::KnownReplicas;
 
 use super::codec;
 
 /// See the [module](self).
 pub struct Log {
-    /// A configuration with only this replica. Raft is started and restored with it, and is then
-    /// told the real one.
-    alone: ConfState,
     /// The newest configuration that is known to be committed, and the one after it.
     settled: Configuration,
     proposed: Option<Configuration>,
-    ballot_at_start: Ballot,
+
     base: Point,
     entries: VecDeque<Entry>,
     bytes: usize,
@@ -41,23 +36,16 @@ pub fn largest<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<usize
 }
 
 /// About how much memory an entry takes.
-fn weight(entry: &Entry) -> usize {
+pub fn weight(entry: &Entry) -> usize {
     entry.data.len() + size_of::<Entry>()
 }
 
 impl Log {
-    pub fn new(
-        me: NodeId,
-        configuration: Configuration,
-        ballot: Ballot,
-        base: Point,
-        entries: Vec<Entry>,
-    ) -> Self {
+    pub fn new(me: NodeId, configuration: Configuration, base: Point, entries: Vec<Entry>) -> Self {
         let mut log = Self {
-            alone: ConfState::from(([codec::id(me)], [])),
             settled: configuration,
             proposed: None,
-            ballot_at_start: ballot,
+
             base,
             entries: VecDeque::new(),
             bytes: 0,
@@ -166,68 +154,5 @@ impl Log {
         self.proposed = None;
         configuration.inspect(|configuration| self.settled.clone_from(configuration));
         (self.base, self.bytes) = (base, 0);
-    }
-
-    /// What Raft needs to know of a snapshot at `point`.
-    pub fn describe(&self, point: Point) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot::default();
-        let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (point.term.0, point.index);
-        metadata.set_conf_state(self.alone.clone());
-        snapshot
-    }
-}
-
-impl Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let hard_state = HardState {
-            term: self.ballot_at_start.term.max(self.end().term).0,
-            vote: self.ballot_at_start.vote.map_or(raft::INVALID_ID, codec::id),
-            commit: self.base.index,
-            ..HardState::default()
-        };
-        Ok(RaftState::new(hard_state, self.alone.clone()))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let (limit, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
-        let fits = |entry: &&Entry| {
-            bytes += weight(entry) as u64;
-            bytes <= limit || entry.point.index == low
-        };
-        let entries = (low..high).map(|index| self.entry(index));
-        Ok(entries.take_while(fits).cloned().map(codec::entry_to_raft).collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        if index < self.base.index {
-            Err(StorageError::Compacted.into())
-        } else if index > self.end().index {
-            Err(StorageError::Unavailable.into())
-        } else {
-            Ok(self.point(index).term.0)
-        }
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.end().index)
-    }
-
-    /// Raft would send a snapshot as one message, so `snapshot_transfer` sends them instead.
-    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

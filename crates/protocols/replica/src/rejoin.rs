@@ -41,8 +41,8 @@ use tessel_wire::replica::{Incarnation, KnownReplicas};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
+use super::Replica;
 use super::peers::Peers;
-use super::{Replica, codec};
 use crate::rules;
 use crate::timing;
 
@@ -251,7 +251,7 @@ impl Replica {
 
     /// The host's replicas, according to this replica's log and its map.
     pub fn known_replicas(&self) -> KnownReplicas {
-        let mut known_replicas = self.raft.store().known_replicas();
+        let mut known_replicas = self.consensus.log().known_replicas();
         known_replicas.merge((&self.assignment.settled).into());
         known_replicas
     }
@@ -259,7 +259,7 @@ impl Replica {
     /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
     pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.peers.meet(node, incarnation) {
-            self.raft.msgs.retain(|message| message.to != codec::id(node));
+            self.consensus.retain_messages(|to| to != node);
             if rules::LeaderForgetsAcks.kept() {
                 self.forget_follower(node);
             }
@@ -316,9 +316,7 @@ impl Replica {
     fn start_after(&mut self, term: Term) {
         if rules::NoVoteInLearntTerm.kept() {
             let term = term.max(self.rejoin.known_replicas.since.term).max(self.term());
-            self.raft.become_follower(term.0, raft::INVALID_ID);
-            // A vote for itself, in a race that it is not running, can elect no one.
-            self.raft.vote = self.raft.id;
+            self.consensus.abstain(term);
         }
         if self.me == self.configuration().voters[0] {
             self.expire_election_timer();
@@ -330,7 +328,7 @@ impl Replica {
         match self.rejoin.phase {
             Phase::Asking if self.leader().is_some() => Role::CatchingUp,
             Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
-            Phase::CaughtUp if self.raft.promotable() => Role::Follower,
+            Phase::CaughtUp if self.consensus.is_voter() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,
             Phase::Behind

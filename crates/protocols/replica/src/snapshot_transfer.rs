@@ -8,13 +8,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 
-use raft::ProgressState;
 use tessel_io::disk::Snapshot;
 use tessel_state::{SpeculativeState, State};
 use tessel_wire::log::{Mutation, Point};
 use tessel_wire::replica::{Body, Chunk};
 use tessel_wire::{NodeId, Term, frame};
 
+use super::consensus::Sending;
 use super::{Replica, codec};
 use crate::timing::{LONGEST_RESEND_TICKS, RESEND_TICKS};
 
@@ -115,15 +115,15 @@ impl Incoming {
 
 impl Replica {
     pub(super) fn send_snapshot_if_needed(&mut self, node: NodeId) {
-        let progress = self.progress(node);
-        if progress.state == ProgressState::Snapshot || !self.may_send_snapshot(node) {
+        let progress = self.consensus.progress(node);
+        if matches!(progress.sending, Sending::Snapshot(_)) || !self.may_send_snapshot(node) {
             return;
         }
-        let out_of_reach = progress.next_idx <= self.raft.store().base().index;
+        let out_of_reach = progress.next <= self.consensus.log().base().index;
         let snapshot = out_of_reach.then(|| self.applied_snapshot());
         if let Some(Snapshot { point, .. }) = &snapshot {
             tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
-            self.progress_mut(node).become_snapshot(point.index);
+            self.consensus.begin_snapshot(node, point.index);
         }
         let Some(leader_state) = &mut self.leader_state else { return };
         let Some(follower) = leader_state.followers.get_mut(&node) else { return };
@@ -153,8 +153,7 @@ impl Replica {
             (snapshot_transfer.stalled_ticks, installed) = (0, chunk.last);
         }
         if installed {
-            self.progress_mut(from).become_probe();
-            self.raft.send_append(codec::id(from));
+            self.consensus.end_snapshot(from);
             self.send_snapshot_if_needed(from);
         } else {
             self.fill_window(from);
@@ -196,7 +195,7 @@ impl Replica {
             return;
         }
         // A chunk shows that the leader is alive as well as a heartbeat does.
-        self.raft.election_elapsed = 0;
+        self.consensus.set_silent_ticks(0);
         let (id, point) = ((self.term(), chunk.stream), chunk.point);
         self.incoming.take_if(|incoming| incoming.id < id);
         let incoming = self.incoming.get_or_insert_with(|| Incoming {
@@ -212,7 +211,7 @@ impl Replica {
             return;
         }
         if incoming.add(chunk) {
-            if point.index > self.raft.raft_log.committed {
+            if point.index > self.consensus.committed() {
                 incoming.phase = Phase::Saving;
                 let state = incoming.state.clone();
                 return self.save(Snapshot { point, state });
@@ -228,7 +227,7 @@ impl Replica {
     /// The replica is then one whose disk dates from the founding, and `rejoin` allows for old
     /// disks. So an order that comes late cannot hide data that another replica has.
     pub fn found(&mut self) {
-        if self.raft.store().is_blank() && self.incoming.is_none() {
+        if self.consensus.log().is_blank() && self.incoming.is_none() {
             let snapshot = Snapshot::founding(self.host);
             self.incoming = Some(Incoming {
                 leader: self.me,
@@ -263,16 +262,9 @@ impl Replica {
         incoming.phase = Phase::Done;
         let state = std::mem::take(&mut incoming.state);
         let (leader, (term, stream), chunks) = (incoming.leader, incoming.id, incoming.chunks);
-        // Raft declines if the log has reached `point` by other means.
-        if self.raft.restore(self.raft.store().describe(point)) {
-            self.raft
-                .mut_store()
-                .restart(point, state.configuration().filter(|it| codec::is_sound(it)));
+        if self.consensus.restore(point, state.configuration().filter(|it| codec::is_sound(it))) {
             self.applied_configuration = None;
             self.apply_configuration();
-            self.raft.raft_log.stable_snap(point.index);
-            self.raft.on_persist_snap(point.index);
-            self.raft.commit_apply(point.index);
             self.writer.restart(point);
             self.speculative = SpeculativeState::new(state);
         }

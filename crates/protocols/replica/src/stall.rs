@@ -43,7 +43,7 @@ impl Stall {
 
 impl Replica {
     pub(super) fn watch_for_stall(&mut self, now: Time) {
-        let (applied, end) = (self.raft.raft_log.applied, self.end().index);
+        let (applied, end) = (self.consensus.applied(), self.end().index);
         let progress = (applied, self.chunks_received());
         let stall = &mut self.stall;
         if std::mem::replace(&mut stall.progress, progress) != progress {
@@ -60,7 +60,7 @@ impl Replica {
     pub(super) fn tell_laggards(&mut self) {
         let end = self.end().index;
         for node in self.follower_nodes() {
-            let matched = self.progress(node).matched;
+            let matched = self.consensus.progress(node).matched;
             let Some(follower) = self.follower(node) else { continue };
             let is_stuck = std::mem::replace(&mut follower.matched, matched) == matched;
             follower.stuck_ticks =

@@ -11,12 +11,12 @@ use std::collections::VecDeque;
 
 use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Snapshot};
+use tessel_wire::NodeId;
 use tessel_wire::log::{Ballot, Point, Record};
 use tessel_wire::replica::{Body, ElectionKind, Message};
-use tessel_wire::{NodeId, Term};
 
+use super::Replica;
 use super::log::Log;
-use super::{Replica, codec};
 use crate::rules;
 
 /// With this many answers waiting for its disk, a follower drops appends.
@@ -89,21 +89,18 @@ fn speaks_for_disk(body: &Body) -> bool {
 impl Replica {
     /// Hands the disk whatever Raft has changed, as one append.
     pub(super) fn write(&mut self) {
-        let ballot = self.ballot();
+        let ballot = self.consensus.ballot();
         if std::mem::replace(&mut self.writer.ballot, ballot) != ballot {
             self.writer.records.push(Record::Ballot(ballot));
         }
-        let log = &mut self.raft.raft_log;
-        let entries: Vec<_> = log.unstable_entries().iter().map(codec::entry_from_raft).collect();
-        if let Some(last) = entries.last() {
-            log.stable_entries(last.point.index, last.point.term.0);
-            log.store.append(&entries);
+        let entries = self.consensus.take_unwritten();
+        if !entries.is_empty() {
             self.writer.records.push(Record::Entries(entries));
         }
         if !self.writer.records.is_empty() {
             self.writer.issued += 1;
             let (number, records) = (self.writer.issued, std::mem::take(&mut self.writer.records));
-            self.writer.unflushed.push_back((number, log.store.end()));
+            self.writer.unflushed.push_back((number, self.consensus.log().end()));
             self.outbox.push(Effect::Disk(DiskJob::Append { host: self.host, number, records }));
         }
         self.apply_configuration();
@@ -111,10 +108,9 @@ impl Replica {
 
     /// Sends Raft's messages, or holds them until the flush. Call [`Self::write`] first.
     pub(super) fn dispatch(&mut self) {
-        for raw in std::mem::take(&mut self.raft.msgs) {
-            let (to, body) = (NodeId(raw.to as u32), codec::from_raft(&raw));
+        for (to, term, body) in self.consensus.take_messages() {
             let waits = speaks_for_disk(&body) && rules::AckWaitsForDisk.kept();
-            let Some(message) = self.peers.seal(to, Term(raw.term), body) else { continue };
+            let Some(message) = self.peers.seal(to, term, body) else { continue };
             if waits && !self.writer.unflushed.is_empty() {
                 // The empty appends that queued behind a large one all get the same answer.
                 let held = (self.writer.issued, to, message);
@@ -130,7 +126,7 @@ impl Replica {
     pub(super) fn handle_flushed(&mut self, number: u64) {
         self.writer.stalled_ticks = 0;
         while let Some((_, end)) = self.writer.unflushed.pop_front_if(|job| job.0 <= number) {
-            self.raft.on_persist_entries(end.index, end.term.0);
+            self.consensus.note_flushed(end);
         }
         while let Some((_, to, message)) = self.writer.held.pop_front_if(|held| held.0 <= number) {
             self.send(to, message);
@@ -141,8 +137,8 @@ impl Replica {
     pub(super) fn is_flushed(&self) -> bool {
         self.writer.unflushed.is_empty()
             && self.writer.records.is_empty()
-            && self.writer.ballot == self.ballot()
-            && self.raft.raft_log.unstable_entries().is_empty()
+            && self.writer.ballot == self.consensus.ballot()
+            && !self.consensus.has_unwritten()
     }
 
     /// Frees this replica's entries from the oldest part of the node's log, which the disk wants to
@@ -151,14 +147,14 @@ impl Replica {
     /// A snapshot covers the entries that are applied. A stalled replica cannot apply the rest, and
     /// would keep all that the node's other replicas log meanwhile. So it logs those entries again.
     pub(super) fn free_old_log(&mut self) {
-        let (saved, applied) = (self.writer.saved, self.raft.raft_log.applied);
+        let (saved, applied) = (self.writer.saved, self.consensus.applied());
         if self.writer.saving != saved {
             return;
         }
         if applied > saved.index {
             self.save(self.applied_snapshot());
         } else if applied == saved.index && self.stall.is_stalled() && self.is_flushed() {
-            let log = self.raft.store();
+            let log = self.consensus.log();
             let entries = (applied + 1..=log.end().index).map(|index| log.entry(index).clone());
             self.writer.records.push(Record::Rewrite(saved, entries.collect()));
         }
@@ -177,11 +173,7 @@ impl Replica {
     }
 
     pub(super) fn applied_snapshot(&self) -> Snapshot {
-        let point = self.raft.store().point(self.raft.raft_log.applied);
+        let point = self.consensus.log().point(self.consensus.applied());
         Snapshot { point, state: self.speculative.settled_state() }
-    }
-
-    fn ballot(&self) -> Ballot {
-        Ballot { term: self.term(), vote: codec::node(self.raft.vote) }
     }
 }

@@ -13,7 +13,7 @@ use crate::timing;
 pub fn measured(seed: u64) -> Group {
     let mut group = Group::running(seed);
     group.replica(A).sizes = SIZES;
-    group.replica(A).raft.max_msg_size = SIZES.message_bytes as u64;
+    group.replica(A).consensus.set_message_bytes(SIZES.message_bytes);
     group.load = 0.3;
     group.run(1000);
     group.load = 0.0;

@@ -204,7 +204,7 @@ fn a_follower_that_does_not_answer_is_sent_only_so_much() {
     let appends =
         group.sent.iter().filter(|it| it.to == C && matches!(body(it), Some(Body::Append { .. })));
     assert!(appends.count() <= 20);
-    assert!(group.replica(A).raft.store().base().index > 1000, "nothing more is kept for it");
+    assert!(group.replica(A).consensus.log().base().index > 1000, "nothing more is kept for it");
     group.machines[C].paused = false;
     group.converge();
 }
