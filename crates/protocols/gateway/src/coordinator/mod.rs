@@ -80,8 +80,6 @@ pub enum Event {
     /// stays unsent until the gateway has admitted it again and calls [`Coordinator::try_prepare`].
     Held {
         caller: Caller,
-        id: TxId,
-        call: Priority,
         hosts: Arc<[HostId]>,
         lost: HostId,
     },
@@ -266,9 +264,9 @@ impl Coordinator {
         let lost = down.into_iter().copied().find(|&host| transport.is_lost(host, now));
         let lost = lost.filter(|_| rules::HeldCommitsAwaitAdmission.kept());
         match (lost, &round.origin, &round.callers[..]) {
-            (Some(lost), &Origin::Call { priority: call, .. }, &[caller]) => self
-                .events
-                .push_back(Event::Held { caller, id, call, hosts: round.hosts.clone(), lost }),
+            (Some(lost), Origin::Call { .. }, &[caller]) => {
+                self.events.push_back(Event::Held { caller, hosts: round.hosts.clone(), lost })
+            }
             _ => self.unsent.push(id),
         }
     }

@@ -25,7 +25,7 @@ use super::transport::Transport;
 use crate::holds::Holds;
 use crate::timing;
 
-/// The state of a request that has not been answered yet.
+/// The [state](crate::request) of a request that has not been answered yet.
 #[derive(Clone, Copy, Debug)]
 pub enum Open {
     /// A request that the scheduler has not started yet.
@@ -35,6 +35,12 @@ pub enum Open {
         since: Time,
     },
     Commit {
+        priority: Priority,
+        id: TxId,
+        since: Time,
+    },
+    /// A commit that is unsent because a participant is lost, and that waits for another turn.
+    Held {
         priority: Priority,
         id: TxId,
         since: Time,
@@ -225,7 +231,7 @@ impl Sessions {
 
     pub fn has_open_commit(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
-        open.any(|open| matches!(open, Open::Commit { .. }))
+        open.any(|open| matches!(open, Open::Commit { .. } | Open::Held { .. }))
     }
 
     /// Ends a request. Returns `None` if it has already been answered or cancelled.
