@@ -5,24 +5,25 @@
 //!   or runs again.
 //! - However a call ends, it leaves no request, lock or reservation behind.
 
+mod commit;
+mod protect;
+
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, HostId, Key, Part, Query, ReadCondition, Refusal, Timestamp};
+use tessel_wire::{Answer, Key, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
-use super::session::Use;
 use super::tx::State;
-use super::{Error, Failure, InDoubt, Kind, Resolution, Stop, Tx, Worker};
+use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
 
 /// The most asks that are sent with a park. A rerun that has more fetches them for itself.
@@ -302,189 +303,6 @@ impl Call {
 
     fn locks(&mut self) -> &mut Locks {
         self.locks.as_mut().expect("the attempt has handed back its locks")
-    }
-
-    async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let mut parts = attempt.changes.parts(&attempt.view);
-        if parts.is_empty() {
-            let presumed = !attempt.presumed.is_empty();
-            return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
-        }
-        self.worker.refuse_dangling(&attempt.changes, parts.values())?;
-        self.worker.session().holds.note_commit();
-        let first = parts.keys().next().copied();
-        attempt.register(&mut parts);
-        let stores =
-            parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0).collect();
-        let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
-        self.worker.adopt_unconfirmed(attempt, used);
-        self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
-        let enrolled_at = self.enrol(attempt, stores, first).await?;
-        for (&host, part) in &mut parts {
-            if let Some(registration) = &mut part.registration {
-                let clock = self.worker.session().holds.enrolments.registration(host);
-                registration.enrolled_at = clock.unwrap_or_default();
-            }
-        }
-        if self.revocations >= self.worker.session().holds.enrolments.firm_after {
-            let &mut Locks { priority, attempt, .. } = self.locks();
-            Box::pin(self.worker.register_firmly(&mut parts, priority, attempt)).await?;
-        }
-        for (host, conditions) in attempt.view.conditions() {
-            let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
-            parts.entry(host).or_default().conditions = conditions.collect();
-        }
-        for (&key, &bounds) in &attempt.presumed {
-            parts
-                .entry(key.host())
-                .or_default()
-                .conditions
-                .push(ReadCondition::Within(key, bounds));
-        }
-        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
-        let after = attempt.view.start().max(enrolled.unwrap_or_default());
-        let hosts = parts.keys().copied();
-        let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
-        let hosts = Vec::from_iter(parts.keys().copied());
-        let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
-        let connections_lost = self.worker.session().connections_lost;
-        let pending =
-            self.worker.submit(Request::Commit { id, priority, parts }, enrolled_at.clone())?;
-        self.worker.set_uncommitted(&attempt.changes, false);
-        let mut response = self.commit.insert(pending).await;
-        self.was_interrupted = self.worker.session().connections_lost != connections_lost;
-        if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
-            return Ok(Finish::InDoubt(doubt));
-        }
-        if response == Ok(Response::Refused(Refusal::PerhapsForgotten)) {
-            let doubt =
-                InDoubt { cluster: self.worker.session().cluster(), id, hosts: hosts.clone() };
-            let doubt = self.doubt.insert(Box::new(doubt));
-            let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
-            let doubt = *self.doubt.take().expect("it was just set");
-            response = match resolution {
-                Ok(Resolution::Committed(timestamp)) => Ok(Response::Committed(timestamp)),
-                Ok(Resolution::NotApplied) => Ok(Response::Refused(Refusal::Conflict)),
-                Ok(Resolution::Forgotten) | Err(_) => return Ok(Finish::InDoubt(doubt)),
-            };
-        }
-        if !matches!(response, Ok(Response::Committed(_))) {
-            self.worker.set_uncommitted(&attempt.changes, true);
-        }
-        match response? {
-            Response::Committed(timestamp) => {
-                (self.timestamp, self.locks) = (Some(timestamp), None);
-                Ok(Finish::Done)
-            }
-            Response::Refused(Refusal::NotEnrolled) => {
-                self.revocations += 1;
-                enrolled_at
-                    .into_iter()
-                    .for_each(|host| self.worker.session().holds.enrolments.revoke(host));
-                Ok(Finish::Rerun)
-            }
-            Response::Refused(refusal) => self.refused(attempt, refusal).await,
-            Response::Stuck => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
-            _ => unreachable!("the session passes on only a response that suits"),
-        }
-    }
-
-    /// Waits until each of these hosts has answered a query. A rerun that began sooner might have
-    /// nothing to read there, and its commit would be handed back again at once.
-    async fn await_hosts(&mut self, hosts: Vec<HostId>) -> Result<(), Error> {
-        let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
-        let queries = hosts.into_iter().map(|host| (host, nothing.clone())).collect();
-        let &mut Locks { priority, attempt, .. } = self.locks();
-        self.worker.query(priority, attempt, queries, Vec::new()).await.map(drop)
-    }
-
-    async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
-        let error = match refusal {
-            _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
-            Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
-            Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
-            Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
-            Refusal::Missing(key) => Error::NotFound(key),
-            Refusal::WrongKind(key) => Error::WrongKind(key),
-            Refusal::Overflow(key) => Error::Overflow(key),
-        };
-        // The body may have made the bad write only because what it read was stale.
-        match self.confirm_conditions(attempt, true).await? {
-            Finish::Done => Err(error),
-            rerun => Ok(rerun),
-        }
-    }
-
-    async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
-        self.enrol_adopted(attempt.view.hosts()).await?;
-        self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await?;
-        // A single answer came from a single state. So only that state's durability needs
-        // confirming, unless a reference in it may have been reclaimed while the answer was in
-        // flight.
-        let has_refs = attempt.is_holding() && rules::RefsAreConfirmed.kept();
-        let must_stand = has_refs || !attempt.view.is_one_answer();
-        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
-            return Ok(Finish::Done);
-        }
-        self.confirm_conditions(attempt, must_stand).await
-    }
-
-    /// Protects the handles on these hosts' variables that came from outside any attempt, such as
-    /// from a pickle.
-    async fn enrol_adopted(&mut self, hosts: impl Iterator<Item = HostId>) -> Result<(), Error> {
-        let &mut Locks { priority, attempt, .. } = self.locks();
-        for host in hosts.filter(|_| rules::CallsEnrolAdoptions.kept()) {
-            if self.worker.session().holds.enrolments.has_adopted_at(host, u64::MAX) {
-                Box::pin(self.worker.enrol_adopted(host, priority, attempt)).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Enrols the connection where the attempt got references and where it `stores` them, and returns
-    /// those hosts. If no host has logged a session that needs it, one of them does, or else `any`.
-    async fn enrol(
-        &mut self,
-        attempt: &Attempt,
-        stores: Vec<HostId>,
-        any: Option<HostId>,
-    ) -> Result<Vec<HostId>, Error> {
-        let mut uses =
-            BTreeMap::from_iter(attempt.sources().into_iter().map(|host| (host, Use::Get)));
-        uses.extend(stores.into_iter().map(|host| (host, Use::Store)));
-        let hosts = Vec::from_iter(uses.keys().copied());
-        for (host, term) in hosts.iter().filter_map(|&host| Some((host, attempt.view.term(host)?)))
-        {
-            self.worker.session().holds.enrolments.note_term(host, term);
-        }
-        if self.worker.session().holds.are_unlogged() {
-            uses.extend(hosts.first().copied().or(any).map(|host| (host, Use::Store)));
-        }
-        if !uses.is_empty() {
-            let &mut Locks { priority, attempt, .. } = self.locks();
-            self.worker.enrol(&Vec::from_iter(uses), priority, attempt).await?;
-        }
-        Ok(hosts)
-    }
-
-    async fn confirm_conditions(
-        &mut self,
-        attempt: &Attempt,
-        must_stand: bool,
-    ) -> Result<Finish, Error> {
-        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources()));
-        if view.has_speculative_value() {
-            return Ok(Finish::Rerun);
-        }
-        let confirm = |(host, conditions)| {
-            let conditions = if must_stand { conditions } else { Vec::new() };
-            (host, Query::Confirm { conditions, at: view.start() })
-        };
-        let queries = view.conditions().map(confirm).collect();
-        let &mut Locks { priority, attempt, .. } = self.locks();
-        let answers = self.worker.query(priority, attempt, queries, sources).await?;
-        Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
     }
 
     async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

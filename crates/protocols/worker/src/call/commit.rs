@@ -1,0 +1,155 @@
+//! Ending an attempt whose body has returned: committing its changes, or else confirming its reads.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId};
+
+use super::{Call, Finish};
+use crate::attempt::Attempt;
+use crate::locks::Locks;
+use crate::pending::Pending;
+use crate::{Error, InDoubt, Resolution, rules};
+
+/// What a commit asks of each of its hosts.
+pub type Parts = BTreeMap<HostId, Part>;
+
+impl Call {
+    pub(super) async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        let mut parts = attempt.changes.parts(&attempt.view);
+        if parts.is_empty() {
+            let presumed = !attempt.presumed.is_empty();
+            return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
+        }
+        let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
+        add_conditions(attempt, &mut parts);
+        let hosts = Vec::from_iter(parts.keys().copied());
+        let id = self.draw_id(attempt, &hosts);
+        let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
+        let request = Request::Commit { id, priority, parts };
+        let connections_lost = self.worker.session().connections_lost;
+        let pending = self.worker.submit(request, enrolled_at.clone())?;
+        self.worker.set_uncommitted(&attempt.changes, false);
+        let response = match self.await_outcome(pending, id, &hosts).await {
+            Ok(response) => response,
+            Err(doubt) => return Ok(Finish::InDoubt(doubt)),
+        };
+        self.was_interrupted = self.worker.session().connections_lost != connections_lost;
+        if let Ok(Response::Committed(timestamp)) = response {
+            (self.timestamp, self.locks) = (Some(timestamp), None);
+            return Ok(Finish::Done);
+        }
+        self.worker.set_uncommitted(&attempt.changes, true);
+        match response? {
+            Response::Refused(Refusal::NotEnrolled) => {
+                self.note_revoked(enrolled_at);
+                Ok(Finish::Rerun)
+            }
+            Response::Refused(refusal) => self.refused(attempt, refusal).await,
+            Response::Stuck => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
+            _ => unreachable!("the session passes on only a response that suits"),
+        }
+    }
+
+    /// A new id, which is later than all that the attempt read and than the session's enrolment.
+    fn draw_id(&self, attempt: &Attempt, hosts: &[HostId]) -> TxId {
+        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
+        let after = attempt.view.start().max(enrolled.unwrap_or_default());
+        self.worker.drive(|session, now| session.names.commit(after, hosts.iter().copied(), now))
+    }
+
+    /// Waits for a response that says for certain whether the commit was applied.
+    async fn await_outcome(
+        &mut self,
+        pending: Pending,
+        id: TxId,
+        hosts: &[HostId],
+    ) -> Result<Result<Response, Error>, InDoubt> {
+        let response = self.commit.insert(pending).await;
+        if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
+            return Err(doubt);
+        }
+        if response != Ok(Response::Refused(Refusal::PerhapsForgotten)) {
+            return Ok(response);
+        }
+        let doubt = InDoubt { cluster: self.worker.session().cluster(), id, hosts: hosts.to_vec() };
+        let doubt = self.doubt.insert(Box::new(doubt));
+        let resolution = Box::pin(self.worker.await_explanation(doubt)).await;
+        let doubt = *self.doubt.take().expect("it was just set");
+        match resolution {
+            Ok(Resolution::Committed(timestamp)) => Ok(Ok(Response::Committed(timestamp))),
+            Ok(Resolution::NotApplied) => Ok(Ok(Response::Refused(Refusal::Conflict))),
+            Ok(Resolution::Forgotten) | Err(_) => Err(doubt),
+        }
+    }
+
+    /// Waits until each of these hosts has answered a query. A rerun that began sooner might have
+    /// nothing to read there, and its commit would be handed back again at once.
+    async fn await_hosts(&mut self, hosts: Vec<HostId>) -> Result<(), Error> {
+        let nothing = Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER };
+        let queries = hosts.into_iter().map(|host| (host, nothing.clone())).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        self.worker.query(priority, attempt, queries, Vec::new()).await.map(drop)
+    }
+
+    async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
+        let error = match refusal {
+            _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
+            Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
+            Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
+            Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
+            Refusal::Missing(key) => Error::NotFound(key),
+            Refusal::WrongKind(key) => Error::WrongKind(key),
+            Refusal::Overflow(key) => Error::Overflow(key),
+        };
+        // The body may have made the bad write only because what it read was stale.
+        match self.confirm_conditions(attempt, true).await? {
+            Finish::Done => Err(error),
+            rerun => Ok(rerun),
+        }
+    }
+
+    /// Ends an attempt that writes nothing, once its hosts have confirmed what it read.
+    pub(super) async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        self.protect_reads(attempt).await?;
+        // A single answer came from a single state. So only that state's durability needs
+        // confirming, unless a reference in it may have been reclaimed while the answer was in
+        // flight.
+        let has_refs = attempt.is_holding() && rules::RefsAreConfirmed.kept();
+        let must_stand = has_refs || !attempt.view.is_one_answer();
+        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
+            return Ok(Finish::Done);
+        }
+        self.confirm_conditions(attempt, must_stand).await
+    }
+
+    async fn confirm_conditions(
+        &mut self,
+        attempt: &Attempt,
+        must_stand: bool,
+    ) -> Result<Finish, Error> {
+        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources()));
+        if view.has_speculative_value() {
+            return Ok(Finish::Rerun);
+        }
+        let confirm = |(host, conditions)| {
+            let conditions = if must_stand { conditions } else { Vec::new() };
+            (host, Query::Confirm { conditions, at: view.start() })
+        };
+        let queries = view.conditions().map(confirm).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        let answers = self.worker.query(priority, attempt, queries, sources).await?;
+        Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
+    }
+}
+
+/// Gives each host the conditions that the attempt relies on there.
+fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
+    for (host, conditions) in attempt.view.conditions() {
+        let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
+        parts.entry(host).or_default().conditions = conditions.collect();
+    }
+    for (&key, &bounds) in &attempt.presumed {
+        parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
+    }
+}
