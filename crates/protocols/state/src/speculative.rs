@@ -124,7 +124,7 @@ impl SpeculativeState {
     /// Notes that the batch that reached `position` is durable, though perhaps not on this
     /// replica's disk.
     pub fn note_durable(&mut self, position: Position) {
-        debug_assert!(position <= self.head(), "only mutations that were made become durable");
+        assert!(position <= self.head(), "only mutations that were made become durable");
         self.durable = self.durable.max(position);
     }
 

@@ -33,7 +33,7 @@ pub struct BatchMembers {
 impl BatchMembers {
     pub fn add(&mut self, batch: &Proposal) {
         let ids = batch.member_ids();
-        debug_assert!(
+        assert!(
             !ids.clone().any(|id| self.is_undecided(id)) || !rules::MembersAreFenced.kept(),
             "a transaction is in at most one undecided batch"
         );

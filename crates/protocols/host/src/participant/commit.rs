@@ -46,7 +46,7 @@ impl Participant {
     /// Advances the clock for a new transaction, and returns its new reading.
     pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
         let id = valid.proposal.id;
-        debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
+        assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
         self.clock.raise(timestamp, step);
         self.record_commit(valid.proposal, step);
@@ -156,14 +156,14 @@ impl Participant {
         // Changes to a count may be decided out of the order of their timestamps.
         let version = timestamp.max(old.version.next());
         self.clock.raise(version, step);
-        debug_assert!(version <= self.clock.last(), "the clock is at least every version");
+        assert!(version <= self.clock.last(), "the clock is at least every version");
         step.speculative.mutation(Mutation::Cell(key, Cell { version, content }));
         match write {
             Write::Put(var, value) => {
                 step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
             }
             Write::Take(item) => {
-                debug_assert!(
+                assert!(
                     step.state().version(*item) != Timestamp::NEVER || !Rule::all_kept(),
                     "an item is taken at most once"
                 );

@@ -146,7 +146,7 @@ impl Intents {
         self.last_place += 1;
         let (id, place) = (prepared.proposal.id, self.last_place);
         for intent in prepared.accesses.iter().filter(|it| leaves_intent(it)) {
-            debug_assert!(!self.conflict_with(intent.key, intent.access), "intents conflict");
+            assert!(!self.conflict_with(intent.key, intent.access), "intents conflict");
             let on_key = match self.by_key.entry(intent.key) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {

@@ -50,7 +50,7 @@ impl Outbox {
 
     /// Sends a reply that no crash or failover can make false.
     pub fn now(&mut self, asker: Asker, reply: Reply) {
-        debug_assert!(
+        assert!(
             !matches!(
                 reply,
                 Reply::Vote(Vote::Committed(_) | Vote::Absent | Vote::PerhapsForgotten)

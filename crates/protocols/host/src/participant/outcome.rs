@@ -58,7 +58,7 @@ impl Participant {
                 absent
             }
         };
-        debug_assert!(
+        assert!(
             step.state().outcome(id).is_some()
                 || id.born < step.state().watermark()
                 || !rules::FenceBeforeNo.kept(),
@@ -132,7 +132,7 @@ impl Participant {
 
     fn remove_prepared(&mut self, id: TxId, step: &Step) -> Option<Prepared> {
         let prepared = self.intents.remove(id)?;
-        debug_assert!(
+        assert!(
             matches!(step.state().outcome(id), Some(Outcome::Prepared(_)))
                 || !rules::MembersAreFenced.kept(),
             "a transaction with intents is logged as prepared"

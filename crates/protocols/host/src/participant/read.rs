@@ -121,7 +121,7 @@ impl Participant {
                 let seen = self.read_all(asks, policy, self.view(step))?;
                 self.clock.raise(query.at(), step);
                 let clock = self.clock.show(step);
-                debug_assert!(
+                assert!(
                     seen.iter().all(|seen| seen.since <= clock)
                         || !(rules::DecisionRaisesClock.kept() && rules::ClockUnderBound.kept()),
                     "a validity interval is not empty"
