@@ -18,7 +18,16 @@ pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 
 pub fn now() -> Micros {
-    let time = clock_gettime(ClockId::Monotonic);
+    read(ClockId::Monotonic)
+}
+
+/// The CPU time that this process has used, in the kernel and out of it.
+pub fn cpu_time() -> Micros {
+    read(ClockId::ProcessCPUTime)
+}
+
+fn read(clock: ClockId) -> Micros {
+    let time = clock_gettime(clock);
     time.tv_sec * SECOND + time.tv_nsec / 1_000
 }
 

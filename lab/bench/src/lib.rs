@@ -3,7 +3,7 @@
 //! A scenario has two halves. Its **workers** are processes that make calls through the public
 //! library and record what each call did. Its **controller** starts them together, and turns their
 //! records into figures and a ledger. At the end it compares the ledger with the cluster's
-//! contents. `docs/benchmarks.md` describes each scenario.
+//! contents. This crate's `README.md` describes each scenario.
 
 pub mod churn;
 pub mod dispatch;
@@ -14,6 +14,7 @@ pub mod storm;
 pub mod transfer;
 
 mod arrivals;
+mod body_set;
 mod burst;
 mod bystander;
 mod clock;

@@ -1,5 +1,7 @@
 //! What the times of puts and takes prove about one queue.
 
+use std::cmp::max_by_key;
+
 use crate::clock::Micros;
 use crate::record::{Serial, Timing};
 
@@ -31,20 +33,36 @@ impl Stay {
     }
 }
 
+/// Finds an item that was certainly in a queue throughout a given time.
+pub struct Occupancy {
+    /// When each put ended, in order, with the stay that lasted longest of those put by then.
+    longest: Vec<(Micros, Stay)>,
+    clock_error: Micros,
+}
+
+impl Occupancy {
+    pub fn new(stays: &[Stay], clock_error: Micros) -> Self {
+        let mut longest: Vec<_> = stays.iter().map(|&stay| (stay.put.ended, stay)).collect();
+        longest.sort_unstable_by_key(|(put, _)| *put);
+        for at in 1..longest.len() {
+            longest[at].1 = max_by_key(longest[at - 1].1, longest[at].1, Stay::until);
+        }
+        Self { longest, clock_error }
+    }
+
+    /// An item that was certainly put before `from`, and certainly not taken by `until`.
+    pub fn throughout(&self, from: Micros, until: Micros) -> Option<Serial> {
+        let before = self.longest.partition_point(|(put, _)| put + self.clock_error < from);
+        let (_, stay) = self.longest[..before].last()?;
+        (stay.until() > until + self.clock_error).then_some(stay.item)
+    }
+}
+
 /// The items that overtook another: one that was certainly put earlier was certainly taken later.
 pub fn overtakers(stays: &[Stay], clock_error: Micros) -> Vec<Serial> {
-    let mut earlier: Vec<_> = stays.iter().map(|stay| (stay.put.ended, stay.until())).collect();
-    earlier.sort_unstable();
-    // Each entry now gets the latest take of all the items that were put by then.
-    let mut latest = Micros::MIN;
-    for (_, taken) in &mut earlier {
-        latest = latest.max(*taken);
-        *taken = latest;
-    }
+    let occupancy = Occupancy::new(stays, clock_error);
     let overtaker = |&Stay { item, put, take }: &Stay| {
-        let before = earlier.partition_point(|&(ended, _)| ended + clock_error < put.sent);
-        let (_, latest) = earlier[..before].last()?;
-        (*latest > take?.ended + clock_error).then_some(item)
+        occupancy.throughout(put.sent, take?.ended).map(|_| item)
     };
     stays.iter().filter_map(overtaker).collect()
 }

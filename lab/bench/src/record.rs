@@ -25,6 +25,8 @@ pub enum Record {
     Call(Call),
     /// Only parks of a second or more are recorded.
     Parked(Park),
+    SettingUse(SettingUse),
+    OrderSeen(OrderSeen),
     /// A bystander's call. It has no end if it was given up.
     Bystander {
         due: Micros,
@@ -43,6 +45,7 @@ pub enum Record {
     /// The run cannot go on.
     Failed(String),
     Usage(Usage),
+    WorkerCpu(WorkerCpu),
     Packets(Packets),
     Lead(Lead),
     /// A node was found not to answer.
@@ -114,6 +117,8 @@ pub enum Operation {
     Transfer(Vec<Change>),
     Look(HostIndex),
     Long(Vec<Change>),
+    /// A change of the setting to this version. It has none if it was given up.
+    Setting(Option<u32>),
     Increment,
     Put(Serial),
     /// A counter's units have no serial.
@@ -131,9 +136,17 @@ pub enum Kind {
     Transfer,
     Look,
     Long,
+    Setting,
     Increment,
     Put,
     Take,
+}
+
+impl Kind {
+    /// Whether calls of this kind count in `tps` and in the overall latencies.
+    pub fn is_in_totals(self) -> bool {
+        !matches!(self, Self::Long | Self::Setting)
+    }
 }
 
 /// Names a job or an item: the `count`th that `worker` made.
@@ -172,6 +185,36 @@ pub struct Park {
     pub without_core: Option<Micros>,
 }
 
+/// A call that `began` then committed with this version of the setting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SettingUse {
+    pub worker: u32,
+    pub version: u32,
+    pub began: Micros,
+}
+
+/// What a job's order holds. One pick completes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobOrder {
+    pub job: Serial,
+    pub picks: u32,
+}
+
+/// A worker read a job's order, or found that the job had none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OrderSeen {
+    pub expected: JobOrder,
+    pub found: Option<JobOrder>,
+}
+
+/// The CPU time that a worker process used between two of its reports.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WorkerCpu {
+    pub from: Micros,
+    pub until: Micros,
+    pub used: Micros,
+}
+
 /// What a node's process had used by some moment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Usage {
@@ -206,8 +249,10 @@ impl Record {
                 shift(&mut [due, sent, ended]);
             }
             Self::Parked(Park { since, until, .. }) => shift(&mut [since, until]),
+            Self::WorkerCpu(WorkerCpu { from, until, .. }) => shift(&mut [from, until]),
             Self::Bystander { due, ended: Some(ended) } => shift(&mut [due, ended]),
             Self::Bystander { due: at, ended: None }
+            | Self::SettingUse(SettingUse { began: at, .. })
             | Self::Usage(Usage { at, .. })
             | Self::Packets(Packets { at, .. })
             | Self::Lead(Lead { at, .. })
@@ -217,6 +262,7 @@ impl Record {
             | Self::RoundTrip(_)
             | Self::BareCommits(_)
             | Self::Lapsed(_)
+            | Self::OrderSeen(_)
             | Self::Dying(_) => {}
         }
     }
@@ -232,6 +278,7 @@ impl Operation {
             Self::Transfer(_) => Kind::Transfer,
             Self::Look(_) => Kind::Look,
             Self::Long(_) => Kind::Long,
+            Self::Setting(_) => Kind::Setting,
             Self::Increment => Kind::Increment,
             Self::Put(_) => Kind::Put,
             Self::Take(_) => Kind::Take,
@@ -257,8 +304,8 @@ impl Operation {
             | Self::Look(host) => {
                 smallvec![host]
             }
-            // The one hot variable is on the first host.
-            Self::Increment | Self::Put(_) | Self::Take(_) => smallvec![0],
+            // The one hot variable is on the first host, and so is the setting or a copy of it.
+            Self::Setting(_) | Self::Increment | Self::Put(_) | Self::Take(_) => smallvec![0],
             _ => self.changes().iter().map(|change| change.bin.host).collect(),
         }
     }

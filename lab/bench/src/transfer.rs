@@ -3,6 +3,7 @@
 use anyhow::Result;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use tessel::Tx;
 
 use crate::harness::{Harness, Load};
 use crate::options::Common;
@@ -74,7 +75,13 @@ pub(crate) struct Work {
 impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
         let bins = Bins::open(&worker.tessel, &self.bins)?.asking_first(self.ask_first);
-        let transfer = |due| bins.perform(worker, due, worker.draw(|rng| self.choose(rng)));
+        let perform = async |due, operation: Operation| {
+            let body = async |tx: &Tx| bins.try_change(tx, operation.changes()).await;
+            let (outcome, timing) = worker.call(due, body).await?;
+            worker.record_call(operation, outcome, timing);
+            Ok(())
+        };
+        let transfer = |due| perform(due, worker.draw(|rng| self.choose(rng)));
         worker.rounds(async |round| worker.offer(round, 1.0, transfer).await).await
     }
 

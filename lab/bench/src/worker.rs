@@ -24,11 +24,11 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{Arrivals, closed_loop};
-use crate::clock::{Micros, now, until};
+use crate::clock::{Micros, cpu_time, now, until};
 use crate::options::Cores;
 use crate::plan::{Assignment, Configuration, CpuPolicy, EncodedWork, Order, Plan, Round};
 use crate::pool::{fork_each, receive, send};
-use crate::record::{Call, Operation, Outcome, Record, Serial, Timing};
+use crate::record::{Call, Operation, Outcome, Record, Serial, Timing, WorkerCpu};
 use crate::testbed::Endpoint;
 
 /// How long to wait before trying an unreachable host again.
@@ -152,11 +152,19 @@ impl Process {
         let configuration = &self.configuration;
         let period = configuration.report_period();
         let phase = period * Micros::from(first_worker) / Micros::from(configuration.clients());
+        let is_bystander = first_worker >= configuration.workers;
+        let (mut reported_at, mut cpu_by_then) = (now(), cpu_time());
         loop {
             self.written.notified().await;
             let next = ((now() - phase) / period + 1) * period + phase;
             let _ = timeout(until(next), self.urgent.notified()).await;
-            let records = self.records.take();
+            let mut records = self.records.take();
+            if !is_bystander {
+                let (from, before) = (reported_at, cpu_by_then);
+                (reported_at, cpu_by_then) = (now(), cpu_time());
+                let cpu = WorkerCpu { from, until: reported_at, used: cpu_by_then - before };
+                records.push(Record::WorkerCpu(cpu));
+            }
             send(&mut to, &records).await?;
             if records.iter().any(|record| matches!(record, Record::Dying(_))) {
                 kill_process(getpid(), Signal::KILL)?;

@@ -14,8 +14,8 @@ use tessel_launch::{Claim, Plan};
 const TINY: &str = "--workers 6 --warm-up 0 --json";
 const EVERY_RESULT: &str =
     "seed tps p50_ms p99_ms p999_ms max_ms attempts_per_commit node_cpu_us_per_commit";
-const DISPATCH: &str =
-    "late_wakes jobs_per_s claim_p99_ms worst_kind_p99_ms node_rss_bytes_per_bin";
+const DISPATCH: &str = "late_wakes jobs_per_s claim_p99_ms worst_kind_p99_ms \
+                        node_rss_bytes_per_bin worker_cpu_us_per_commit packets_per_commit";
 const FAILOVER: &str = "failover_ms bystander_p99_ms";
 
 fn start(command: &mut Command, flags: &str) -> Child {
@@ -110,7 +110,62 @@ fn dispatch_with_leases_and_workers_that_are_killed() {
 #[test]
 fn dispatch_with_a_rush_queue() {
     for flags in ["--rush", "--rush --plain"] {
-        passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), "rush_p99_ms");
+        let flags = format!("dispatch --bins 5000 --seconds 2 {flags}");
+        checked(&passes_alone(&flags, "rush_p99_ms"), &[RUSH_FIRST]);
+    }
+}
+
+const RUSH_FIRST: &str = "while a rush job waited";
+const FRESH_SETTING: &str = "a setting that was out of date";
+const REAL_CHECKS: [&str; 4] =
+    [RUSH_FIRST, FRESH_SETTING, "in the order that they came", "order was open until its pick"];
+
+/// Asserts that the run made checks whose claims include these words.
+fn checked(result: &Value, claims: &[&str]) {
+    for claim in claims {
+        assert!(result["checks"].to_string().contains(claim), "no check of {claim:?} in {result}");
+    }
+}
+
+#[test]
+fn the_classic_bodies_can_be_asked_for() {
+    for flags in ["dispatch --bins 5000", "hot --kind queue"] {
+        let result = passes_alone(&format!("{flags} --classic --seconds 1"), "");
+        assert_eq!(result["bodies"], "classic");
+        assert!(result["worker_cpu_us_per_commit"].as_f64() > Some(0.0), "{result}");
+    }
+}
+
+#[test]
+fn dispatch_with_a_setting() {
+    for flags in ["var", "copied --rate 300", "copied --leases --deaths 0 --rush"] {
+        let flags = format!("dispatch --bins 5000 --seconds 2 --setting {flags}");
+        checked(&passes_alone(&flags, "setting_write_max_ms"), &[FRESH_SETTING]);
+    }
+}
+
+#[test]
+fn dispatch_with_records() {
+    let result = passes_alone("dispatch --bins 5000 --seconds 2 --records", DISPATCH);
+    assert_eq!(result["variables"], "records");
+}
+
+#[test]
+fn real_dispatch_across_a_kill() {
+    let flags = "dispatch --bins 5000 --seconds 4 --real --kill-at 1.5";
+    let result = passes_alone(flags, "setting_write_max_ms rush_p99_ms failover_ms");
+    checked(&result, &REAL_CHECKS);
+    assert!(result["variables"] == "records" && result["setting"] == "copied", "{result}");
+}
+
+#[test]
+fn variants_that_cannot_be_combined_are_refused_by_name() {
+    for pair in ["--real --leases", "--real --plain", "--records --ask-first"] {
+        let run = start(Command::new(built::tessel()).args(["bench", "dispatch"]), pair);
+        let output = run.wait_with_output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains("cannot be used with"), "{error}");
+        assert!(pair.split(' ').all(|flag| error.contains(flag)), "{error}");
     }
 }
 
@@ -235,6 +290,13 @@ fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
 #[test]
 fn a_fleet_merges_its_machines() {
     passes_on_a_fleet("dispatch --bins 5000 --rate 300 --seconds 2", "clock_error_ms");
+}
+
+#[test]
+fn a_fleet_runs_real_dispatch() {
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 2 --real";
+    let figures = "setting_write_max_ms worker_cpu_us_per_commit";
+    checked(&passes_on_a_fleet(flags, figures), &REAL_CHECKS);
 }
 
 #[test]

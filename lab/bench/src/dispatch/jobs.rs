@@ -11,7 +11,7 @@ use crate::clock::{Micros, SECOND};
 use crate::harness::Latency;
 use crate::harness::ledger::{Ledger, Wait};
 use crate::order;
-use crate::order::{Commit, Stay};
+use crate::order::{Commit, Occupancy, Stay};
 use crate::record::{Call, Operation, Outcome, Park, QueueId, Serial};
 use crate::report::{Check, Second};
 
@@ -39,7 +39,15 @@ struct Life {
     /// When its submit was due.
     due: Micros,
     submit: Commit,
+    /// When the call that first claimed it began.
+    claim_began: Micros,
     claim: Commit,
+}
+
+impl Life {
+    fn stay(&self, item: Serial) -> Stay {
+        Stay { item, put: self.submit, take: (self.claims > 0).then_some(self.claim) }
+    }
 }
 
 impl Ledger for Jobs {
@@ -56,6 +64,7 @@ impl Ledger for Jobs {
             Operation::Claim(serial, _) => {
                 let life = self.life(serial);
                 (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
+                life.claim_began = call.timing.due;
                 serial
             }
             Operation::ClaimAgain(serial, _) => {
@@ -133,9 +142,7 @@ impl Jobs {
     pub fn check_queues(&self, capacity: u64, clock_error: Micros) -> [Check; 2] {
         let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
         for (item, life) in self.lives() {
-            let stay =
-                Stay { item, put: life.submit, take: (life.claims > 0).then_some(life.claim) };
-            life.queue.inspect(|&queue| queues.entry(queue).or_default().push(stay));
+            life.queue.inspect(|&queue| queues.entry(queue).or_default().push(life.stay(item)));
         }
         let overtakers = queues.values().flat_map(|stays| order::overtakers(stays, clock_error));
         let peaks = queues.values().map(|stays| order::peak_length(stays, clock_error));
@@ -150,6 +157,25 @@ impl Jobs {
                 overfull.map(|peak| format!("a queue held {peak}")),
             ),
         ]
+    }
+
+    /// Checks that no claim took a routine job while a rush job waited.
+    ///
+    /// A claim takes effect after its own call began, after its job's submit began, and before it
+    /// is acknowledged. It is a fault only if one rush job was queued for all of that time: its
+    /// submit was acknowledged earlier, and the commit that claimed it was sent later. So a history
+    /// that is strictly serializable always passes. Only each job's first claim is considered.
+    pub fn check_rush_first(&self, clock_error: Micros) -> Check {
+        let rushed = self.lives().filter(|(_, life)| life.queue == Some(RUSH));
+        let stays: Vec<_> = rushed.map(|(item, life)| life.stay(item)).collect();
+        let rush_queue = Occupancy::new(&stays, clock_error);
+        let faults = self.lives().filter_map(|(job, life)| {
+            life.queue.filter(|&queue| queue != RUSH && life.claims > 0)?;
+            let waiting =
+                rush_queue.throughout(life.claim_began.max(life.due), life.claim.ended)?;
+            Some(format!("job {job} was claimed before rush job {waiting}"))
+        });
+        Check::none_of("no claim took a routine job while a rush job waited", faults)
     }
 
     /// For the rush jobs that were due in `window`, the time from then until their claims. A job
@@ -273,6 +299,48 @@ mod tests {
         assert_eq!(passes(QUEUE, [other, JOB], 2), [false, true]);
         assert_eq!(passes(QUEUE, [JOB, other], 1), [true, false]);
         assert_eq!(passes(RUSH, [other, JOB], 1), [true, true], "they are in different queues");
+    }
+
+    /// Whether a history passes the check of rush jobs. Each call is given as when it began, when
+    /// its commit was sent, and when it ended. A rush job is submitted from 10 to 20.
+    fn rush_goes_first(
+        [submit, claim]: [[Micros; 3]; 2],
+        rush_claim: Option<[Micros; 3]>,
+        clock_error: Micros,
+    ) -> bool {
+        let rush = Serial { count: 3, ..JOB };
+        let calls = [
+            (SUBMIT, Some(submit)),
+            (CLAIM, Some(claim)),
+            (Operation::Submit(rush, RUSH), Some([10, 10, 20])),
+            (Operation::Claim(rush, 0), rush_claim),
+        ];
+        let mut jobs = Jobs::default();
+        for (operation, times) in calls {
+            let Some([due, sent, ended]) = times else { continue };
+            let mut call = Call::at(due, 0, operation);
+            (call.timing.sent, call.timing.ended) = (sent, ended);
+            jobs.enter(&call);
+        }
+        jobs.check_rush_first(clock_error).ok()
+    }
+
+    #[test]
+    fn claiming_a_routine_job_while_a_rush_job_waits_is_a_fault() {
+        let late = Some([0, 50, 60]);
+        assert!(!rush_goes_first([[0, 0, 5], [21, 30, 49]], late, 0));
+        assert!(!rush_goes_first([[0, 0, 5], [21, 30, 99]], None, 0), "no one takes the rush job");
+        assert!(!rush_goes_first([[21, 21, 25], [0, 0, 49]], late, 0), "the claim was parked");
+    }
+
+    #[test]
+    fn a_routine_claim_that_overlaps_a_rush_jobs_submit_or_claim_is_no_fault() {
+        let late = Some([0, 50, 60]);
+        assert!(rush_goes_first([[0, 0, 5], [20, 30, 49]], late, 0));
+        assert!(rush_goes_first([[20, 22, 25], [0, 30, 49]], late, 0));
+        assert!(rush_goes_first([[0, 0, 5], [21, 30, 50]], late, 0));
+        assert!(rush_goes_first([[0, 0, 5], [21, 30, 40]], late, 1), "the clocks may differ");
+        assert!(rush_goes_first([[0, 0, 5], [25, 30, 49]], late, 1), "the clocks may differ");
     }
 
     #[test]

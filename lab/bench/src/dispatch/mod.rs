@@ -1,28 +1,40 @@
 //! `tessel bench dispatch`: the main job. Workers submit jobs to one another's queues, park until
 //! they can claim one, pick the stock that it names, and meanwhile move stock and look at it.
 
+mod bodies;
+mod classic;
+mod dispatcher;
 mod jobs;
 mod late;
 pub(crate) mod long_call;
 mod options;
+mod orders;
 mod queue;
+mod request;
+mod setting;
+mod versions;
 mod work;
 
 use anyhow::{Result, anyhow, ensure};
 
 use self::jobs::Jobs;
 pub use self::options::Options;
+use self::orders::Orders;
 use self::queue::Queue;
+use self::setting::Setting;
+pub use self::setting::SettingKind;
+use self::versions::Versions;
 pub(crate) use self::work::Work;
+use crate::body_set::BodySet;
 use crate::clock::{Micros, in_ms, now};
 use crate::harness::ledger::{Ledger, Wait};
 use crate::harness::{Harness, Load, Tally};
 use crate::plan::{EncodedWork, Scenario};
-use crate::record::{Call, Kind, Park, Serial};
+use crate::record::{Call, Kind, OrderSeen, Park, Serial, SettingUse};
 use crate::report::{Check, Event, Observer, Report};
 use crate::testbed::Testbed;
 pub use crate::warehouse::Skew;
-use crate::warehouse::{Bins, Picker, Shape, Stock};
+use crate::warehouse::{Bins, Picker, Records, Shape, Stock};
 
 /// The units in each bin at the start.
 pub const START: i64 = 1_000;
@@ -54,14 +66,17 @@ pub(crate) struct Dispatch<'a> {
     pub harness: Harness<'a, Ledgers>,
     options: &'a Options,
     bins: Bins,
-    /// These handles keep the queues from being reclaimed.
+    /// These handles keep the queues and the setting from being reclaimed.
     _queues: Vec<Vec<Queue>>,
+    _setting: Option<Setting>,
     loading: Micros,
 }
 
 pub(crate) struct Ledgers {
     stock: Stock,
     jobs: Jobs,
+    versions: Versions,
+    orders: Orders,
 }
 
 /// Names the variables, so that the live page shows names and not ids.
@@ -82,20 +97,28 @@ impl<'a> Dispatch<'a> {
         let shape = Shape::new(options.bins, &testbed)?;
         observer(Event::Stage(format!("loading {} bins", options.bins)));
         let began = now();
-        let bins = Bins::create(&testbed, shape, options.plain, START).await?;
+        let bins = match options.has_records() {
+            true => Bins::Records(Records::create(&testbed, shape, START).await?),
+            false => Bins::create(&testbed, shape, options.plain, START).await?,
+        };
         let queues = Queue::create_all(&testbed, options).await?;
+        let setting = match options.setting_kind() {
+            Some(kind) => Some(Setting::create(&testbed, kind).await?),
+            None => None,
+        };
         let loading = now() - began;
         if options.common.page && testbed.is_local() {
             name_all(&testbed, &bins, &queues).await?;
         }
 
         let picker = Picker { shape, skew: options.skew, seed: testbed.seed };
-        let mut work =
-            EncodedWork::new(Scenario::Dispatch, &Work::new(picker, &bins, &queues, options))?;
+        let work = Work::new(picker, &bins, &queues, setting.as_ref(), options);
+        let mut work = EncodedWork::new(Scenario::Dispatch, &work)?;
         work.bystanders = options.bystanders;
-        let ledgers = Ledgers { stock: Stock::new(shape, START), jobs: Jobs::default() };
+        let (jobs, versions, orders) = Default::default();
+        let ledgers = Ledgers { stock: Stock::new(shape, START), jobs, versions, orders };
         let harness = Harness::start(&options.common, testbed, work, ledgers, observer).await?;
-        Ok(Self { harness, options, bins, _queues: queues, loading })
+        Ok(Self { harness, options, bins, _queues: queues, _setting: setting, loading })
     }
 
     /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
@@ -113,17 +136,15 @@ impl<'a> Dispatch<'a> {
         let rss_bytes = harness.rss_bytes_per_copy(tally);
         report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
         report.set("load_ms", in_ms(self.loading));
-        report.set("bins", options.bins);
-        report.set("flood", options.flood);
-        report.set("bystanders", options.bystanders);
-        report.set("skew", options.skew);
-        report.set("variables", if options.plain { "plain" } else { "counters and bags" });
-        report.set("ordered", options.ordered);
+        describe(options, &mut report);
         if options.leases {
             report.set("redelivered", harness.ledger.jobs.redelivered());
             report.set("workers_killed", harness.killed);
         }
-        if options.rush {
+        if options.setting_kind().is_some() {
+            report.set("setting_write_max_ms", harness.ledger.versions.write_max_ms(&tally.window));
+        }
+        if options.has_rush() {
             let latency = harness.ledger.jobs.rush_latency(&tally.window, now());
             report.set("rush_jobs", latency.count());
             report.set("rush_p50_ms", latency.quantile_ms(0.5));
@@ -134,7 +155,7 @@ impl<'a> Dispatch<'a> {
         let clock_error = harness.clock_error();
         let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
-        let Ledgers { stock, jobs } = harness.ledger;
+        let Ledgers { stock, jobs, versions, orders } = harness.ledger;
         report.set("jobs", jobs.submitted());
         report
             .checks
@@ -145,11 +166,15 @@ impl<'a> Dispatch<'a> {
         };
         report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
         report.checks.push(jobs.check_once());
-        if options.ordered {
+        if options.is_ordered() {
             report.checks.extend(jobs.check_queues(queue::CAPACITY, clock_error));
         }
+        report.checks.extend(options.has_rush().then(|| jobs.check_rush_first(clock_error)));
+        report.checks.extend(options.setting_kind().map(|_| versions.check(clock_error)));
+        report.checks.extend(options.real.then(|| orders.check()));
         report.checks.push(late::check(&late));
-        let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
+        let in_flight =
+            if rate.is_none() { dispatcher::CREDITS * options.common.workers } else { 0 };
         report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
         // A flood's calls wait by design, and their number rises as the flood starts.
         if rate.is_some() && options.flood == 0 {
@@ -159,9 +184,24 @@ impl<'a> Dispatch<'a> {
     }
 }
 
+/// Reports which variant was run.
+fn describe(options: &Options, report: &mut Report) {
+    report.set("bins", options.bins);
+    report.set("flood", options.flood);
+    report.set("bystanders", options.bystanders);
+    report.set("skew", options.skew);
+    let usual = if options.plain { "plain" } else { "counters and bags" };
+    report.set("variables", if options.has_records() { "records" } else { usual });
+    report.set("ordered", options.is_ordered());
+    report.set("setting", options.setting_kind());
+    report.set("real", options.real);
+    report.set("bodies", BodySet::chosen(options.classic));
+}
+
 impl Ledger for Ledgers {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
         self.stock.enter(call);
+        self.versions.enter(call);
         self.jobs.enter(call)
     }
 
@@ -171,6 +211,14 @@ impl Ledger for Ledgers {
 
     fn enter_lapse(&mut self, job: Serial) {
         self.jobs.enter_lapse(job);
+    }
+
+    fn enter_setting_use(&mut self, used: SettingUse) {
+        self.versions.enter_use(used);
+    }
+
+    fn enter_order(&mut self, seen: OrderSeen) {
+        self.orders.enter(seen);
     }
 
     fn is_settled(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The flags of `tessel bench dispatch`.
 
+use super::setting::SettingKind;
 use crate::burst::Burst;
 use crate::options;
 use crate::options::Common;
@@ -15,6 +16,9 @@ pub struct Options {
     /// How unevenly bins are chosen
     #[arg(long, value_enum, default_value_t = Skew::Host)]
     pub skew: Skew,
+    /// Run the bodies that look at what they take or update. They are also the default
+    #[arg(long)]
+    pub classic: bool,
     /// Use only variables that are read and then written, not counters and bags
     #[arg(long)]
     pub plain: bool,
@@ -27,6 +31,16 @@ pub struct Options {
     /// Send one job in 200 to a single rush queue, which every worker tries first
     #[arg(long)]
     pub rush: bool,
+    /// Have every transaction first read one setting, which changes every 2 s
+    #[arg(long, value_enum, value_name = "KIND")]
+    pub setting: Option<SettingKind>,
+    /// Make each bin a record of about 200 bytes, in its host's map
+    #[arg(long, conflicts_with = "ask_first")]
+    pub records: bool,
+    /// --records, --setting copied, --ordered and --rush together, and each job holds a handle on
+    /// its order. It goes without --leases, since work queues keep no order
+    #[arg(long, conflicts_with_all = ["plain", "ask_first", "leases"])]
+    pub real: bool,
     /// Claim each job under a lease, and kill and replace workers while they hold one
     #[arg(long, conflicts_with_all = ["ordered", "burst", "flood", "workers_per_process"])]
     pub leases: bool,
@@ -51,6 +65,25 @@ pub struct Options {
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
+}
+
+/// What the flags come to, with those that `--real` implies.
+impl Options {
+    pub(super) fn is_ordered(&self) -> bool {
+        self.ordered || self.real
+    }
+
+    pub(super) fn has_rush(&self) -> bool {
+        self.rush || self.real
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        self.records || self.real
+    }
+
+    pub(super) fn setting_kind(&self) -> Option<SettingKind> {
+        self.setting.or(self.real.then_some(SettingKind::Copied))
+    }
 }
 
 impl Default for Options {

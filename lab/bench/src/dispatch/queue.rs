@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessel::{Abort, Attempt, Claim, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx};
+use tessel::{
+    Abort, Attempt, Claim, HostId, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx,
+};
 
 use super::options::Options;
-use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
+use crate::record::{Bin, Change, HostIndex, JobOrder, QueueId, Serial};
 use crate::testbed::{Host, Testbed};
 use crate::warehouse::share_out;
 
@@ -25,8 +27,8 @@ pub const CAPACITY: u64 = 256;
 const LEASE: Duration = Duration::from_secs(3);
 const MAX_TRIES: u32 = 100;
 
-/// An order to move `units` between two bins of one host.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// An instruction to move `units` between two bins of one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub serial: Serial,
     pub from: u32,
@@ -35,11 +37,19 @@ pub struct Job {
     /// The bins' host, for a rush job. Any other job is queued on that host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<HostIndex>,
+    /// With `--real`, the job's [order](super::orders).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<TVar<JobOrder>>,
 }
 
 impl Job {
+    /// The bins' host, given the host of the worker or of the queue that has the job.
+    pub fn host_or(&self, own: HostIndex) -> HostIndex {
+        self.host.unwrap_or(own)
+    }
+
     pub fn changes(&self, own: HostIndex) -> Vec<Change> {
-        let host = self.host.unwrap_or(own);
+        let host = self.host_or(own);
         share_out(&[self.from, self.to].map(|index| Bin { host, index }), || self.units)
     }
 }
@@ -67,11 +77,12 @@ impl Queue {
                 let tx = tx.on(host.id);
                 let create = |_| match options {
                     Options { leases: true, .. } => tx.work_queue(MAX_TRIES).map(Self::Leased),
-                    Options { ordered: true, .. } => tx.bounded_queue(CAPACITY).map(Self::Ordered),
+                    _ if options.is_ordered() => tx.bounded_queue(CAPACITY).map(Self::Ordered),
                     Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
                     _ => tx.bag().map(Self::Bag),
                 };
-                let has_rush = options.rush && host.id == testbed.hosts[usize::from(RUSH.host)].id;
+                let has_rush =
+                    options.has_rush() && host.id == testbed.hosts[usize::from(RUSH.host)].id;
                 (0..=if has_rush { RUSH.index } else { OVERFLOW }).map(create).collect()
             };
             testbed.tessel.atomically(body).await
@@ -85,6 +96,15 @@ impl Queue {
             Self::Bag(jobs) => jobs.id().to_string(),
             Self::Leased(jobs) => jobs.id().to_string(),
             Self::Ordered(jobs) => jobs.id().to_string(),
+        }
+    }
+
+    pub fn host(&self) -> HostId {
+        match self {
+            Self::Plain(jobs) => jobs.host(),
+            Self::Bag(jobs) => jobs.host(),
+            Self::Leased(jobs) => jobs.host(),
+            Self::Ordered(jobs) => jobs.host(),
         }
     }
 

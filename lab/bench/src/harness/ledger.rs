@@ -1,7 +1,7 @@
 //! What a scenario provides so that its answers can be checked.
 
 use crate::clock::Micros;
-use crate::record::{Call, HostIndex, Park, Serial};
+use crate::record::{Call, HostIndex, OrderSeen, Park, Serial, SettingUse};
 
 /// A scenario's record of what its workers did, from which it checks their answers.
 pub trait Ledger {
@@ -11,6 +11,10 @@ pub trait Ledger {
     fn enter_park(&mut self, _: Park) {}
 
     fn enter_lapse(&mut self, _: Serial) {}
+
+    fn enter_setting_use(&mut self, _: SettingUse) {}
+
+    fn enter_order(&mut self, _: OrderSeen) {}
 
     /// Whether the recorded calls leave the workers nothing more to do.
     fn is_settled(&self) -> bool {

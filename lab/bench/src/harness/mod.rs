@@ -253,6 +253,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Call(call) => self.enter_call(&call),
             Record::Parked(park) => self.ledger.enter_park(park),
             Record::Lapsed(job) => self.ledger.enter_lapse(job),
+            Record::SettingUse(used) => self.ledger.enter_setting_use(used),
+            Record::OrderSeen(seen) => self.ledger.enter_order(seen),
+            Record::WorkerCpu(cpu) => self.meter.enter_worker_cpu(cpu),
             Record::Dying(_) => self.killed += 1,
             Record::Bystander { due, ended } => {
                 let took = ended.map_or(self.slowest(), |ended| ended - due);
@@ -341,6 +344,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         tally.report(&mut report);
         let cpu_us = self.meter.cpu_us(&tally.window);
         report.set_ratio("node_cpu_us_per_commit", cpu_us, tally.commits() as f64);
+        let cpu_us = self.meter.worker_cpu_us(&tally.window);
+        report.set_ratio("worker_cpu_us_per_commit", cpu_us, tally.commits() as f64);
         let packets = self.meter.packets(&tally.window).unwrap_or(f64::NAN);
         report.set_ratio("packets_per_commit", packets, tally.commits() as f64);
         self.leads.report(self.load_began, &mut report);

@@ -1,7 +1,8 @@
 //! A round's figures.
 //!
 //! A call counts towards throughput if it ended in the measured window, and towards latency if it
-//! was due in it, however late it ended. Long transactions have their own row and are in no total.
+//! was due in it, however late it ended. Long transactions and changes of the setting have
+//! their own rows, and are in no total.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -102,7 +103,7 @@ impl Tally {
         }
         self.kinds.entry(kind).or_default().count(call);
         self.fed[call.worker as usize] = true;
-        if kind != Kind::Long {
+        if kind.is_in_totals() {
             self.total.count(call);
             let slice = self.slice(ended).expect("it is in the window");
             slice.done += u64::from(call.outcome == Outcome::Done);
@@ -115,7 +116,7 @@ impl Tally {
             return;
         }
         self.kinds.entry(kind).or_default().latency.record(took);
-        if kind != Kind::Long {
+        if kind.is_in_totals() {
             self.total.latency.record(took);
             if let Some(slice) = self.slice(due + took.max(0)) {
                 slice.latency.record(took);

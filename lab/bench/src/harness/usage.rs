@@ -1,4 +1,5 @@
-//! The nodes' CPU time and memory, and the machines' packet counts, from periodic readings.
+//! The nodes' CPU time and memory, the workers' CPU time, and the machines' packet counts, from
+//! periodic readings.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,13 +7,14 @@ use std::ops::Range;
 use tessel::NodeId;
 
 use crate::clock::Micros;
-use crate::record::{Packets, Usage};
+use crate::record::{Packets, Usage, WorkerCpu};
 
 #[derive(Default)]
 pub struct Meter {
     readings: BTreeMap<NodeId, Vec<Usage>>,
     /// Indexed by place.
     packets: BTreeMap<usize, Vec<Packets>>,
+    worker_cpu: Vec<WorkerCpu>,
 }
 
 impl Meter {
@@ -22,6 +24,15 @@ impl Meter {
 
     pub fn enter_packets(&mut self, packets: Packets) {
         self.packets.entry(packets.place).or_default().push(packets);
+    }
+
+    pub fn enter_worker_cpu(&mut self, cpu: WorkerCpu) {
+        self.worker_cpu.push(cpu);
+    }
+
+    /// The CPU time that all worker processes used during `window`.
+    pub fn worker_cpu_us(&self, window: &Range<Micros>) -> f64 {
+        self.worker_cpu.iter().map(|cpu| cpu.used as f64 * share(cpu.from..cpu.until, window)).sum()
     }
 
     /// The packets that all machines sent during `window`, if their kernels report it.
@@ -71,6 +82,15 @@ mod tests {
             meter.enter_packets(Packets { place, at, sent });
         }
         assert_eq!(meter.packets(&(0..10)), Some(57.0));
+    }
+
+    #[test]
+    fn the_cpu_time_of_workers_is_cut_to_the_window_and_summed() {
+        let mut meter = Meter::default();
+        for (from, until, used) in [(0, 10, 8), (10, 20, 3), (6, 8, 1), (20, 30, 9)] {
+            meter.enter_worker_cpu(WorkerCpu { from, until, used });
+        }
+        assert_eq!(meter.worker_cpu_us(&(5..20)), 4.0 + 3.0 + 1.0);
     }
 
     #[test]

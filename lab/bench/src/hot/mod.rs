@@ -3,6 +3,8 @@
 //! On a plain variable each reads it and writes one more. On the other kinds half the workers put
 //! and half take. Puts seldom conflict and can far outrun takes, so takes are also reported alone.
 
+mod bodies;
+mod classic;
 mod hand;
 mod ledger;
 
@@ -10,11 +12,14 @@ use std::cell::Cell;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tessel::{AnyHandle, Attempt, TBag, TCounter, TQueue, TVar, Tessel, Tx};
+use tessel::{AnyHandle, Tessel, Tx};
 use tokio::time::sleep;
 
+use self::bodies::{Bodies, Variable};
+use self::classic::Classic;
 use self::hand::Hand;
 use self::ledger::Contents;
+use crate::body_set::BodySet;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::harness::{Harness, Load};
 use crate::options::Common;
@@ -32,6 +37,9 @@ pub struct Options {
     /// What the variable is
     #[arg(long, value_enum, default_value_t = Kind::Var)]
     pub kind: Kind,
+    /// Run the bodies that look at what they take or update. They are also the default
+    #[arg(long)]
+    pub classic: bool,
     /// Have each taker also write what it took to a variable on its own host
     #[arg(long)]
     pub remote_hand: bool,
@@ -56,14 +64,15 @@ pub enum Kind {
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    let Options { kind, remote_hand, ref common } = *options;
+    let Options { kind, classic, remote_hand, ref common } = *options;
+    let bodies = BodySet::chosen(classic);
     let has_items = matches!(kind, Kind::Queue | Kind::Bag);
     ensure!(has_items || !remote_hand, "--remote-hand needs --kind queue or --kind bag");
     ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
     let testbed = Testbed::open(common, observer).await?;
     let handle = create(&testbed.tessel.on(testbed.hosts[0].id), kind).await?;
-    let work =
-        EncodedWork::new(Scenario::Hot, &Work { kind, remote_hand, id: handle.id().to_string() })?;
+    let work = Work { kind, bodies, remote_hand, id: handle.id().to_string() };
+    let work = EncodedWork::new(Scenario::Hot, &work)?;
 
     let mut harness = Harness::start(common, testbed, work, Contents::default(), observer).await?;
     let tally = harness.round(Load::of(common)).await?;
@@ -71,6 +80,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 
     let mut report = harness.report("hot", &tally)?;
     report.set("kind", kind);
+    report.set("bodies", bodies);
     report.set("remote_hand", remote_hand);
     report.set("starved_workers", tally.starved_workers());
     report.set("max_attempts", tally.max_attempts());
@@ -98,74 +108,32 @@ async fn create(tessel: &Tessel, kind: Kind) -> Result<AnyHandle> {
     })
 }
 
-enum Variable {
-    Var(TVar<i64>),
-    Queue(TQueue<Serial>),
-    Bag(TBag<Serial>),
-    Counter(TCounter),
-}
-
-impl Variable {
-    fn open(handle: &AnyHandle, kind: Kind) -> Result<Self> {
-        Ok(match kind {
-            Kind::Var => Self::Var(handle.cast()?),
-            Kind::Queue => Self::Queue(handle.cast()?),
-            Kind::Bag => Self::Bag(handle.cast()?),
-            Kind::Counter => Self::Counter(handle.cast()?),
-        })
-    }
-
-    /// Increments the variable, or adds an item to it.
-    async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Operation> {
-        match self {
-            Self::Var(var) => {
-                return var.modify(tx, |n| n + 1).await.map(|()| Operation::Increment);
-            }
-            Self::Queue(queue) => queue.push(tx, item).await?,
-            Self::Bag(bag) => bag.put(tx, item)?,
-            Self::Counter(counter) => counter.add(tx, 1)?,
-        }
-        Ok(Operation::Put(item))
-    }
-
-    async fn take(&self, tx: &Tx) -> Attempt<Operation> {
-        Ok(Operation::Take(match self {
-            Self::Var(_) => unreachable!("no one takes from a plain variable"),
-            Self::Queue(queue) => Some(queue.pop(tx).await?),
-            Self::Bag(bag) => Some(bag.take(tx).await?),
-            Self::Counter(counter) => counter.take(tx, 1).await.map(|()| None)?,
-        }))
-    }
-
-    async fn size(&self, tx: &Tx) -> Attempt<i64> {
-        match self {
-            Self::Var(var) => var.read(tx).await,
-            Self::Queue(queue) => Ok(queue.len(tx).await? as i64),
-            Self::Bag(bag) => Ok(bag.len(tx).await? as i64),
-            Self::Counter(counter) => counter.get(tx).await,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Work {
     kind: Kind,
+    bodies: BodySet,
     remote_hand: bool,
     id: String,
 }
 
 impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
-        let variable =
-            &Variable::open(&tessel::binding::adopt(&worker.tessel, self.id.parse()?), self.kind)?;
+        let handle = tessel::binding::adopt(&worker.tessel, self.id.parse()?);
+        let variable = Variable::open(&handle, self.kind)?;
+        match self.bodies {
+            BodySet::Classic => self.run_with(worker, &Classic(variable)).await,
+        }
+    }
+
+    async fn run_with(&self, worker: &Worker, bodies: &impl Bodies) -> Result<()> {
         let takes = self.kind != Kind::Var && is_taker(worker);
         let hand = match takes && self.remote_hand {
             true => Some(Hand::create(&worker.tessel).await?),
             false => None,
         };
         let play = async |round: &Round| match takes {
-            true => take_all(worker, variable, hand.as_ref(), round).await,
-            false => worker.offer(round, 1.0, |due| put(worker, variable, due)).await,
+            true => take_all(worker, bodies, hand.as_ref(), round).await,
+            false => worker.offer(round, 1.0, |due| put(worker, bodies, due)).await,
         };
         worker.rounds(play).await?;
         if let Some(hand) = hand {
@@ -186,9 +154,9 @@ fn is_taker(worker: &Worker) -> bool {
     (worker.number as usize + flip) % 2 == 1
 }
 
-async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
+async fn put(worker: &Worker, bodies: &impl Bodies, due: Micros) -> Result<()> {
     let item = worker.serial();
-    let (operation, timing) = worker.call(due, async |tx| variable.put(tx, item).await).await?;
+    let (operation, timing) = worker.call(due, async |tx| bodies.put(tx, item).await).await?;
     let outcome = operation.is_some().then_some(Outcome::Done);
     worker.record_call(operation.unwrap_or(Operation::Put(item)), outcome, timing);
     Ok(())
@@ -197,34 +165,29 @@ async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
 /// When the putters stop, some takes may be left parked. Their worker then puts items for them.
 async fn take_all(
     worker: &Worker,
-    variable: &Variable,
+    bodies: &impl Bodies,
     hand: Option<&Hand>,
     round: &Round,
 ) -> Result<()> {
     let open = &Cell::new(0);
-    let body = async |tx: &Tx| {
-        let operation = variable.take(tx).await?;
-        if let (Some(hand), &Operation::Take(Some(item))) = (hand, &operation) {
-            hand.write(tx, item)?;
-        }
-        Ok(operation)
-    };
+    let body = async |tx: &Tx| bodies.take(tx, hand).await;
     let take = async |due| {
         open.update(|count| count + 1);
-        let (operation, timing) = worker.call(due, body).await?;
-        if let (Some(hand), &Some(Operation::Take(Some(item)))) = (hand, &operation) {
+        let (taken, timing) = worker.call(due, body).await?;
+        let outcome = taken.is_some().then_some(Outcome::Done);
+        let item = taken.and_then(Into::into);
+        if let (Some(hand), Some(item)) = (hand, item) {
             hand.acknowledge(item, timing.into());
         }
         open.update(|count| count - 1);
-        let outcome = operation.is_some().then_some(Outcome::Done);
-        worker.record_call(operation.unwrap_or(Operation::Take(None)), outcome, timing);
+        worker.record_call(Operation::Take(item), outcome, timing);
         Ok(())
     };
     let feed = async {
         sleep(until(round.span.end + SECOND / 10)).await;
         while open.get() > 0 {
             for _ in 0..open.get() {
-                put(worker, variable, now()).await?;
+                put(worker, bodies, now()).await?;
             }
             sleep(until(now() + SECOND)).await;
         }

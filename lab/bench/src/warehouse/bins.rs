@@ -4,11 +4,10 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
 
+use super::records::Records;
 use super::shape::Shape;
-use crate::clock::Micros;
-use crate::record::{Bin, Change, Operation, Outcome};
+use crate::record::{Bin, Change, Outcome};
 use crate::testbed::Testbed;
-use crate::worker::Worker;
 
 /// The handles of all the bins.
 #[derive(Clone)]
@@ -20,6 +19,7 @@ pub enum Bins {
         /// Whether a move asks if there is enough before it commits.
         asks_first: bool,
     },
+    Records(Records),
 }
 
 impl Bins {
@@ -44,6 +44,7 @@ impl Bins {
             Self::Counters { arrays, .. } => {
                 arrays.iter().map(|array| array.id().to_string()).collect()
             }
+            Self::Records(Records(maps)) => maps.iter().map(|map| map.id().to_string()).collect(),
         }
     }
 
@@ -52,6 +53,8 @@ impl Bins {
         let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
+        } else if arrays.iter().all(|map| map.kind() == Kind::Map) {
+            Self::Records(Records(arrays.iter().map(|map| map.cast()).collect::<Result<_, _>>()?))
         } else {
             let arrays = arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?;
             Self::Counters { arrays, asks_first: false }
@@ -62,7 +65,7 @@ impl Bins {
     pub fn asking_first(self, asks_first: bool) -> Self {
         match self {
             Self::Counters { arrays, .. } => Self::Counters { arrays, asks_first },
-            plain => plain,
+            other => other,
         }
     }
 
@@ -77,6 +80,16 @@ impl Bins {
                 let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
                 tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
             }
+            // Boxed, so that the other kinds' open calls take no more memory for it.
+            Self::Records(records) => Box::pin(records.read(tx, bins)).await,
+        }
+    }
+
+    /// Like `read`, but also describes any damage to what the bins hold beside their stock.
+    pub async fn audit(&self, tx: &Tx, bins: &[Bin]) -> Attempt<(Vec<i64>, Vec<String>)> {
+        match self {
+            Self::Records(records) => records.audit(tx, bins).await,
+            _ => Ok((self.read(tx, bins).await?, Vec::new())),
         }
     }
 
@@ -102,6 +115,7 @@ impl Bins {
                     }
                 }
             }
+            Self::Records(records) => Box::pin(records.change(tx, changes)).await?,
         }
         Ok(())
     }
@@ -110,14 +124,5 @@ impl Bins {
     pub async fn try_change(&self, tx: &Tx, changes: &[Change]) -> Attempt<Outcome> {
         let change = async |tx: &Tx| self.change(tx, changes).await.map(|()| Outcome::Done);
         tx.or_else(change, async |_| Ok(Outcome::Short)).await
-    }
-
-    /// Makes and records a call that does nothing but `operation`'s changes.
-    pub async fn perform(&self, worker: &Worker, due: Micros, operation: Operation) -> Result<()> {
-        let changes = operation.changes();
-        let (outcome, timing) =
-            worker.call(due, async |tx| self.try_change(tx, changes).await).await?;
-        worker.record_call(operation, outcome, timing);
-        Ok(())
     }
 }

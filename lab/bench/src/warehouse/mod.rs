@@ -1,12 +1,14 @@
-//! Bins of stock, spread evenly over the hosts: one array on each.
+//! Bins of stock, spread evenly over the hosts: one array or map on each.
 
 mod bins;
 mod picker;
+mod records;
 mod shape;
 mod stock;
 
 pub use self::bins::Bins;
 pub use self::picker::{Picker, Skew};
+pub use self::records::Records;
 pub use self::shape::Shape;
 pub use self::stock::Stock;
 use crate::record::{Bin, Change};

@@ -75,7 +75,9 @@ impl Stock {
         for first in (0..len).step_by(BATCH as usize) {
             let batch = first..len.min(first + BATCH);
             let wanted: Vec<_> = batch.clone().map(|index| Bin { host, index }).collect();
-            let found = tessel.atomically(async |tx| bins.read(tx, &wanted).await).await?;
+            let (found, damage) =
+                tessel.atomically(async |tx| bins.audit(tx, &wanted).await).await?;
+            faults.extend(damage);
             faults.extend(self.faults(host, batch, &found));
             faults.truncate(MOST_FAULTS);
         }
