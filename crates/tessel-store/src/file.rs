@@ -289,8 +289,14 @@ pub fn flush(file: &File, path: &Path, how: fn(&File) -> std::io::Result<()>) ->
     how(file).doing("flush", path)
 }
 
+/// Every write to the log goes through here, so that the unit tests know which blocks it puts at risk.
+#[cfg(not(test))]
+pub fn write_at(file: &File, path: &Path, bytes: &[u8], offset: u64) -> Result<()> {
+    std::os::unix::fs::FileExt::write_all_at(file, bytes, offset).doing("write", path)
+}
+
 #[cfg(test)]
-pub use crate::tests::disk::flush;
+pub use crate::tests::disk::{flush, write_at};
 
 /// The names in a folder, in order. A missing folder has none.
 pub fn names(path: &Path) -> Result<Vec<String>> {

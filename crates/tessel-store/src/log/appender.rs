@@ -5,9 +5,11 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use super::batch::{self, Batch, HEADER_BYTES, Header};
+use rustix::fs::{Advice, fadvise};
+
+use super::batch::{self, BLOCK_BYTES, Batch, HEADER_BYTES, Header};
 use super::ledger::SharedLedger;
-use super::manifest::{FIRST_OFFSET, Segment};
+use super::manifest::{FIRST_OFFSET, Manifest, SMALLEST_SEGMENT, Segment};
 use super::replay::Replay;
 use crate::error::{Doing, Result};
 use crate::file::{self, OwnedDir};
@@ -27,14 +29,19 @@ pub struct Appender {
 
 impl Appender {
     /// Makes what was read back durable, and seals it.
-    pub fn resume(dir: &OwnedDir, Replay { ledger, unsealed, .. }: Replay) -> Result<Self> {
+    pub fn resume(dir: &OwnedDir, Replay { mut ledger, unsealed, .. }: Replay) -> Result<Self> {
         let ((segment, end), next_batch) = (ledger.tail(), ledger.next_batch());
-        let tail = Tail::open(dir, segment, end)?;
+        let mut tail = Tail::open(dir, segment, end)?;
         if !unsealed.is_empty() {
-            // Write the unsealed batch again, since a failed flush leaves pages that can be read
-            // but that the kernel treats as clean.
-            tail.write(&unsealed, end - unsealed.len() as u64)?;
+            tail.make_durable(&unsealed)?;
+        }
+        // Release 0.2 ended its batches inside blocks, and the rest of such a block is never used.
+        if !end.is_multiple_of(BLOCK_BYTES as u64) {
             tail.flush()?;
+            if ledger.ready().next().is_none() {
+                ledger.add_ready(Manifest::load(dir)?.extend(dir, SMALLEST_SEGMENT)?);
+            }
+            tail = Tail::open(dir, ledger.roll().expect("one is ready"), FIRST_OFFSET)?;
         }
         // A torn batch must not come back when a later write happens to complete it. So a seal
         // overwrites its header, which is at the log's end or at the start of the next segment.
@@ -75,7 +82,7 @@ impl Appender {
     }
 
     fn make_room(&mut self) -> Result<bool> {
-        if self.tail.end + (self.buffer.len() + HEADER_BYTES) as u64 <= self.tail.segment.size {
+        if self.tail.end + (self.buffer.len() + BLOCK_BYTES) as u64 <= self.tail.segment.size {
             return Ok(false);
         }
         let Some(next) = self.ledger.lock().roll() else { return Ok(false) };
@@ -95,16 +102,35 @@ struct Tail {
 impl Tail {
     fn open(dir: &OwnedDir, segment: Segment, end: u64) -> Result<Self> {
         let path = dir.path.join(segment.name());
-        let file = File::options().write(true).open(&path).doing("open", &path)?;
+        let file = File::options().read(true).write(true).open(&path).doing("open", &path)?;
         Ok(Self { segment, path, file, end })
     }
 
     fn write(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        self.file.write_all_at(bytes, offset).doing("write", &self.path)
+        file::write_at(&self.file, &self.path, bytes, offset)
     }
 
+    /// Makes the last batch durable, which was read back but may never have reached the disk.
+    ///
+    /// A failed flush leaves pages that can be read but that the kernel treats as clean. Writing
+    /// the batch again would put it at risk if it has been acknowledged. So the kernel is told to
+    /// drop its clean pages, and the batch is written only if the disk then turns out to lack it.
+    fn make_durable(&self, batch: &[u8]) -> Result<()> {
+        let (offset, mut stored) = (self.end - batch.len() as u64, vec![0; batch.len()]);
+        let dropped = fadvise(&self.file, 0, None, Advice::DontNeed).map_err(Into::into);
+        dropped.doing("drop the cached pages of", &self.path)?;
+        if self.file.read_exact_at(&mut stored, offset).is_err() || stored != batch {
+            self.write(batch, offset)?;
+        }
+        self.flush()
+    }
+
+    /// Writes a whole block, since the kernel may have to read a block to change a part of it.
     fn seal(&self, next_batch: u64) -> Result<()> {
-        self.write(&Header::seal(next_batch).to_bytes(self.segment.salt), self.end)
+        let mut block = [0; BLOCK_BYTES];
+        let header = Header::seal(next_batch).to_bytes(self.segment.salt);
+        block[..HEADER_BYTES].copy_from_slice(&header);
+        self.write(&block, self.end)
     }
 
     fn flush(&self) -> Result<()> {

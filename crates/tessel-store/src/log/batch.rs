@@ -1,18 +1,26 @@
 //! One batch, as bytes.
 //!
 //! ```text
-//! salt:8  number:8  length:8  body's crc:4  header's crc:4  body  padding
+//! salt:8  number:8  length:8  body's crc:4  header's crc:4  body  zeros
 //! ```
+//!
+//! The next header follows at the next multiple of 32 bytes. So that this is the start of a block,
+//! the body ends with *padding*: empty lists of records, which mean nothing to any release.
 //!
 //! A segment draws a new salt each time that its file is reused. So neither old contents nor a
 //! program's own data can be mistaken for a header. Headers are aligned to their own size, so none
 //! is ever torn across two sectors.
 
+use tessel_wire::frame::FrameError;
 use tessel_wire::log::Record;
 use tessel_wire::{HostId, frame};
 
 pub const HEADER_BYTES: usize = 32;
+/// The unit in which a file system writes, and in which a disk loses data.
+pub const BLOCK_BYTES: usize = 4096;
 const CHECKED_BYTES: usize = HEADER_BYTES - 4;
+/// How much longer the number of a body's lists can get when the padding is counted in.
+const COUNT_GROWTH_BYTES: usize = 2;
 
 /// What a batch's body decodes to.
 pub type Batch = Vec<(HostId, Vec<Record>)>;
@@ -58,14 +66,41 @@ impl Header {
     }
 }
 
-/// Replaces `out` with a batch. Its header is left for the caller, who has yet to pick a segment.
+/// Replaces `out` with a batch that fills whole blocks. Its header is left for the caller, who has
+/// yet to pick a segment.
 pub fn encode(number: u64, batch: &Batch, out: &mut Vec<u8>) -> Header {
+    // Release 0.2 takes any host that is named for one that has a replica here.
+    let (host, _) = batch.first().expect("a batch is not empty");
+    let pad = frame::encode(&(host, Vec::<Record>::new()));
+    let used = HEADER_BYTES + frame::encoded_len(batch);
+    let room = used.next_multiple_of(BLOCK_BYTES);
+    let pads = (room - used).saturating_sub(COUNT_GROWTH_BYTES) / pad.len();
+
     out.clear();
     out.resize(HEADER_BYTES, 0);
-    frame::encode_into(batch, out);
+    frame::encode_into(&(batch.len() + pads), out);
+    batch.iter().for_each(|list| frame::encode_into(list, out));
+    out.extend(pad.repeat(pads));
     let header = Header::of(number, &out[HEADER_BYTES..]);
-    out.resize(out.len().next_multiple_of(HEADER_BYTES), 0);
+    assert_eq!(out.len().next_multiple_of(HEADER_BYTES), room);
+    out.resize(room, 0);
     header
+}
+
+/// Decodes a body, without the time that it would take to decode its padding.
+pub fn decode(body: &[u8]) -> Result<Batch, FrameError> {
+    let (count, mut rest) = postcard::take_from_bytes::<usize>(body)?;
+    let mut batch = Batch::new();
+    while batch.len() < count {
+        let ((host, records), after) = postcard::take_from_bytes::<(_, Vec<_>)>(rest)?;
+        // The bytes are one list over and over exactly if they are the same without the first.
+        if records.is_empty() && rest.starts_with(after) {
+            return Ok(batch);
+        }
+        batch.push((host, records));
+        rest = after;
+    }
+    if rest.is_empty() { Ok(batch) } else { Err(FrameError::Trailing(rest.len())) }
 }
 
 /// If `bytes` start with the whole of this batch: its body, and the room that it takes.

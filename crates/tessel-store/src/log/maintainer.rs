@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tessel_wire::HostId;
 
 use super::ledger::{Ledger, SharedLedger};
-use super::manifest::{SMALLEST_SEGMENT, Segment};
+use super::manifest::SMALLEST_SEGMENT;
 use crate::error::{Doing, Result};
 use crate::file::{self, OwnedDir};
 use crate::snapshot::{self, Saved};
@@ -115,7 +115,7 @@ impl Maintainer {
 
     /// Segments grow with use, so that a node with little to log takes little room.
     fn extend(&self) -> Result<()> {
-        let (mut manifest, size) = {
+        let (manifest, size) = {
             let ledger = self.ledger.lock();
             if !ledger.wants_segment() {
                 return Ok(());
@@ -124,11 +124,7 @@ impl Maintainer {
             let grown = 4 * segment.size.max(end).next_power_of_two();
             (ledger.manifest(), grown.min(self.limit.full_segment(&ledger)))
         };
-        let is_free = |slot: &u64| manifest.segments.iter().all(|segment| segment.slot != *slot);
-        let slot = (0..).find(is_free).expect("the list is finite");
-        let segment = Segment::prepare(&self.dir, slot, size)?;
-        manifest.segments.push(segment);
-        manifest.save(&self.dir)?;
+        let segment = manifest.extend(&self.dir, size)?;
         self.ledger.lock().add_ready(segment);
         Ok(())
     }

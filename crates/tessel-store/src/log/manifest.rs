@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use tessel_wire::log::Ballot;
 use tessel_wire::{HostId, frame};
 
-use super::batch::{HEADER_BYTES, Header};
+use super::batch::{BLOCK_BYTES, HEADER_BYTES, Header};
 use crate::error::{Doing, Result, StoreError, reading};
 use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
 const MANIFEST: &str = "manifest";
 const SEGMENT_PREFIX: &str = "segment-";
 /// Where a segment's batches begin, past the block that says what it is.
-pub const FIRST_OFFSET: u64 = 4096;
+pub const FIRST_OFFSET: u64 = BLOCK_BYTES as u64;
 /// The size of a new log, which is also the minimum size of a segment.
 pub const SMALLEST_SEGMENT: u64 = 32 << 10;
 
@@ -49,6 +49,15 @@ impl Manifest {
 
     pub fn save(&self, dir: &OwnedDir) -> Result<()> {
         dir.save(MANIFEST, self)
+    }
+
+    /// Prepares one more segment, and saves the manifest with that at its end.
+    pub fn extend(mut self, dir: &OwnedDir, size: u64) -> Result<Segment> {
+        let is_free = |slot: &u64| self.segments.iter().all(|segment| segment.slot != *slot);
+        let slot = (0..).find(is_free).expect("the list is finite");
+        let segment = Segment::prepare(dir, slot, size)?;
+        self.segments.push(segment);
+        self.save(dir).map(|()| segment)
     }
 
     /// Fails if a segment that is not listed holds `next_batch` or a later one, as when an older

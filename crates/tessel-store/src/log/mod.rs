@@ -8,6 +8,12 @@
 //! torn write if nothing with a later number is on the disk, and is damage otherwise. So that this
 //! also works for the last batch, an empty batch, the *seal*, is written after each flush. The seal
 //! has no flush of its own unless the log falls idle, and the next batch overwrites it.
+//!
+//! A power cut can ruin the whole of a block that is being written, and a disk loses data a block
+//! at a time. So every batch and every seal begins a block of its own:
+//!
+//! - A block that holds a durable batch is never written again until its segment is reused.
+//! - Whatever vouches for a batch, be it a later batch, a seal or the manifest, is in another block.
 
 mod appender;
 mod batch;
@@ -22,5 +28,7 @@ pub use maintainer::{Limit, Maintainer};
 pub use manifest::{create, owns};
 pub use replay::{History, Replay, read};
 
+#[cfg(test)]
+mod packed_tests;
 #[cfg(test)]
 mod tests;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use tessel_wire::HostId;
 use tessel_wire::log::Record;
-use tessel_wire::{HostId, frame};
 
-use super::batch::{self, Batch};
+use super::batch;
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
 use crate::error::{Result, StoreError};
@@ -72,7 +72,7 @@ impl Replay {
     ) -> Result<&'a [u8]> {
         let mut rest = &bytes[FIRST_OFFSET as usize..];
         while let Some((body, room)) = batch::take(rest, segment.salt, self.ledger.next_batch()) {
-            let batch: Batch = frame::decode(body)
+            let batch = batch::decode(body)
                 .map_err(|error| StoreError::damaged(&dir.path.join(segment.name()), error))?;
             self.unsealed.clear();
             self.unsealed.extend_from_slice(&rest[..room]);

@@ -2,12 +2,13 @@
 //!
 //! The store writes real files, and each flush copies a file's bytes or a folder's names into this
 //! model. After a cut, each sector, each length and each name is either as it was last flushed or
-//! as it is now, independently of all the others.
+//! as it is now, independently of all the others. A disk with [`Cut::RuinsBlocks`] may also lose the
+//! whole of any block that has been written since its last flush, even with the same bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -19,6 +20,16 @@ use crate::error::{Doing, Result};
 use crate::file;
 
 const SECTOR_BYTES: usize = 512;
+const BLOCK_BYTES: usize = 4096;
+
+/// What a power cut can do to a block that is being written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cut {
+    /// Each of its sectors is old or new.
+    KeepsSectors,
+    /// It may also be all zeros or all noise.
+    RuinsBlocks,
+}
 
 /// Runs before each flush, and may fail it.
 type Hook = Box<dyn FnMut(&mut Platter) -> io::Result<()> + Send>;
@@ -26,9 +37,22 @@ type Watched = Arc<Mutex<(Platter, Hook)>>;
 
 static DISKS: Mutex<BTreeMap<PathBuf, Watched>> = Mutex::new(BTreeMap::new());
 
+fn disk_of(path: &Path) -> Option<Watched> {
+    path.ancestors().find_map(|root| DISKS.lock().unwrap().get(root).cloned())
+}
+
+pub fn write_at(file: &File, path: &Path, bytes: &[u8], offset: u64) -> Result<()> {
+    if let Some(watched) = disk_of(path) {
+        let platter = &mut watched.lock().unwrap().0;
+        let (number, start) = (platter.find(path).unwrap(), offset as usize);
+        let blocks = start / BLOCK_BYTES..(start + bytes.len()).div_ceil(BLOCK_BYTES);
+        platter.inodes.get_mut(&number).unwrap().written.extend(blocks);
+    }
+    file.write_all_at(bytes, offset).doing("write", path)
+}
+
 pub fn flush(_: &File, path: &Path, _: fn(&File) -> io::Result<()>) -> Result<()> {
-    let watched = path.ancestors().find_map(|root| DISKS.lock().unwrap().get(root).cloned());
-    let Some(watched) = watched else { return Ok(()) };
+    let Some(watched) = disk_of(path) else { return Ok(()) };
     let (platter, hook) = &mut *watched.lock().unwrap();
     hook(platter).doing("flush", path)?;
     platter.persist(path);
@@ -43,8 +67,12 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(root: TempDir, seed: u64) -> Self {
+        Self::with(Cut::KeepsSectors, root, seed)
+    }
+
+    pub fn with(cut: Cut, root: TempDir, seed: u64) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        let mut platter = Platter { root: root.path().into(), inodes: BTreeMap::new(), rng };
+        let mut platter = Platter { root: root.path().into(), inodes: BTreeMap::new(), rng, cut };
         platter.persist_all(root.path());
         let watched: Watched = Arc::new(Mutex::new((platter, Box::new(|_| Ok(())))));
         DISKS.lock().unwrap().insert(root.path().into(), watched.clone());
@@ -74,6 +102,7 @@ pub struct Platter {
     root: PathBuf,
     inodes: BTreeMap<u64, Inode>,
     rng: SmallRng,
+    cut: Cut,
 }
 
 struct Inode {
@@ -81,6 +110,8 @@ struct Inode {
     file: File,
     bytes: Vec<u8>,
     names: BTreeMap<String, u64>,
+    /// The blocks that the log has written since the last flush.
+    written: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -127,6 +158,17 @@ impl Platter {
                 old[..shared].copy_from_slice(&new[..shared]);
             }
         }
+        if self.cut == Cut::RuinsBlocks {
+            let (mut old, mut new) = (inode.bytes.chunks(BLOCK_BYTES), new.chunks(BLOCK_BYTES));
+            for (number, block) in bytes.chunks_mut(BLOCK_BYTES).enumerate() {
+                let is_at_risk = old.next() != new.next() || inode.written.contains(&number);
+                match self.rng.random_range(0..8) {
+                    0 if is_at_risk => block.fill(0),
+                    1 if is_at_risk => self.rng.fill(block),
+                    _ => {}
+                }
+            }
+        }
         bytes
     }
 
@@ -134,6 +176,7 @@ impl Platter {
         let number = self.find(path).unwrap();
         let names = path.is_dir().then(|| self.list(path));
         let inode = self.inodes.get_mut(&number).unwrap();
+        inode.written.clear();
         match names {
             Some(names) => inode.names = names,
             None => inode.bytes = inode.read(),
@@ -164,7 +207,8 @@ impl Platter {
     fn find(&mut self, path: &Path) -> Option<u64> {
         let file = File::open(path).ok()?;
         let number = file.metadata().unwrap().ino();
-        self.inodes.entry(number).or_insert(Inode { file, bytes: vec![], names: BTreeMap::new() });
+        let (bytes, names, written) = Default::default();
+        self.inodes.entry(number).or_insert(Inode { file, bytes, names, written });
         Some(number)
     }
 }

@@ -13,7 +13,7 @@ use tessel_io::disk::{DiskJob, Stored};
 use tessel_placement as placement;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
-use super::disk::Disk;
+use super::disk::{Cut, Disk};
 use super::workload::{HOSTS, Workload};
 use crate::archive::{self, Archive, Contents};
 use crate::error::Result;
@@ -118,15 +118,24 @@ impl Shared {
     }
 }
 
-/// Each run starts from a power cut in the middle of the run before, with its torn writes.
 #[test]
 fn a_power_cut_at_any_flush_loses_nothing_that_was_reported() {
+    cut_at_every_flush(Cut::KeepsSectors);
+}
+
+#[test]
+fn a_power_cut_that_ruins_the_blocks_being_written_loses_nothing_that_was_reported() {
+    cut_at_every_flush(Cut::RuinsBlocks);
+}
+
+/// Each run starts from a power cut in the middle of the run before, with its torn writes.
+fn cut_at_every_flush(cut: Cut) {
     for seed in 0..6 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut root = enrolled(1);
         let mut shared = Shared::new(&read_back(root.path()).unwrap());
         for _life in 0..6 {
-            let disk = Disk::new(root, rng.random());
+            let disk = Disk::with(cut, root, rng.random());
             let images = Arc::new(Mutex::new(Vec::new()));
             let (checker, kept) = (shared.clone(), images.clone());
             disk.before_flush(move |platter| {

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tessel_wire::log::{Entry, Point, Record};
 use tessel_wire::{HostId, Term};
 
-use super::disk::Disk;
+use super::disk::{Cut, Disk};
 use crate::error::{Result, StoreError};
 use crate::file::{self, OwnedDir, Owner};
 use crate::log::{self, Appender, Limit, Maintainer, Replay};
@@ -102,9 +102,9 @@ fn fail_after(disk: &Disk, counts: &[usize], rng: &mut SmallRng) {
     disk.before_flush(move |_| flushes.next().map(drop).ok_or(ErrorKind::StorageFull.into()));
 }
 
-fn run(seed: u64) -> Result<(), String> {
+fn run(cut: Cut, seed: u64) -> Result<(), String> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut disk = Disk::new(TempDir::new().unwrap(), rng.random());
+    let mut disk = Disk::with(cut, TempDir::new().unwrap(), rng.random());
     log::create(&dir(disk.path())).unwrap();
     let mut expected = Expected::default();
     for life in 1..=LIVES {
@@ -113,7 +113,7 @@ fn run(seed: u64) -> Result<(), String> {
         let (replay, found) = expected.read(disk.path())?;
         // The kernel may drop the pages of a failed flush after recovery has read them.
         if rng.random() {
-            disk = Disk::new(disk.cut_power(), rng.random());
+            disk = Disk::with(cut, disk.cut_power(), rng.random());
         }
 
         fail_after(&disk, &FLUSHES_IN_RECOVERY, &mut rng);
@@ -130,7 +130,7 @@ fn run(seed: u64) -> Result<(), String> {
         }
         // Otherwise only the process restarts, and it can read what was never flushed.
         if rng.random_bool(0.8) {
-            disk = Disk::new(disk.cut_power(), rng.random());
+            disk = Disk::with(cut, disk.cut_power(), rng.random());
         }
     }
     Ok(())
@@ -139,6 +139,13 @@ fn run(seed: u64) -> Result<(), String> {
 #[test]
 fn what_a_recovery_finds_present_or_absent_stays_so() {
     for seed in 0..20 {
-        assert_eq!(run(seed), Ok(()), "seed {seed}");
+        assert_eq!(run(Cut::KeepsSectors, seed), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_recovery_puts_no_flushed_batch_at_risk() {
+    for seed in 0..20 {
+        assert_eq!(run(Cut::RuinsBlocks, seed), Ok(()), "seed {seed}");
     }
 }

@@ -97,6 +97,22 @@ fn a_flip_in_any_batch_of_any_segment_is_noticed() {
 }
 
 #[test]
+fn the_loss_of_any_one_block_after_a_kill_is_noticed_or_harmless() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    (2..=4).for_each(|index| running.append(BUSY, index, 20));
+    let killed = contents(&root);
+    let blocks = 0..killed["segment-0"].len() / 4096;
+    let is_needed = |&block: &usize| {
+        let lose = |files: &mut Files| {
+            files.get_mut("segment-0").unwrap()[block * 4096..][..4096].fill(0);
+        };
+        is_noticed(&killed, lose)
+    };
+    assert_eq!(blocks.filter(is_needed).collect::<Vec<_>>(), [0, 1, 2, 3]);
+}
+
+#[test]
 fn a_file_that_is_missing_zeroed_or_cut_short_is_noticed() {
     for files in history(&map(1)) {
         // The newest segment may not be listed yet, nor a draft renamed.
