@@ -14,6 +14,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 #[derive(clap::Args)]
 pub struct Certs {
     /// Where to make the folders `authority`, `node`, `operator` and `worker`
+    #[arg(value_parser = crate::typed::path_parser())]
     dir: PathBuf,
     /// Add one folder to those in DIR, for a node, an operator or a worker
     #[arg(long, value_name = "ROLE", value_parser = role, requires = "name")]

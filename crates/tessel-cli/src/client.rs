@@ -15,7 +15,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Client {
     /// Any of the cluster's nodes, separated by commas
     #[arg(long, short, value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(env = "TESSEL_ADDRESS", default_value = DEFAULT_ADDRESS)]
+    #[arg(env = "TESSEL_ADDRESS", default_value = DEFAULT_ADDRESS, value_parser = crate::typed::word)]
     address: Vec<String>,
     /// Print JSON, one object a line
     #[arg(long)]

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Map, Number, Value, json};
 use tessel::{AnyHandle, Attempt, Dynamic, Id, Tessel, binding};
 
@@ -90,12 +90,24 @@ fn special(fields: &Map<String, Value>, handles: &mut Handles) -> Result<Dynamic
     })
 }
 
-/// Fails if JSON text has an integer that is too wide to store. The parser would round it to a float.
-pub fn check_integers(json: &str) -> Result<()> {
-    let (mut is_in_text, mut is_escaped) = (false, false);
-    let words = json.split(|it: char| {
+/// Parses JSON that a person may have typed. It refuses what the parser would silently change.
+pub fn parse(text: &str) -> Result<Value> {
+    let json = serde_json::from_str(text).map_err(|error| {
+        let (message, column) = (error.to_string(), error.column());
+        let (cause, _) = message.rsplit_once(" at line ").unwrap_or((&message, ""));
+        anyhow!("it is not JSON ({cause}, at column {column})")
+    })?;
+    check(text, &json).map(|()| json)
+}
+
+/// Fails if `json`, which was parsed from `text`, has lost a part of it: an integer that is too wide
+/// to store, which the parser rounds to a float, or the first of two values for one key.
+pub fn check(text: &str, json: &Value) -> Result<()> {
+    let (mut is_in_text, mut is_escaped, mut keys) = (false, false, 0);
+    let words = text.split(|it: char| {
         is_in_text ^= it == '"' && !is_escaped;
         is_escaped = it == '\\' && !is_escaped;
+        keys += usize::from(it == ':' && !is_in_text);
         is_in_text || !(it.is_ascii_alphanumeric() || "+-.".contains(it))
     });
     for word in words {
@@ -106,7 +118,16 @@ pub fn check_integers(json: &str) -> Result<()> {
             "the integer {word} does not fit in 64 bits; write it as text, or as the float {word}.0"
         );
     }
+    ensure!(keys == keys_in(json), "an object has the same key twice");
     Ok(())
+}
+
+fn keys_in(json: &Value) -> usize {
+    match json {
+        Value::Array(items) => items.iter().map(keys_in).sum(),
+        Value::Object(fields) => fields.len() + fields.values().map(keys_in).sum::<usize>(),
+        _ => 0,
+    }
 }
 
 pub fn text(json: &Value) -> Result<&str> {

@@ -24,6 +24,7 @@ mod refound;
 mod settings;
 mod siblings;
 mod status;
+mod typed;
 mod up;
 mod upgrade;
 mod variables;
@@ -45,7 +46,7 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
     /// Use TLS, with this folder of certificates from `tessel certs` [env: TESSEL_TLS]
-    #[arg(long, global = true, value_name = "DIR")]
+    #[arg(long, global = true, value_name = "DIR", value_parser = typed::path_parser())]
     tls: Option<PathBuf>,
 }
 

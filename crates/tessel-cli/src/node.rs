@@ -34,6 +34,7 @@ pub struct Node {
     settings: Settings,
     /// A TOML file whose keys are these flags' names. Flags and the environment override it
     #[arg(long, short, env = "TESSEL_CONFIG", value_name = "FILE")]
+    #[arg(value_parser = crate::typed::path_parser())]
     config: Option<PathBuf>,
 }
 
@@ -42,7 +43,7 @@ impl Node {
         memory::give_back_in_background();
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
         let mut settings = self.settings.or(from_file.unwrap_or_default());
-        settings.check_addresses()?;
+        settings.split_lists()?;
         let sibling = Sibling::of_this_process(&mut settings)?;
         settings.core.map(tessel_server::check_core).transpose()?;
         if let (None, None, Some(folder)) =

@@ -2,12 +2,16 @@
 //!
 //! `tessel status` prints them, and `get`, `set` and `watch` take them. A path is a name or an id,
 //! followed by any number of [steps](Step). A name that could be misread is written as a JSON string.
+//! Space around a name or a key means nothing, unless it is inside quotes.
 
 use std::fmt;
 use std::str::FromStr;
 
+use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use tessel::Id;
+
+use crate::json;
 
 /// The key that leads from a work queue to its dead letters.
 pub const DEAD_LETTERS: &str = "dead_letters";
@@ -26,7 +30,7 @@ pub enum Root {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    /// `[7]`, `[field]` or `[JSON]`: an array's element, a map's entry, or a part of a value. If a
+    /// `[JSON]`, or `[TEXT]` that is not JSON: an array's element, a map's entry, or a part of a value. If a
     /// handle is stored there, the step leads on to its variable.
     Key(Value),
     /// `[]`: the variable that this one refers to, when its whole value is a handle.
@@ -69,7 +73,7 @@ impl Path {
     }
 }
 
-/// Whether a key that is text can be written without quotes.
+/// Whether a key that is text is printed without quotes.
 fn is_word(text: &str) -> bool {
     text.starts_with(char::is_alphabetic)
         && text.chars().all(|it| it.is_alphanumeric() || "_-./:@".contains(it))
@@ -107,47 +111,58 @@ impl FromStr for Path {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        parse(text).ok_or_else(|| format!("{text:?} is not a path, such as stock[7] or users[ann]"))
+        parse(text.trim()).map_err(|why| {
+            format!("{text:?} is not a path, such as stock[7] or users[ann]: {why:#}")
+        })
     }
 }
 
-fn parse(text: &str) -> Option<Path> {
+fn parse(text: &str) -> Result<Path> {
     let (root, mut rest) = if text.starts_with('"') {
         let (name, rest) = split_json(text)?;
-        (Root::Name(name.as_str()?.into()), rest)
+        (Root::Name(json::text(&name)?.into()), rest)
     } else {
         let (root, rest) = text.split_at(text.find('[').unwrap_or(text.len()));
+        let root = root.trim_end();
         (root.parse().map_or_else(|_| Root::Name(root.into()), Root::Id), rest)
     };
     let mut path = Path::of(root);
     while !rest.is_empty() {
-        let step;
-        (step, rest) = split_step(rest.strip_prefix('[')?)?;
+        let inside = rest.trim_start().strip_prefix('[');
+        let inside = inside.with_context(|| format!("`{rest}` is not in brackets"))?;
+        let (step, after) = split_step(inside.trim_start())?;
+        rest = after.trim_start().strip_prefix(']').context("a `]` is missing")?;
         path.steps.push(step);
     }
-    Some(path)
+    Ok(path)
 }
 
-/// Takes a step, and its closing bracket, off the front of `text`.
-fn split_step(text: &str) -> Option<(Step, &str)> {
-    Some(match text.split_once(']')? {
-        ("", rest) => (Step::Follow, rest),
-        (word, rest) if is_word(word) => (Step::Key(word.into()), rest),
-        (hash, rest) if hash.starts_with('#') => {
-            (Step::Hash(u64::from_str_radix(&hash[1..], 16).ok()?), rest)
-        }
-        _ => {
-            let (key, rest) = split_json(text)?;
-            (Step::Key(key), rest.strip_prefix(']')?)
-        }
-    })
+/// Takes a step off the front of `text`, up to its closing bracket.
+fn split_step(text: &str) -> Result<(Step, &str)> {
+    if text.starts_with(['"', '[', '{']) {
+        return split_json(text).map(|(key, rest)| (Step::Key(key), rest));
+    }
+    let (word, rest) = text.split_at(text.find(']').unwrap_or(text.len()));
+    let word = word.trim_end();
+    let step = match (word.strip_prefix('#'), serde_json::from_str(word)) {
+        _ if word.is_empty() => Step::Follow,
+        _ if word.starts_with(['\'', '‘', '“']) => bail!("text takes plain double quotes"),
+        (Some(digits), _) => Step::Hash(
+            u64::from_str_radix(digits, 16)
+                .ok()
+                .with_context(|| format!("`{word}` is not a hash; put text in double quotes"))?,
+        ),
+        (None, Ok(key)) => json::check(word, &key).map(|()| Step::Key(key))?,
+        (None, Err(_)) => Step::Key(word.into()),
+    };
+    Ok((step, rest))
 }
 
-fn split_json(text: &str) -> Option<(Value, &str)> {
+fn split_json(text: &str) -> Result<(Value, &str)> {
     let mut values = serde_json::Deserializer::from_str(text).into_iter();
-    let value = values.next()?.ok()?;
-    let (json, rest) = text.split_at(values.byte_offset());
-    crate::json::check_integers(json).is_ok().then_some((value, rest))
+    let value = values.next().context("it ends early")?.context("a part of it is not JSON")?;
+    let (written, rest) = text.split_at(values.byte_offset());
+    json::check(written, &value).map(|()| (value, rest))
 }
 
 #[test]
@@ -163,5 +178,28 @@ fn a_path_is_read_back_as_it_was_printed() {
         assert_eq!(path.to_string().parse(), Ok(path));
     }
     assert_eq!("hall[shelves][3]".parse::<Path>().unwrap().to_string(), "hall[shelves][3]");
-    assert!(["a[1", "a[1]b", "\"a", "a[#g]"].iter().all(|text| text.parse::<Path>().is_err()));
+}
+
+#[test]
+fn a_path_may_be_typed_in_any_ordinary_way_or_is_refused_with_the_cause() {
+    for (typed, printed) in [
+        ("stock[007]", r#"stock["007"]"#),
+        ("stock[SKU 1]", r#"stock["SKU 1"]"#),
+        ("days[2031-02-03]", r#"days["2031-02-03"]"#),
+        (" stock [ 7 ] [ \"a b\" ]\r", r#"stock[7]["a b"]"#),
+        ("var:1.2.3 ", "var:1.2.3"),
+    ] {
+        assert_eq!(typed.parse::<Path>().unwrap().to_string(), printed);
+    }
+    for (typed, cause) in [
+        ("a[1", "`]` is missing"),
+        ("a[1].b", "`.b` is not in brackets"),
+        ("\"a", "not JSON"),
+        ("a[#g]", "not a hash"),
+        ("a['b']", "double quotes"),
+        ("a[18446744073709551616]", "64 bits"),
+    ] {
+        let error = typed.parse::<Path>().unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
 }

@@ -66,7 +66,12 @@ impl Place {
                 (kind, _) => return Err(Abort::new(format!("a {kind} has no {step}"))),
             },
         };
-        let value = value.ok_or_else(absent)?;
+        let value = value.ok_or_else(|| match step {
+            Step::Key(key @ (Value::Number(_) | Value::Bool(_) | Value::Null)) => Abort::new(
+                format!("there is nothing at {step}; a key that is text is written [\"{key}\"]"),
+            ),
+            _ => absent(),
+        })?;
         Ok(match binding::unheld(&value) {
             Some(handle) => Self::Variable(binding::adopt(tessel, handle.id())),
             None => Self::Part(id, value),
@@ -194,8 +199,9 @@ async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Dynamic> {
     let table = match map.kind() {
         Kind::SpreadMap => {
             let parts = parts_in(&binding::read(tx, map.variable().head()).await?);
-            let place = (u128::from(hash) * parts.len() as u128) >> u64::BITS;
-            *parts.get(place as usize).ok_or("the map has no parts")?
+            *parts
+                .get(binding::part_of_spread_map(hash, parts.len()))
+                .ok_or("the map has no parts")?
         }
         _ => map,
     };

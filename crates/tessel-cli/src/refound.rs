@@ -22,7 +22,7 @@ pub struct Refound {
     /// The node whose folder was lost, as `tessel status` numbers it
     node: u32,
     /// An empty folder, on which the node will then be started
-    #[arg(long)]
+    #[arg(long, value_parser = crate::typed::path_parser())]
     dir: PathBuf,
     /// Confirm the order. If the node's host ever had variables, they are lost
     #[arg(long)]

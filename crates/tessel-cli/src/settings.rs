@@ -1,13 +1,17 @@
 //! A node's settings. A flag overrides the environment, which overrides the file.
 
-use std::fs;
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
-use serde::Deserialize;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
 
 use crate::siblings::Nodes;
+use crate::typed;
 
 /// Loopback, so that nothing is exposed until someone asks for it.
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
@@ -20,12 +24,18 @@ const LONGEST_PERIOD: f64 = 86_400.0;
 pub struct Settings {
     /// The node's data folder, which is created if need be
     #[arg(long, short, env = "TESSEL_DIR")]
+    #[arg(value_parser = typed::path_parser())]
+    #[serde(deserialize_with = "path_in_file")]
     pub dir: Option<PathBuf>,
     /// Where to listen for workers and other nodes [default: 127.0.0.1:7400]
     #[arg(long, short, env = "TESSEL_LISTEN", value_name = "HOST:PORT")]
+    #[arg(value_parser = typed::address)]
+    #[serde(deserialize_with = "address_in_file")]
     pub listen: Option<String>,
     /// The address at which others reach this node, if it is not the one it listens on
     #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
+    #[arg(value_parser = typed::address)]
+    #[serde(deserialize_with = "address_in_file")]
     pub advertise: Option<String>,
     /// Take this address though the folder has another. A node with --peers does so anyway, since
     /// they show whether the folder is from their cluster
@@ -40,18 +50,24 @@ pub struct Settings {
     /// folder is old
     #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
+    #[serde(deserialize_with = "addresses_in_file")]
     pub peers: Option<Vec<String>>,
     /// Nodes of a running cluster, separated by commas, to join it through if the folder is new.
     /// They serve as --peers too
     #[arg(long, env = "TESSEL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[serde(deserialize_with = "addresses_in_file")]
     pub join: Option<Vec<String>>,
     /// A name shared by nodes that fail together, so that a host's replicas are kept apart
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
+    #[arg(value_parser = typed::word)]
+    #[serde(deserialize_with = "word_in_file")]
     pub machine: Option<String>,
     /// A name shared by machines that may fail together, such as a rack. A host's replicas go to
     /// different zones where possible
     #[arg(long, env = "TESSEL_ZONE", value_name = "NAME")]
+    #[arg(value_parser = typed::word)]
+    #[serde(deserialize_with = "word_in_file")]
     pub zone: Option<String>,
     /// Listen beyond loopback without TLS. Whoever can reach the node can then do anything
     #[arg(long, env = "TESSEL_INSECURE")]
@@ -59,19 +75,24 @@ pub struct Settings {
     /// The file's key for `--tls`, which every command has.
     #[arg(skip)]
     #[serde(rename = "tls")]
+    #[serde(deserialize_with = "path_in_file")]
     pub tls_folder: Option<PathBuf>,
     /// Where to serve the live page, /metrics, /health and /ready
     #[arg(long, env = "TESSEL_HTTP", value_name = "HOST:PORT")]
+    #[arg(value_parser = typed::address)]
+    #[serde(deserialize_with = "address_in_file")]
     pub http: Option<String>,
     /// How to write the log on standard error [default: text]
     #[arg(long, env = "TESSEL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
     /// How large the log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
+    #[serde(deserialize_with = "log_limit_in_file")]
     pub log_limit: Option<ByteSize>,
     /// How often to collect unreachable variables, in seconds. Use the same value on every node
     /// [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
+    #[serde(deserialize_with = "period_in_file")]
     pub reclaim_every: Option<f64>,
     /// For how many --reclaim-every periods the commits of a worker that is gone can still be
     /// resolved. Use the same value on every node [default: 10]
@@ -95,19 +116,19 @@ pub enum LogFormat {
 impl Settings {
     /// Reads a TOML file whose keys are the flags' names.
     pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path)
-            .with_context(|| format!("could not read {}", path.display()))?;
-        Self::parse(&text).with_context(|| format!("{} is not valid", path.display()))
+        let file =
+            File::open(path).with_context(|| format!("could not read {}", path.display()))?;
+        Self::parse(file).with_context(|| format!("{} is not valid", path.display()))
     }
 
-    fn parse(text: &str) -> Result<Self> {
-        let settings: Self = toml::from_str(text).map_err(|error| {
+    fn parse(file: impl Read) -> Result<Self> {
+        let lines = (1..).zip(typed::lines(file));
+        let lines = lines.map(|(number, line)| line.with_context(|| format!("line {number}")));
+        let text = lines.collect::<Result<Vec<_>>>()?.join("\n");
+        toml::from_str(&text).map_err(|error| {
             let before = &text[..error.span().map_or(0, |span| span.start)];
             anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
-        })?;
-        settings.log_limit.map(check_log_limit).transpose().map_err(anyhow::Error::msg)?;
-        settings.reclaim_every.map(check_period).transpose().map_err(anyhow::Error::msg)?;
-        Ok(settings)
+        })
     }
 
     /// Fills in from `fallback` what is not set here.
@@ -143,28 +164,57 @@ impl Settings {
         self.new_address || (is_named && (self.peers.is_some() || self.join.is_some()))
     }
 
-    /// Catches a mistyped address now, rather than when the node first needs it.
-    pub fn check_addresses(&self) -> Result<()> {
-        let is_address = |text: &str| {
-            let parts = text.rsplit_once(':');
-            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
-        };
-        let mut all = self
-            .peers
-            .iter()
-            .chain(&self.join)
-            .flatten()
-            .chain(&self.listen)
-            .chain(&self.advertise);
-        match all.find(|text| !is_address(text)) {
-            Some(text) => Err(anyhow!("`{text}` is not an address; write it as HOST:PORT")),
-            None => Ok(()),
+    /// Makes each item of `peers` and `join` one address. That catches a mistyped one now, rather
+    /// than when the node first needs it.
+    pub fn split_lists(&mut self) -> Result<()> {
+        for list in [&mut self.peers, &mut self.join] {
+            let addresses = typed::addresses(&list.take().unwrap_or_default());
+            *list = Some(addresses.map_err(anyhow::Error::msg)?).filter(|it| !it.is_empty());
         }
+        Ok(())
     }
 }
 
+/// Checks a value of the file while it is read, so that an error has the value's line.
+fn checked<'de, D: Deserializer<'de>, T: Deserialize<'de>, U, E: Display>(
+    value: D,
+    check: impl FnOnce(T) -> Result<U, E>,
+) -> Result<Option<U>, D::Error> {
+    check(T::deserialize(value)?).map(Some).map_err(D::Error::custom)
+}
+
+fn path_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<PathBuf>, D::Error> {
+    checked(value, typed::path)
+}
+
+fn word_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
+    checked(value, |text: String| typed::word(&text))
+}
+
+fn address_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<String>, D::Error> {
+    checked(value, |text: String| typed::address(&text))
+}
+
+fn addresses_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<Vec<String>>, D::Error> {
+    checked(value, |value: toml::Value| match value {
+        toml::Value::String(list) => typed::addresses(&[list]),
+        other => match other.try_into::<Vec<String>>() {
+            Ok(lists) => typed::addresses(&lists),
+            Err(_) => Err(r#"expected addresses, such as ["a:7400", "b:7400"]"#.into()),
+        },
+    })
+}
+
+fn log_limit_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<ByteSize>, D::Error> {
+    checked(value, check_log_limit)
+}
+
+fn period_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<f64>, D::Error> {
+    checked(value, check_period)
+}
+
 pub fn log_limit(text: &str) -> Result<ByteSize, String> {
-    check_log_limit(text.parse().map_err(|_| "expected a size, such as 64MiB")?)
+    check_log_limit(text.trim().parse().map_err(|_| "expected a size, such as 64MiB")?)
 }
 
 fn check_log_limit(limit: ByteSize) -> Result<ByteSize, String> {
@@ -175,7 +225,7 @@ fn check_log_limit(limit: ByteSize) -> Result<ByteSize, String> {
 }
 
 fn period(text: &str) -> Result<f64, String> {
-    check_period(text.parse().map_err(|_| "expected a number of seconds")?)
+    check_period(text.trim().parse().map_err(|_| "expected a number of seconds")?)
 }
 
 fn check_period(seconds: f64) -> Result<f64, String> {
@@ -192,9 +242,13 @@ fn check_period(seconds: f64) -> Result<f64, String> {
 mod tests {
     use super::*;
 
+    fn parse(text: &str) -> Result<Settings> {
+        Settings::parse(text.as_bytes())
+    }
+
     #[test]
     fn flags_override_the_file() {
-        let file = Settings::parse("dir = 'a'\npeers = ['b:1']\nlog-limit = '8MiB'").unwrap();
+        let file = parse("dir = 'a'\npeers = ['b:1']\nlog-limit = '8MiB'").unwrap();
         let settings = Settings { dir: Some("c".into()), ..Settings::default() }.or(file);
         assert_eq!(settings.dir, Some("c".into()));
         assert_eq!(settings.peers, Some(vec!["b:1".to_owned()]));
@@ -203,7 +257,7 @@ mod tests {
 
     #[test]
     fn the_file_gives_the_nodes_as_a_number_or_a_word() {
-        let nodes = |text| Settings::parse(text).ok().and_then(|settings| settings.nodes);
+        let nodes = |text| parse(text).ok().and_then(|settings| settings.nodes);
         assert_eq!(nodes("nodes = 3"), Some(Nodes::Exactly(3)));
         assert_eq!(nodes("nodes = 'auto'"), Some(Nodes::Auto));
         assert_eq!(nodes("nodes = 0"), None);
@@ -211,7 +265,58 @@ mod tests {
 
     #[test]
     fn a_misspelt_key_is_named_with_its_line() {
-        let error = Settings::parse("dir = 'a'\nlisen = 'b:1'").unwrap_err().to_string();
+        let error = parse("dir = 'a'\nlisen = 'b:1'").unwrap_err().to_string();
         assert!(error.starts_with("line 2: unknown field `lisen`"), "{error}");
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved() {
+        let text = "dir = 'données'\npeers = ['a:1', 'b:2']\n";
+        let clean = parse(text).unwrap();
+        assert_eq!(clean.dir, Some("données".into()));
+        for bytes in typed::as_saved(text) {
+            assert_eq!(Settings::parse(&bytes[..]).unwrap(), clean);
+        }
+        let error = format!("{:#}", Settings::parse(&b"\ndir = 'donn\xe9es'"[..]).unwrap_err());
+        assert!(error.starts_with("line 2: it is not text in UTF-8"), "{error}");
+    }
+
+    #[test]
+    fn a_list_or_a_name_may_be_typed_in_any_ordinary_way() {
+        let clean = parse("peers = ['a:1', '[::1]:2']\nmachine = 'm'").unwrap();
+        for list in ["['a:1,[::1]:2']", "'a:1, [::1]:2'", "[' a:1', '[::1]:2, ']"] {
+            assert_eq!(parse(&format!("peers = {list}\nmachine = 'm '")).unwrap(), clean);
+        }
+        let peers = Some(["a:1", " [::1]:2\r", ""].map(String::from).into());
+        let mut from_flags = Settings { peers, ..Settings::default() };
+        from_flags.split_lists().unwrap();
+        assert_eq!(from_flags.peers, clean.peers);
+    }
+
+    #[test]
+    fn a_tilde_is_the_home_folder() {
+        let (settings, home) = (parse("dir = '~/a'\ntls = '~'").unwrap(), std::env::home_dir());
+        assert_eq!(settings.dir, home.as_ref().map(|home| home.join("a")));
+        assert_eq!(settings.tls_folder, home);
+    }
+
+    #[test]
+    fn a_value_that_would_do_the_wrong_thing_is_refused_with_its_line() {
+        for (line, cause) in [
+            ("dir = '$HOME/a'", "only `~/` is expanded"),
+            ("dir = '~ann/a'", "only `~/` is expanded"),
+            ("dir = 'a '", "has space around it"),
+            ("dir = ''", "is empty"),
+            ("peers = ['a:1 b:2']", "`a:1 b:2` is not an address"),
+            ("join = 'a:1;b:2'", "`a:1;b:2` is not an address"),
+            ("peers = [7400]", "expected addresses"),
+            ("listen = 'a:1,b:2'", "is not an address"),
+            ("http = 'http://a:1'", "is not an address"),
+            ("log-limit = 64", "at least 1.0 MiB"),
+            ("reclaim-every = 0", "between collections"),
+        ] {
+            let error = parse(&format!("# A node.\n{line}")).unwrap_err().to_string();
+            assert!(error.starts_with("line 2: ") && error.contains(cause), "{error}");
+        }
     }
 }

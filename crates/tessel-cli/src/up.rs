@@ -21,7 +21,7 @@ pub struct Up {
     nodes: u16,
     /// Where the cluster keeps its data and logs. A later run with the same folder continues from
     /// them
-    #[arg(long, short, default_value = "data")]
+    #[arg(long, short, default_value = "data", value_parser = crate::typed::path_parser())]
     dir: PathBuf,
     /// The first node's port, with the others after it [default: any that are free]
     #[arg(long)]
@@ -30,7 +30,7 @@ pub struct Up {
     #[arg(long, value_name = "SIZE", value_parser = log_limit)]
     log_limit: Option<ByteSize>,
     /// Start a new cluster with the data in this file, which `tessel backup` or `tessel dump` wrote
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::typed::path_parser())]
     restore: Option<PathBuf>,
     /// Once ready, print one line of JSON
     #[arg(long)]

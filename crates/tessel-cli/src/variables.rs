@@ -34,8 +34,12 @@ struct Target {
 impl Target {
     fn path(&self) -> Result<Path, String> {
         let mut path: Path = self.name.parse()?;
-        path.steps.extend(self.index.map(|index| Step::Key(index.into())));
+        path.steps.extend(self.index_step());
         Ok(path)
+    }
+
+    fn index_step(&self) -> Option<Step> {
+        self.index.map(|index| Step::Key(index.into()))
     }
 
     /// Asks the host for the kind of an id that is given without one.
@@ -51,10 +55,13 @@ impl Target {
         let (start, steps) = match self.start(tessel, tx).await? {
             Some(start) => (start, self.path()?.steps),
             // A name that looks like a path, or like a broken one, needs no quotes.
-            None => (
-                tx.lookup(&self.name).await?,
-                self.index.map(|at| Step::Key(at.into())).into_iter().collect(),
-            ),
+            None => match (look_up(tx, &self.name).await?, self.path()) {
+                (Some(start), _) => (start, self.index_step().into_iter().collect()),
+                (None, Ok(Path { root: Root::Name(name), .. })) => {
+                    return Err(Error::NotFound(name).into());
+                }
+                (None, path) => return Err(Abort::new(path.err().unwrap_or_default())),
+            },
         };
         let mut place = Place::Variable(start);
         for step in &steps {
@@ -67,11 +74,16 @@ impl Target {
     async fn start(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Option<AnyHandle>> {
         let id = match self.path().map(|path| path.root) {
             Ok(Root::Id(id)) => Some(id),
-            Ok(Root::Name(name)) => match tx.catch(async |tx| tx.lookup(&name).await).await? {
-                Ok(handle) => return Ok(Some(handle)),
-                Err(Error::NotFound(_)) => self.completed,
-                Err(error) => return Err(error.into()),
-            },
+            Ok(Root::Name(name)) => {
+                // A name may itself have space around it.
+                let as_typed = self.name.split('[').next().filter(|it| it.trim() == name);
+                for name in as_typed.filter(|it| *it != name).into_iter().chain([&*name]) {
+                    if let Some(handle) = look_up(tx, name).await? {
+                        return Ok(Some(handle));
+                    }
+                }
+                self.completed
+            }
             Err(_) => None,
         };
         Ok(id.map(|id| binding::adopt(tessel, id)))
@@ -87,6 +99,13 @@ impl Target {
         let (name, kind, id) = (&self.name, id.kind().to_string(), id.to_string());
         let whole = json!({ "name": name, "id": id, "kind": kind, "value": value });
         Ok(say(if json { &whole } else { value })?)
+    }
+}
+
+async fn look_up(tx: &Tx, name: &str) -> Attempt<Option<AnyHandle>> {
+    match tx.catch(async |tx| tx.lookup(name).await).await? {
+        Err(Error::NotFound(_)) => Ok(None),
+        found => Ok(Some(found?)),
     }
 }
 
@@ -179,9 +198,10 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
 }
 
 fn parse_json(text: &str) -> Result<Value, String> {
-    crate::json::check_integers(text).map_err(|error| error.to_string())?;
-    serde_json::from_str(text)
-        .map_err(|error| format!("it is not JSON ({error}); text needs quotes, as in '\"text\"'"))
+    let json = serde_json::from_str(text).map_err(|error| {
+        format!("it is not JSON ({error}); text needs quotes, as in '\"text\"'")
+    })?;
+    crate::json::check(text, &json).map(|()| json).map_err(|error| error.to_string())
 }
 
 #[derive(clap::Args)]

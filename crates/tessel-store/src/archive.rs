@@ -61,6 +61,9 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// The bytes that every backup begins with.
+    pub const MAGIC: [u8; 8] = file::MAGIC;
+
     /// Reads as far as the contents.
     pub fn open(path: &Path) -> Result<Self> {
         fs::metadata(path).doing("open", path)?;

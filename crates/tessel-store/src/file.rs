@@ -30,7 +30,7 @@ use crate::error::{Doing, Result, StoreError, reading};
 /// may be that old, and so may the snapshot of an idle host.
 const OLDEST_READABLE: Format = Format(3);
 
-const MAGIC: [u8; 8] = *b"TESSELDB";
+pub const MAGIC: [u8; 8] = *b"TESSELDB";
 /// The extension of a file or folder that is not yet in its place.
 pub const UNFINISHED: &str = "new";
 /// The most that a background writer leaves unflushed, and so the most that a flush of the log

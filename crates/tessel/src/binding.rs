@@ -11,9 +11,10 @@ use tessel_worker::{self as worker, Forking, Stop};
 
 use crate::handle::EXTENSION;
 pub use crate::handle::holding::Opaque;
-pub use crate::key::Mark;
 use crate::key::index_of;
 pub use crate::key::orders::may_lose_key;
+pub use crate::key::{Mark, Placing};
+pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::{
@@ -122,6 +123,7 @@ pub fn variable(handle: &AnyHandle) -> Variable {
 
 /// Where a name is kept, in the table of names that has it.
 pub fn index_of_name(name: &str) -> Result<u64, Error> {
+    crate::names::check(name)?;
     value::encode(name, ClusterId::default()).map(index_of)
 }
 

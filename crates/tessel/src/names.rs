@@ -12,6 +12,13 @@ use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TMap, Tessel, T
 
 const NAME_BYTES: usize = 1024;
 
+pub(crate) fn check(name: &str) -> Result<()> {
+    if !(1..=NAME_BYTES).contains(&name.len()) {
+        return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES} bytes")));
+    }
+    Ok(())
+}
+
 type Names = TMap<String, AnyHandle>;
 
 impl Tx {
@@ -88,9 +95,7 @@ impl Tx {
     }
 
     fn map_of(&self, name: &str) -> Result<Names> {
-        if !(1..=NAME_BYTES).contains(&name.len()) {
-            return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES} bytes")));
-        }
+        check(name)?;
         self.map_on(HostId::of_name(index_of(self.encode(&name)?), &self.welcome.name_hosts))
     }
 

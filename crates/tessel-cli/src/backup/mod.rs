@@ -107,6 +107,7 @@ pub struct Restore {
     file: PathBuf,
     /// Every node of the new cluster, each running `tessel node` on an empty folder
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "check")]
+    #[arg(value_parser = crate::typed::word)]
     nodes: Vec<String>,
     /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]

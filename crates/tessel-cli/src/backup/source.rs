@@ -1,8 +1,10 @@
 //! What a cluster can be restored from: a backup or a dump, told apart by how the file begins.
 
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tessel_store::archive::Archive;
 use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, Format};
@@ -12,15 +14,26 @@ use crate::output::note;
 
 pub enum Source {
     Backup(Archive),
-    Dump(dump::Reader),
+    Dump(Box<dump::Reader>),
 }
 
 impl Source {
     pub fn open(path: &Path) -> Result<Self> {
-        match dump::Reader::open(path)? {
-            Some(reader) => Ok(Self::Dump(reader)),
-            None => Ok(Self::Backup(Archive::open(path)?)),
+        let could_not = || format!("could not read {}", path.display());
+        let mut input = BufReader::new(File::open(path).with_context(could_not)?);
+        if input.fill_buf().with_context(could_not)?.starts_with(&Archive::MAGIC) {
+            return Ok(Self::Backup(Archive::open(path)?));
         }
+        // A dump is read twice, which a pipe cannot be.
+        let file = if path.is_file() {
+            input.into_inner()
+        } else {
+            let mut copy = tempfile::tempfile().context("could not make a temporary file")?;
+            io::copy(&mut input, &mut copy)
+                .context("could not copy the dump to a temporary file")?;
+            copy
+        };
+        Ok(Self::Dump(dump::Reader::open(path, file)?.into()))
     }
 
     /// The cluster that it was taken from, and when, in seconds since 1970.

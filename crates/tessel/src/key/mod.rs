@@ -91,6 +91,26 @@ impl Places {
     }
 }
 
+/// Where a map keeps a key that has no marks, for a tool that lays entries out by itself.
+pub struct Placing {
+    /// The key's canonical form.
+    pub key: Dynamic,
+    /// The index of an entry with that form.
+    pub index: u64,
+    /// The index at which an earlier version put an entry with the key as it was given.
+    pub earlier_index: u64,
+}
+
+impl Placing {
+    /// The places of `key`, whose handles belong to `cluster`.
+    pub fn of(cluster: ClusterId, key: &Dynamic) -> Result<Self> {
+        let earlier_index = index_of(compared_as(cluster, key, Form::Given)?);
+        let key = in_form(cluster, key, Form::Canonical)?;
+        let index = index_of(compared_as(cluster, &key, Form::Canonical)?);
+        Ok(Self { key, index, earlier_index })
+    }
+}
+
 impl Place {
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {

@@ -9,7 +9,7 @@ mod map;
 mod mvar;
 mod queue;
 mod sem;
-mod spread;
+pub(crate) mod spread;
 mod timer;
 mod var;
 mod work_queue;

@@ -153,7 +153,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
 }
 
 /// Each part has an equal range of the indexes, so a cursor also says which part it is in.
-fn place_of(index: u64, parts: usize) -> usize {
+pub fn place_of(index: u64, parts: usize) -> usize {
     ((u128::from(index) * parts as u128) >> u64::BITS) as usize
 }
 

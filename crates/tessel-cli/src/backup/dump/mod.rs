@@ -11,11 +11,18 @@
 //! A dump that is loaded gives back every value byte for byte. It leaves out versions, which mean
 //! nothing in another cluster. `docs/upgrading.md` specifies the lines.
 
+mod lines;
+mod maps;
+mod outline;
 mod read;
+#[cfg(test)]
+mod tests;
 mod values;
 mod write;
 
+use anyhow::{Context, Result};
 use serde_json::{Map, Value};
+use tessel_wire::Timestamp;
 
 pub use self::read::Reader;
 pub use self::write::write;
@@ -25,4 +32,12 @@ pub use self::write::write;
 const TITLE: &str = "tessel_dump";
 const VERSION: u64 = 1;
 
+/// The version of everything that is read but items, and the lengths that count them.
+const FIRST: Timestamp = Timestamp(1);
+
 type Line = Map<String, Value>;
+
+/// Removes a field that a line must have.
+fn field(line: &mut Line, key: &str) -> Result<Value> {
+    line.remove(key).with_context(|| format!("it has no `{key}`"))
+}

@@ -5,10 +5,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
-use tessel::{Id, binding};
-use tessel_wire::{ClusterId, Content, Value, VarId, limits};
+use tessel::{Dynamic, Id, binding};
+use tessel_wire::{ClusterId, Content, Delivery, Due, Shape, Value, VarId, WallTime, limits};
 
-use super::Line;
+use super::{Line, field};
 use crate::json::{bytes, text, to_dynamic, to_json};
 
 /// Converts the values of one cluster.
@@ -32,6 +32,38 @@ impl Values {
         }
     }
 
+    /// Removes from a `create` line all that describes the variable.
+    pub fn take_shape(self, var: VarId, line: &mut Line) -> Result<Shape> {
+        let capacity = |line: &mut Line| {
+            let capacity = line.remove("capacity").as_ref().map(natural).transpose()?;
+            ensure!(capacity != Some(0), "a `capacity` is at least 1");
+            Ok(capacity)
+        };
+        Ok(match text(&field(line, "kind")?)? {
+            "cell" => Shape::One(self.take(line)?),
+            "array" => {
+                let len = natural(&field(line, "len")?)? as u64;
+                ensure!(len <= limits::ARRAY_LEN, "the array is too long");
+                Shape::Array { len, fill: self.take(line)? }
+            }
+            "bag" => capacity(line)?.map_or(Shape::Bag, |capacity| Shape::BoundedBag { capacity }),
+            "queue" => Shape::Queue { capacity: capacity(line)? },
+            "map" => Shape::Table,
+            "timer" if !line.contains_key("due_us") => Shape::Timer(Value::default()),
+            "timer" => {
+                let due = serde_json::from_value(field(line, "due_us")?);
+                let due =
+                    Due::At(WallTime(due.context("`due_us` is not a number of microseconds")?));
+                let (target, item) = (variable(&field(line, "target")?)?, self.take_value(line)?);
+                ensure!(target.host == var.host, "a timer must be on its target's host");
+                Shape::Timer(Delivery { schedule: due.into(), target, item }.to_cell())
+            }
+            other => {
+                bail!("there is no kind `{other}`, only cell, array, bag, queue, map and timer")
+            }
+        })
+    }
+
     pub fn take_value(self, line: &mut Line) -> Result<Value> {
         let value = match (line.remove("value"), line.remove("raw")) {
             (Some(json), None) => {
@@ -45,8 +77,7 @@ impl Values {
             }
             _ => bail!("it needs either `value` or `raw`"),
         };
-        ensure!(value.weight() <= limits::VALUE_BYTES, "its value is too large");
-        Ok(value)
+        within_limit(value)
     }
 
     pub fn encode(self, json: &Json, suffix: &[u8]) -> Result<Value> {
@@ -81,8 +112,39 @@ fn raw(value: &Value) -> Line {
     line
 }
 
+pub fn within_limit(value: Value) -> Result<Value> {
+    ensure!(value.weight() <= limits::VALUE_BYTES, "its value is too large");
+    Ok(value)
+}
+
+/// The value or the item that a variable is created with.
+pub fn value_in(shape: &Shape) -> Option<Value> {
+    match shape {
+        Shape::One(Content::Value(value)) | Shape::Array { fill: Content::Value(value), .. } => {
+            Some(value.clone())
+        }
+        Shape::Timer(cell) => Delivery::of(cell).map(|delivery| delivery.item),
+        _ => None,
+    }
+}
+
+pub fn handles_in(value: &Value) -> Vec<Id> {
+    let mut handles = Vec::new();
+    let mut parts = Vec::from_iter(rmpv::decode::read_value(&mut value.bytes()));
+    while let Some(part) = parts.pop() {
+        match part {
+            Dynamic::Array(items) => parts.extend(items),
+            Dynamic::Map(entries) => parts.extend(entries.into_iter().flat_map(<[_; 2]>::from)),
+            other => handles.extend(binding::unheld(&other).map(|handle| handle.id())),
+        }
+    }
+    handles
+}
+
 pub fn natural(json: &Json) -> Result<i64> {
-    json.as_i64().filter(|&number| number >= 0).with_context(|| format!("{json} is not from 0 up"))
+    json.as_i64()
+        .filter(|&number| number >= 0)
+        .with_context(|| format!("{json} is not a whole number from 0 up"))
 }
 
 /// A variable is written as the middle part of a handle's id.

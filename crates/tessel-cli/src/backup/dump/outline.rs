@@ -1,0 +1,188 @@
+//! What each variable of a dump is, from a first reading of it.
+//!
+//! A line's meaning can depend on a later line. A bag holds jobs only if a work queue is made of it,
+//! for example. So the outline is drawn up first, and each line is then judged against it.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tessel::{Id, Kind, binding};
+use tessel_core::worker::WorkQueue;
+use tessel_wire::{Content, Shape, VarId};
+
+use super::Line;
+use super::lines::Lines;
+use super::values::{Values, handles_in, value_in, variable};
+use crate::inspector::{parts_in, parts_of_work_queue};
+use crate::json::text;
+
+#[derive(Default)]
+pub struct Outline {
+    /// Each variable, with the first line that creates it.
+    variables: HashMap<VarId, (u64, Room)>,
+    /// The parts of the spread map that a map is a part of.
+    spread_maps: HashMap<VarId, Arc<[Id]>>,
+}
+
+/// What a variable can hold.
+#[derive(PartialEq)]
+pub enum Room {
+    Count,
+    Value,
+    /// A value that is a list of handles on maps or arrays, as that of a spread map or array is.
+    Parts(Arc<[Id]>),
+    /// A value that refers to the ready jobs and the dead letters, and has no bytes.
+    WorkQueue,
+    Array {
+        len: u64,
+        of_counts: bool,
+    },
+    Map,
+    Bag(Option<i64>),
+    Queue(Option<i64>),
+    Timer,
+}
+
+impl Outline {
+    /// It skips the lines that cannot be read, since the second reading will report the first.
+    pub fn of(lines: &mut Lines, values: Values) -> Self {
+        let (mut outline, mut spread_maps) = (Self::default(), Vec::new());
+        while let Some(line) = lines.next() {
+            let handles = line.and_then(|line| outline.note(lines.number, line, values));
+            spread_maps
+                .extend(handles.into_iter().flatten().filter(|id| id.kind() == Kind::SpreadMap));
+        }
+        for id in spread_maps {
+            if let Some((_, Room::Parts(parts))) = outline.variables.get(&id.variable()) {
+                outline.spread_maps.extend(parts.iter().map(|it| (it.variable(), parts.clone())));
+            }
+        }
+        outline
+    }
+
+    /// Returns the handles in the line.
+    fn note(&mut self, number: u64, mut line: Line, values: Values) -> Result<Vec<Id>> {
+        if let Some(var) = line.remove("create") {
+            let var = variable(&var)?;
+            let shape = values.take_shape(var, &mut line)?;
+            self.variables.entry(var).or_insert((number, Room::of(var, &shape)));
+            Ok(value_in(&shape).map(|it| handles_in(&it)).unwrap_or_default())
+        } else if let Some(id) = line.get("is") {
+            Ok(vec![text(id)?.parse()?])
+        } else {
+            Ok(values.take_value(&mut line).map(|it| handles_in(&it)).unwrap_or_default())
+        }
+    }
+
+    /// The line that creates a variable, and what the variable can hold.
+    pub fn get(&self, var: VarId) -> Option<(u64, &Room)> {
+        self.variables.get(&var).map(|(line, room)| (*line, room))
+    }
+
+    pub fn holds_jobs(&self, bag: VarId) -> bool {
+        let root = VarId { serial: bag.serial.wrapping_add(1), ..bag };
+        matches!(self.get(root), Some((_, Room::WorkQueue)))
+    }
+
+    /// The map in which an entry belongs. That is `map`, unless `map` is a part of a spread map.
+    pub fn home_of(&self, map: VarId, index: u64) -> VarId {
+        let Some(parts) = self.spread_maps.get(&map) else { return map };
+        parts[binding::part_of_spread_map(index, parts.len())].variable()
+    }
+
+    /// Fails if a handle would not work on the variable that it refers to.
+    pub fn check(&self, id: Id) -> Result<()> {
+        let Some((line, room)) = self.get(id.variable()) else { return Ok(()) };
+        ensure!(room.suits(id), "the handle {id} does not fit line {line}, which creates {room}");
+        if id.kind() == Kind::WorkQueue {
+            let (ready, dead) = parts_of_work_queue(id);
+            self.check(ready).and(self.check(dead))?;
+        }
+        Ok(())
+    }
+}
+
+impl Room {
+    fn of(var: VarId, shape: &Shape) -> Self {
+        let queue = WorkQueue { root: var, max_tries: 1 };
+        let is_part =
+            |id: &Id| matches!(id.kind(), Kind::Map | Kind::VarArray | Kind::CounterArray);
+        match shape {
+            Shape::One(Content::Count(_)) => Self::Count,
+            Shape::One(Content::Value(value)) if value.refs().is_empty() => Self::Value,
+            Shape::One(Content::Value(value)) => match parts_in(value) {
+                _ if value.bytes().is_empty()
+                    && value.refs() == [queue.dead_letters(), queue.ready()] =>
+                {
+                    Self::WorkQueue
+                }
+                parts if !parts.is_empty() && parts.iter().all(is_part) => {
+                    Self::Parts(parts.into())
+                }
+                _ => Self::Value,
+            },
+            Shape::Array { len, fill } => {
+                Self::Array { len: *len, of_counts: matches!(fill, Content::Count(_)) }
+            }
+            Shape::Table => Self::Map,
+            Shape::Bag | Shape::BoundedBag { .. } => Self::Bag(shape.capacity()),
+            Shape::Queue { capacity } => Self::Queue(*capacity),
+            Shape::Timer(_) => Self::Timer,
+        }
+    }
+
+    fn suits(&self, id: Id) -> bool {
+        let extent = id.key().index;
+        let capacity = (extent > 0).then(|| extent.try_into().unwrap_or(i64::MAX));
+        let array = |len, of_counts| *self == Self::Array { len, of_counts };
+        match (id.kind(), self) {
+            (Kind::Var | Kind::MVar, Self::Value | Self::Parts(_) | Self::WorkQueue)
+            | (Kind::Counter | Kind::Sem, Self::Count) => extent == 0,
+            (Kind::Var | Kind::MVar, Self::Array { len, of_counts: false })
+            | (Kind::Counter | Kind::Sem, Self::Array { len, of_counts: true }) => extent < *len,
+            (Kind::VarArray, _) => array(extent, false),
+            (Kind::CounterArray, _) => array(extent, true),
+            (Kind::Chan, _) => array(2, false),
+            (Kind::Bag | Kind::BoundedBag, Self::Bag(most)) | (Kind::Queue, Self::Queue(most)) => {
+                *most == capacity
+            }
+            (Kind::Map, Self::Map)
+            | (Kind::Timer | Kind::Lease, Self::Timer)
+            | (Kind::WorkQueue, Self::WorkQueue) => true,
+            (Kind::SpreadMap, Self::Parts(parts)) => parts.iter().all(|it| it.kind() == Kind::Map),
+            (Kind::SpreadVarArray, Self::Parts(parts)) => share(parts, Kind::VarArray, extent),
+            (Kind::SpreadCounterArray, Self::Parts(parts)) => {
+                share(parts, Kind::CounterArray, extent)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Whether these are the parts of a spread array with `len` elements.
+fn share(parts: &[Id], kind: Kind, len: u64) -> bool {
+    (0..).zip(parts).all(|(place, part)| {
+        let share = len.saturating_sub(place).div_ceil(parts.len() as u64);
+        (part.kind(), part.key().index) == (kind, share)
+    })
+}
+
+impl fmt::Display for Room {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Count => write!(f, "a cell with a `count`"),
+            Self::Value | Self::Parts(_) => write!(f, "a cell with a `value` and no `count`"),
+            Self::WorkQueue => write!(f, "a work queue"),
+            Self::Array { len, of_counts: true } => write!(f, "an array of {len} with a `count`"),
+            Self::Array { len, of_counts: false } => write!(f, "an array of {len} with a `value`"),
+            Self::Map => write!(f, "a map"),
+            Self::Bag(None) => write!(f, "a bag with no `capacity`"),
+            Self::Bag(Some(most)) => write!(f, "a bag with a `capacity` of {most}"),
+            Self::Queue(None) => write!(f, "a queue with no `capacity`"),
+            Self::Queue(Some(most)) => write!(f, "a queue with a `capacity` of {most}"),
+            Self::Timer => write!(f, "a timer"),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Dumps as people edit and save them.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Result;
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Key, Shape, Value};
+
+use super::Reader;
+use crate::typed;
+
+const SAMPLE: &str = include_str!("../../../tests/releases/0.2/dump.jsonl");
+const END: &str = r#"{"end":true}"#;
+
+fn read(bytes: &[u8]) -> Result<(Vec<Mutation>, Option<String>)> {
+    let mut file = tempfile::tempfile()?;
+    file.write_all(bytes)?;
+    let (mut reader, mut mutations) = (Reader::open(Path::new("dump"), file)?, Vec::new());
+    while let Some(part) = reader.next_part()? {
+        mutations.extend(part);
+    }
+    Ok((mutations, reader.warning()))
+}
+
+/// The shapes, cells and items that a dump makes.
+fn data(text: &str) -> (BTreeMap<String, Shape>, BTreeMap<Key, Content>) {
+    let (mut shapes, mut cells) = (BTreeMap::new(), BTreeMap::new());
+    for mutation in read(text.as_bytes()).unwrap().0 {
+        let (key, content) = match mutation {
+            Mutation::Create(var, shape, _) => {
+                assert_eq!(shapes.insert(var.to_string(), shape), None);
+                continue;
+            }
+            Mutation::Cell(key, cell) => (key, cell.content),
+            Mutation::Item(key, item) => (key, Content::Value(item.unwrap())),
+            _ => continue,
+        };
+        assert!(key.var.is_inborn() || shapes.contains_key(&key.var.to_string()));
+        cells.insert(key, content);
+    }
+    (shapes, cells)
+}
+
+/// A dump with these lines, from line 2 on.
+fn dump(lines: &[&str]) -> String {
+    let title = r#"{"tessel_dump":1,"cluster":"07","taken_at":0}"#;
+    format!("{title}\n{}\n{END}", lines.join("\n"))
+}
+
+fn refusal(text: impl AsRef<[u8]>) -> String {
+    format!("{:#}", read(text.as_ref()).unwrap_err())
+}
+
+#[test]
+fn a_dump_means_the_same_however_it_was_saved() {
+    let clean = read(SAMPLE.as_bytes()).unwrap();
+    for bytes in typed::as_saved(SAMPLE) {
+        assert!(read(&bytes).unwrap() == clean);
+    }
+    let latin_1: Vec<_> = SAMPLE.chars().map(|it| it as u8).collect();
+    let line = SAMPLE.lines().position(|line| !line.is_ascii()).unwrap() + 1;
+    assert!(refusal(latin_1).starts_with(&format!("line {line} of dump: it is not text in UTF-8")));
+    assert!(refusal("").contains("the file is empty"));
+    assert!(refusal("{\n  \"tessel_dump\": 1,").contains("on one line"));
+}
+
+#[test]
+fn the_indexes_parts_and_counts_of_maps_are_derived() {
+    let spread: Vec<_> = SAMPLE.lines().filter(|it| it.contains(r#",{"$f32":"#)).collect();
+    let first_part = serde_json::from_str::<super::Line>(spread[0]).unwrap()["in"].clone();
+    let mut edited = String::new();
+    for text in SAMPLE.lines() {
+        let mut line: super::Line = serde_json::from_str(text).unwrap();
+        if line.get("at").is_some_and(|at| at.is_string()) {
+            if line.contains_key("count") {
+                continue;
+            }
+            line.remove("at");
+        }
+        if spread.contains(&text) {
+            line["in"] = first_part.clone();
+        }
+        edited += &format!("{}\n", serde_json::Value::from(line));
+    }
+    // One map's keys are from an earlier version, so they move when they lose their indexes.
+    let without_rows = |text: &str| {
+        data(&text.lines().filter(|it| !it.contains("aisle")).collect::<Vec<_>>().join("\n"))
+    };
+    assert!(spread.len() == 10 && without_rows(&edited) == without_rows(SAMPLE));
+    let lengths = data(&edited).1.into_iter().filter(|(key, _)| key.index == 0);
+    let lengths: BTreeMap<_, _> = lengths.map(|(key, it)| (key.var.serial, it)).collect();
+    assert_eq!([128, 137, 72, 12].map(|it| lengths[&it].clone()), [2, 1, 5, 4].map(Content::Count));
+}
+
+#[test]
+fn an_entry_that_was_dumped_stays_at_its_index_in_any_form() {
+    let cells = data(SAMPLE).1;
+    for line in SAMPLE.lines().filter(|it| it.contains(r#""value":[["#) && it.contains("\"at\"")) {
+        let at = serde_json::from_str::<super::Line>(line).unwrap()["at"].clone();
+        assert!(cells.keys().any(|key| at == format!("{:x}", key.index)), "{line}");
+    }
+    let row = SAMPLE.lines().find(|line| line.contains(r#"{"row":3,"aisle":"north"}"#)).unwrap();
+    let again = r#"{"in":"3.9d8e9437859091a0.128","value":[[{"aisle":"north","row":3},0]]}"#;
+    for lines in [[row, again], [again, row]] {
+        assert!(refusal(SAMPLE.replace(row, &lines.join("\n"))).contains("twice"));
+    }
+}
+
+#[test]
+fn a_line_may_hold_several_entries_under_a_wrong_index() {
+    let map = r#"{"create":"1.a.1","kind":"map"}"#;
+    let together = r#"{"in":"1.a.1","at":"abc","value":[["ann",1],[{"b":2,"a":1},2]]}"#;
+    let ann = r#"{"in":"1.a.1","value":[["ann",1]]}"#;
+    let sorted = r#"{"in":"1.a.1","value":[[{"a":1,"b":2},2]]}"#;
+    assert_eq!(data(&dump(&[map, together])), data(&dump(&[map, ann, sorted])));
+}
+
+#[test]
+fn a_job_with_no_suffix_has_had_no_tries() {
+    let jobs = |suffix: &str| {
+        dump(&[
+            r#"{"create":"1.a.1","kind":"queue"}"#,
+            r#"{"in":"1.a.1","value":7}"#,
+            r#"{"create":"1.a.2","kind":"bag"}"#,
+            &format!(r#"{{"in":"1.a.2","value":"sweep"{suffix}}}"#),
+            &format!(
+                r#"{{"create":"1.a.4","kind":"timer","due_us":1,"target":"1.a.2","value":1{suffix}}}"#
+            ),
+            r#"{"create":"1.a.3","kind":"cell","raw":"","refs":["1.a.1","1.a.2"]}"#,
+        ])
+    };
+    let (shapes, cells) = data(&jobs(""));
+    assert!(
+        cells.values().any(|dead_letter| *dead_letter == Content::Value(Value::from(&[7][..])))
+    );
+    assert_eq!((shapes, cells), data(&jobs(r#","suffix":"00000000""#)));
+    assert!(refusal(jobs(r#","suffix":"02""#)).starts_with("line 5 of dump: a job's `suffix`"));
+}
+
+#[test]
+fn a_handle_must_fit_its_variable_whichever_comes_first() {
+    for (id, variable) in [
+        ("counter:1.a.1", r#""kind":"cell","value":600"#),
+        ("var:1.a.1", r#""kind":"cell","count":600"#),
+        ("var:1.a.1:2", r#""kind":"array","len":2,"value":0"#),
+        ("counter-array:1.a.1:2", r#""kind":"array","len":3,"count":0"#),
+        ("queue:1.a.1:2", r#""kind":"queue","capacity":3"#),
+        ("bag:1.a.1", r#""kind":"bag","capacity":3"#),
+        ("bag:1.a.1", r#""kind":"queue""#),
+        ("work-queue:1.a.1:3", r#""kind":"cell","raw":"""#),
+        ("spread-map:1.a.1", r#""kind":"cell","value":[]"#),
+        ("spread-var-array:1.a.1:3", r#""kind":"cell","value":[{"$ref":"var-array:1.a.5:2"}]"#),
+    ] {
+        let create = format!(r#"{{"create":"1.a.1",{variable}}}"#);
+        let name = format!(r#"{{"name":"a","is":"{id}"}}"#);
+        let holder = format!(r#"{{"create":"1.a.2","kind":"cell","value":[{{"$ref":"{id}"}}]}}"#);
+        let (first, second) =
+            (refusal(dump(&[&name, &create])), refusal(dump(&[&create, &holder])));
+        assert!(first.starts_with(&format!("line 2 of dump: the handle {id} does not fit line 3")));
+        assert!(
+            second.starts_with(&format!("line 3 of dump: the handle {id} does not fit line 2"))
+        );
+    }
+}
+
+#[test]
+fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
+    let start = dump(&[
+        r#"{"create":"1.a.1","kind":"array","len":2,"count":0}"#,
+        r#"{"in":"1.a.1","at":1,"count":5}"#,
+        r#"{"create":"1.a.2","kind":"bag","capacity":1}"#,
+        r#"{"in":"1.a.2","value":1}"#,
+        r#"{"create":"1.a.4","kind":"map"}"#,
+        r#"{"in":"1.a.4","value":[[2,1]]}"#,
+    ]);
+    let ending = |line: &str| start.replace(END, &format!("{line}\n{END}"));
+    let timer = |target| {
+        format!(r#"{{"create":"1.a.3","kind":"timer","due_us":1,"target":"{target}","value":1}}"#)
+    };
+    assert_eq!(read(ending(&timer("1.a.2")).as_bytes()).unwrap().1, None);
+    let warning = read(ending(r#"{"name":"a","is":"var:1.a.9"}"#).as_bytes()).unwrap().1.unwrap();
+    assert!(warning.ends_with("such as 1.a.9 on line 8."), "{warning}");
+    assert!(refusal(start.replace(END, "")).starts_with("line 8 of dump: it is missing"));
+    assert!(refusal(ending(END)).starts_with("line 9 of dump: there is more after the end"));
+    let unlisted = format!(r#"{{"create":"1.a.3","kind":"cell","raw":"c72154{:066}"}}"#, 0);
+    for (line, complaint) in [
+        (&*timer("1.a.1"), "not a bag or queue"),
+        (&unlisted, "`refs` lacks"),
+        (r#"{"create":"1.a.1","kind":"map"}"#, "exists already"),
+        (r#"{"create":"1.a.3","kind":"map","value":1}"#, "`value` has no meaning"),
+        (r#"{"create":"1.a.3","kind":"cell","value":1,"value":2}"#, "same key twice"),
+        (r#"{"create":"1.a.3","kind":"cell","value":1,}"#, "trailing comma, at column 43"),
+        (r#"{"in":"1.a.9","value":1}"#, "not yet created"),
+        (r#"{"in":"1.a.1","at":2,"count":1}"#, "line 2 creates an array of 2"),
+        (r#"{"in":"1.a.1","at":0,"value":1}"#, "cannot hold"),
+        (r#"{"in":"1.a.1","at":0,"count":-1}"#, "not a count"),
+        (r#"{"in":"1.a.1","at":1,"count":6}"#, "element 1 of 1.a.1 is given twice"),
+        (r#"{"in":"1.a.2","value":2}"#, "is full"),
+        (r#"{"in":"1.a.4","value":[[2.0,5]]}"#, "has the key 2.0 twice"),
+        (r#"{"in":"1.a.4","value":[[3,1],[3,2]]}"#, "has the key 3 twice"),
+        (r#"{"in":"1.a.4","value":["bob",5]}"#, "not a list of `[key, value]`"),
+        (r#"{"in":"1.a.4","at":"abc","count":5}"#, "cannot hold"),
+        (r#"{"name":"a","is":"b"}"#, "not an id"),
+        (r#"{"name":"","is":"map:1.a.4"}"#, "a name has 1 to"),
+        (r#"{"end":false}"#, "can only be true"),
+    ] {
+        let error = refusal(ending(line));
+        assert!(error.starts_with("line 8 of") && error.contains(complaint), "{error}");
+    }
+}
