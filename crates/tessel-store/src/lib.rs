@@ -8,6 +8,7 @@
 //!     identity, map
 //!     manifest        which segments make up the log, in order
 //!     segment-N       the log, shared by all the node's replicas
+//!     seal            how far the log is known to go
 //!     snapshot-HOST
 //! ```
 //!

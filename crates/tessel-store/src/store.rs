@@ -28,7 +28,7 @@ use crate::folder::{Lock, RUNS, save_map};
 use crate::log::{Appender, Limit, Maintainer, SharedLedger};
 use crate::snapshot;
 
-/// How long the log must be quiet before its last seal is worth a flush of its own.
+/// How long the log must be quiet before its seal is worth a flush of its own.
 const IDLE: Duration = Duration::from_millis(200);
 /// How soon a request for a snapshot is repeated.
 const REMIND: Duration = Duration::from_millis(200);

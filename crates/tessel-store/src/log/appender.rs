@@ -11,6 +11,7 @@ use super::batch::{self, BLOCK_BYTES, Batch, HEADER_BYTES, Header};
 use super::ledger::SharedLedger;
 use super::manifest::{FIRST_OFFSET, Manifest, SMALLEST_SEGMENT, Segment};
 use super::replay::Replay;
+use super::seal::Seal;
 use crate::error::{Doing, Result};
 use crate::file::{self, OwnedDir};
 
@@ -23,12 +24,13 @@ pub struct Appender {
     dir: OwnedDir,
     ledger: SharedLedger,
     tail: Tail,
+    seal: Seal,
     next_batch: u64,
     buffer: Vec<u8>,
 }
 
 impl Appender {
-    /// Makes what was read back durable, and seals it.
+    /// Makes what was read back durable, and marks its end.
     pub fn resume(dir: &OwnedDir, Replay { mut ledger, unsealed, .. }: Replay) -> Result<Self> {
         let ((segment, end), next_batch) = (ledger.tail(), ledger.next_batch());
         let mut tail = Tail::open(dir, segment, end)?;
@@ -43,15 +45,16 @@ impl Appender {
             }
             tail = Tail::open(dir, ledger.roll().expect("one is ready"), FIRST_OFFSET)?;
         }
-        // A torn batch must not come back when a later write happens to complete it. So a seal
-        // overwrites its header, which is at the log's end or at the start of the next segment.
+        // A torn batch must not come back when a later write happens to complete it. So an empty
+        // one overwrites its header, which is at the log's end or at the start of the next segment.
+        // That also vouches for the last batch while the seal is made anew.
         let empty = ledger.ready().map(|segment| Tail::open(dir, segment, FIRST_OFFSET));
         for place in empty.collect::<Result<Vec<_>>>()?.iter().chain([&tail]) {
-            place.seal(next_batch)?;
+            place.write(&Header::empty(next_batch).to_bytes(place.segment.salt), place.end)?;
             place.flush()?;
         }
-        let ledger = SharedLedger::new(ledger);
-        Ok(Self { dir: dir.clone(), ledger, tail, next_batch, buffer: Vec::new() })
+        let (seal, ledger) = (Seal::create(dir)?, SharedLedger::new(ledger));
+        Ok(Self { dir: dir.clone(), ledger, tail, seal, next_batch, buffer: Vec::new() })
     }
 
     pub fn ledger(&self) -> &SharedLedger {
@@ -67,7 +70,7 @@ impl Appender {
         self.tail.flush()?;
         self.tail.end += self.buffer.len() as u64;
         self.next_batch += 1;
-        self.tail.seal(self.next_batch)?;
+        self.seal.write(self.tail.segment, self.next_batch)?;
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES);
 
@@ -76,12 +79,13 @@ impl Appender {
         Ok(rolled || ledger.wants_segment())
     }
 
-    /// Makes the last seal durable.
+    /// Makes the seal durable.
     pub fn settle(&self) -> Result<()> {
-        self.tail.flush()
+        self.seal.flush()
     }
 
     fn make_room(&mut self) -> Result<bool> {
+        // One block is left, so that a recovery needs no more of the disk to mark the end.
         if self.tail.end + (self.buffer.len() + BLOCK_BYTES) as u64 <= self.tail.segment.size {
             return Ok(false);
         }
@@ -123,14 +127,6 @@ impl Tail {
             self.write(batch, offset)?;
         }
         self.flush()
-    }
-
-    /// Writes a whole block, since the kernel may have to read a block to change a part of it.
-    fn seal(&self, next_batch: u64) -> Result<()> {
-        let mut block = [0; BLOCK_BYTES];
-        let header = Header::seal(next_batch).to_bytes(self.segment.salt);
-        block[..HEADER_BYTES].copy_from_slice(&header);
-        self.write(&block, self.end)
     }
 
     fn flush(&self) -> Result<()> {

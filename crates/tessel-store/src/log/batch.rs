@@ -33,8 +33,8 @@ pub struct Header {
 }
 
 impl Header {
-    /// Says that every batch before `next` is durable.
-    pub fn seal(next: u64) -> Self {
+    /// The header of a batch with no body. It only says that every batch before `next` is durable.
+    pub fn empty(next: u64) -> Self {
         Self::of(next, &[])
     }
 

@@ -13,6 +13,7 @@ use tessel_wire::log::Ballot;
 use tessel_wire::{HostId, frame};
 
 use super::batch::{BLOCK_BYTES, HEADER_BYTES, Header};
+use super::seal;
 use crate::error::{Doing, Result, StoreError, reading};
 use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
@@ -146,5 +147,5 @@ pub fn create(dir: &OwnedDir) -> Result<()> {
 
 /// Whether a file of this name is part of the log.
 pub fn owns(name: &str) -> bool {
-    name == MANIFEST || name.starts_with(SEGMENT_PREFIX)
+    name == MANIFEST || name == seal::NAME || name.starts_with(SEGMENT_PREFIX)
 }

@@ -6,14 +6,14 @@
 //!
 //! A batch is written only when the one before it is durable. So a batch that cannot be read is a
 //! torn write if nothing with a later number is on the disk, and is damage otherwise. So that this
-//! also works for the last batch, an empty batch, the *seal*, is written after each flush. The seal
-//! has no flush of its own unless the log falls idle, and the next batch overwrites it.
+//! also works for the last batch, the next number is written to the *seal* after each flush, and
+//! before the batch is reported. The seal has no flush of its own unless the log falls idle.
 //!
 //! A power cut can ruin the whole of a block that is being written, and a disk loses data a block
-//! at a time. So every batch and every seal begins a block of its own:
+//! at a time. So every batch has blocks of its own:
 //!
 //! - A block that holds a durable batch is never written again until its segment is reused.
-//! - Whatever vouches for a batch, be it a later batch, a seal or the manifest, is in another block.
+//! - Whatever vouches for a batch, be it a later batch, the seal or the manifest, is in another block.
 
 mod appender;
 mod batch;
@@ -21,6 +21,7 @@ mod ledger;
 mod maintainer;
 mod manifest;
 mod replay;
+mod seal;
 
 pub use appender::Appender;
 pub use ledger::SharedLedger;

@@ -51,7 +51,7 @@ fn packed_log(is_sealed: bool) -> TempDir {
         bytes.extend(Header::of(number, &body).to_bytes(segment.salt).iter().chain(&body));
         bytes.resize(bytes.len().next_multiple_of(HEADER_BYTES), 0);
     }
-    bytes.extend(is_sealed.then(|| Header::seal(3).to_bytes(segment.salt)).iter().flatten());
+    bytes.extend(is_sealed.then(|| Header::empty(3).to_bytes(segment.salt)).iter().flatten());
     let file = file::private().open(root.path().join(segment.name())).unwrap();
     file.write_all_at(&bytes, FIRST_OFFSET).unwrap();
     root

@@ -8,6 +8,7 @@ use tessel_wire::log::Record;
 use super::batch;
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use super::seal::Seal;
 use crate::error::{Result, StoreError};
 use crate::file::OwnedDir;
 
@@ -32,7 +33,7 @@ pub fn read(dir: &OwnedDir) -> Result<Replay> {
     let manifest = Manifest::load(dir)?;
     let mut replay = Replay::new(&manifest);
     // Every batch before this one is known to have been durable.
-    let mut witnessed = manifest.next_batch;
+    let mut witnessed = manifest.next_batch.max(Seal::read(dir, &manifest.segments).unwrap_or(0));
     for &segment in &manifest.segments {
         let bytes = segment.read(dir)?;
         let rest = replay.take_batches(dir, segment, &bytes)?;

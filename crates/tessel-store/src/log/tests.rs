@@ -10,7 +10,7 @@ use tessel_io::disk::{Snapshot, StoredReplica};
 use tessel_wire::log::{Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term, frame};
 
-use super::batch::{self, HEADER_BYTES, Header};
+use super::batch::{self, Header};
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
 use super::{Appender, Limit, Maintainer};
@@ -81,7 +81,7 @@ fn a_header_from_an_earlier_life_of_a_segment_means_nothing() {
     let (_root, dir) = new_log();
     let segment = Manifest::load(&dir).unwrap().segments[0];
     let file = file::private().open(dir.path.join(segment.name())).unwrap();
-    file.write_all_at(&Header::seal(9).to_bytes(segment.salt), 2 * FIRST_OFFSET).unwrap();
+    file.write_all_at(&Header::empty(9).to_bytes(segment.salt), 2 * FIRST_OFFSET).unwrap();
     assert!(super::read(&dir).is_err());
     super::create(&dir).unwrap();
     assert!(super::read(&dir).is_ok());
@@ -101,12 +101,13 @@ fn a_torn_batch_at_the_start_of_a_segment_never_comes_back() {
     let mut log = restart();
     log.append(&large(2)).unwrap();
     Maintainer::new(dir.clone(), log.ledger().clone(), Limit::default()).tidy().unwrap();
+    let seal = fs::read(dir.path.join(super::seal::NAME)).unwrap();
     log.append(&large(3)).unwrap();
-    let (segment, end) = log.ledger().lock().tail();
+    let (segment, _) = log.ledger().lock().tail();
     assert_eq!(segment.slot, 1);
 
     let file = file::private().open(dir.path.join(segment.name())).unwrap();
-    file.write_all_at(&[0; HEADER_BYTES], end).unwrap();
+    fs::write(dir.path.join(super::seal::NAME), seal).unwrap();
     file.write_all_at(&[0; SECTOR], 2 * FIRST_OFFSET).unwrap();
     assert_eq!(restart().ledger().lock().next_batch(), 1);
 
@@ -164,7 +165,7 @@ proptest! {
 
     #[test]
     fn no_batch_header_causes_a_panic(length in any::<u64>(), rest in vec(any::<u8>(), 0..99)) {
-        let mut header = Header::seal(0).to_bytes(5);
+        let mut header = Header::empty(0).to_bytes(5);
         header[16..24].copy_from_slice(&length.to_le_bytes());
         let crc = crc32fast::hash(&header[..28]);
         header[28..].copy_from_slice(&crc.to_le_bytes());

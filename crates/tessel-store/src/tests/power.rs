@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
@@ -11,12 +12,15 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tessel_io::disk::{DiskJob, Stored};
 use tessel_placement as placement;
+use tessel_wire::log::{Ballot, Record};
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
 use super::disk::{Cut, Disk};
 use super::workload::{HOSTS, Workload};
 use crate::archive::{self, Archive, Contents};
 use crate::error::Result;
+use crate::file::{self, OwnedDir, Owner};
+use crate::log::{self, Appender};
 use crate::{Folder, Identity, Store, StoreError};
 
 const IDENTITY: Identity = Identity { node: NodeId(1), token: 7 };
@@ -266,5 +270,22 @@ fn a_backup_is_whole_or_absent_after_a_power_cut() {
     for file in files.chain(after.iter().map(|image| image.path().join("backup"))) {
         let mut archive = Archive::open(&file).unwrap();
         assert_eq!(std::iter::from_fn(|| archive.next_part().unwrap()).count(), 500);
+    }
+}
+
+#[test]
+fn once_the_log_is_idle_its_last_batch_is_vouched_for_through_a_power_cut() {
+    let disk = Disk::with(Cut::RuinsBlocks, TempDir::new().unwrap(), 0);
+    let dir = OwnedDir::new(disk.path(), Owner::default());
+    log::create(&dir).unwrap();
+    let mut log = Appender::resume(&dir, log::read(&dir).unwrap()).unwrap();
+    file::sync_folder(disk.path()).unwrap();
+    log.append(&vec![(HOSTS[0], vec![Record::Ballot(Ballot::default())])]).unwrap();
+    log.settle().unwrap();
+    for image in (0..8).map(|_| disk.cut_power()) {
+        let segment = file::private().open(image.path().join("segment-0")).unwrap();
+        segment.write_all_at(&[0; 4096], 4096).unwrap();
+        let read = log::read(&OwnedDir::new(image.path(), Owner::default()));
+        assert!(matches!(read, Err(StoreError::Damaged { .. })));
     }
 }

@@ -74,10 +74,14 @@ fn a_flip_of_any_byte_in_a_small_store_is_noticed_or_harmless() {
     let killed = contents(&root);
     for (name, bytes) in &killed {
         let written = bytes.iter().rposition(|&byte| byte != 0).unwrap();
-        for at in (0..=written).filter(|at| !(64..4096).contains(at) || bytes.len() < 4096) {
+        let has_data = |at: &usize| !(64..4096).contains(at) || bytes.len() < 4096;
+        // The middle of a batch's padding is only sampled.
+        let is_tried =
+            |at: &usize| *at < 4096 || !(128..4064).contains(&(at % 4096)) || at % 61 == 1;
+        for at in (0..=written).filter(has_data).filter(is_tried) {
             let flip = |files: &mut Files| files.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
             let noticed = is_noticed(&killed, flip);
-            assert!(noticed || name == "segment-0", "{name} at {at}");
+            assert!(noticed || name == "segment-0" || name == "seal", "{name} at {at}");
         }
     }
 }
@@ -97,19 +101,18 @@ fn a_flip_in_any_batch_of_any_segment_is_noticed() {
 }
 
 #[test]
-fn the_loss_of_any_one_block_after_a_kill_is_noticed_or_harmless() {
+fn after_a_kill_the_loss_of_any_run_of_blocks_that_holds_a_batch_is_noticed() {
     let root = enrolled(&map(1));
     let mut running = Running::start(&root);
     (2..=4).for_each(|index| running.append(BUSY, index, 20));
     let killed = contents(&root);
-    let blocks = 0..killed["segment-0"].len() / 4096;
-    let is_needed = |&block: &usize| {
+    let blocks = killed["segment-0"].len() / 4096;
+    for (first, end) in (1..blocks).flat_map(|it| (it + 1..=blocks).map(move |end| (it, end))) {
         let lose = |files: &mut Files| {
-            files.get_mut("segment-0").unwrap()[block * 4096..][..4096].fill(0);
+            files.get_mut("segment-0").unwrap()[first * 4096..end * 4096].fill(0);
         };
-        is_noticed(&killed, lose)
-    };
-    assert_eq!(blocks.filter(is_needed).collect::<Vec<_>>(), [0, 1, 2, 3]);
+        assert_eq!(is_noticed(&killed, lose), first <= 3, "blocks {first} to {end}");
+    }
 }
 
 #[test]
@@ -117,8 +120,11 @@ fn a_file_that_is_missing_zeroed_or_cut_short_is_noticed() {
     for files in history(&map(1)) {
         // The newest segment may not be listed yet, nor a draft renamed.
         for name in files.keys().filter(|name| *name != "segment-3" && !name.ends_with(".new")) {
-            assert!(is_noticed(&files, |files| _ = files.remove(name)), "{name}");
-            assert!(is_noticed(&files, |files| files.get_mut(name).unwrap().fill(0)), "{name}");
+            // The seal holds no data, and a power cut may ruin it, so its loss must be harmless.
+            let is_needed = name != "seal";
+            assert_eq!(is_noticed(&files, |files| _ = files.remove(name)), is_needed, "{name}");
+            let zero = |files: &mut Files| files.get_mut(name).unwrap().fill(0);
+            assert_eq!(is_noticed(&files, zero), is_needed, "{name}");
             for kept in [0, files[name].len() / 2] {
                 is_noticed(&files, |files| files.get_mut(name).unwrap().truncate(kept));
             }
@@ -130,7 +136,10 @@ fn a_file_that_is_missing_zeroed_or_cut_short_is_noticed() {
 fn after_a_clean_stop_the_loss_of_the_last_batch_and_its_seal_is_noticed() {
     let root = enrolled(&map(1));
     Running::start(&root).append(BUSY, 2, 10);
-    let wipe = |files: &mut Files| files.get_mut("segment-0").unwrap()[4096..].fill(0);
+    let wipe = |files: &mut Files| {
+        files.get_mut("segment-0").unwrap()[4096..].fill(0);
+        files.remove("seal");
+    };
     assert!(is_noticed(&contents(&root), wipe));
 }
 
