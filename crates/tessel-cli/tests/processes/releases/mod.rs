@@ -10,6 +10,7 @@
 //! | `formats.json` | the release's [`Fingerprint`] |
 //!
 //! The folder `0.1` has only the first two files. The binary of commit c7ac247 wrote them.
+//! `0.2/4bc972f` has the data that this commit wrote, which is an early build of 0.2.
 
 mod fingerprint;
 mod freeze;
@@ -64,8 +65,15 @@ impl Release {
         all
     }
 
+    /// Every release, after the early build whose data must open too.
+    fn all_with_data() -> Vec<Self> {
+        let early = Self { number: (0, 2), path: Self::root().join("0.2/4bc972f") };
+        [early].into_iter().chain(Self::all()).collect()
+    }
+
     fn fingerprint(&self) -> Option<Fingerprint> {
-        let read = || fs::read(self.path.join("formats.json")).unwrap();
+        let path = Self::root().join(format!("{}.{}/formats.json", self.number.0, self.number.1));
+        let read = || fs::read(path).unwrap();
         (self.number >= (0, 2)).then(|| serde_json::from_slice(&read()).unwrap())
     }
 
@@ -82,7 +90,7 @@ impl Release {
     }
 
     async fn audit(&self, addresses: &[String]) {
-        println!("auditing the data of release {:?}", self.number);
+        println!("auditing the data in {}", self.path.display());
         let tessel = Tessel::connect(addresses).await.unwrap();
         in_time(sample::audit_0_1(&tessel)).await.unwrap();
         if self.number >= (0, 2) {
@@ -134,7 +142,7 @@ fn no_released_format_has_changed_without_a_new_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_folders_of_each_release_are_served_or_else_refused_unchanged() {
-    let (releases, _claim) = (Release::all(), claim_addresses());
+    let (releases, _claim) = (Release::all_with_data(), claim_addresses());
     let mut last_two = releases.iter().rev().take(2);
     assert!(last_two.all(|it| it.is_recent() || it.number < (0, 2)), "one step must be possible");
     for release in releases {
@@ -160,7 +168,7 @@ async fn restore_and_audit(release: &Release, file: &Path, nodes: usize) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_backup_and_the_dump_of_each_release_are_restored() {
-    for release in Release::all() {
+    for release in Release::all_with_data() {
         restore_and_audit(&release, &release.path.join("backup"), 3).await;
         if release.number >= (0, 2) {
             restore_and_audit(&release, &release.path.join("dump.jsonl"), 2).await;
@@ -170,7 +178,7 @@ async fn the_backup_and_the_dump_of_each_release_are_restored() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_backup_of_each_release_can_be_dumped_read_and_loaded() {
-    for release in Release::all() {
+    for release in Release::all_with_data() {
         let dump = tessel(&["dump", text(&release.path.join("backup"))]).ok();
         let readable = [r#"{"name":"hall","is":"var:"#, r#""at":700,"value":"péché"}"#];
         assert!(readable.iter().all(|words| dump.contains(words)), "{dump}");
