@@ -21,7 +21,11 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     if to.exists() {
         fs::remove_dir_all(to)?;
     }
-    for file in files(from)? {
+    // In this order the manifest and the seal are copied before the segments that they vouch for,
+    // so that a copy of a running node's folder is only old, and not damaged.
+    let mut files = files(from)?;
+    files.sort();
+    for file in files {
         let copy = to.join(file.strip_prefix(from).expect("found inside it"));
         fs::create_dir_all(copy.parent().expect("a file is in a folder"))?;
         fs::copy(file, copy)?;

@@ -9,6 +9,7 @@ mod built;
 mod clocks;
 mod commands;
 mod divergence;
+mod edited;
 mod hostile;
 mod inside;
 mod joining;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tessel::{Id, Kind, binding};
-use tessel_core::worker::WorkQueue;
 use tessel_wire::{Content, Shape, VarId};
+use tessel_worker::WorkQueue;
 
 use super::Line;
 use super::lines::Lines;

@@ -5,13 +5,15 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Result;
+use tessel::Dynamic;
+use tessel::binding::Placing;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Key, Shape, Value};
+use tessel_wire::{ClusterId, Content, Key, Shape, Value};
 
 use super::Reader;
 use crate::typed;
 
-const SAMPLE: &str = include_str!("../../../tests/releases/0.2/dump.jsonl");
+const SAMPLE: &str = include_str!("../../../tests/releases/0.2/4bc972f/dump.jsonl");
 const END: &str = r#"{"end":true}"#;
 
 fn read(bytes: &[u8]) -> Result<(Vec<Mutation>, Option<String>)> {
@@ -84,27 +86,25 @@ fn the_indexes_parts_and_counts_of_maps_are_derived() {
         }
         edited += &format!("{}\n", serde_json::Value::from(line));
     }
-    // One map's keys are from an earlier version, so they move when they lose their indexes.
-    let without_rows = |text: &str| {
-        data(&text.lines().filter(|it| !it.contains("aisle")).collect::<Vec<_>>().join("\n"))
-    };
-    assert!(spread.len() == 10 && without_rows(&edited) == without_rows(SAMPLE));
+    assert!(spread.len() == 10 && data(&edited) == data(SAMPLE));
     let lengths = data(&edited).1.into_iter().filter(|(key, _)| key.index == 0);
     let lengths: BTreeMap<_, _> = lengths.map(|(key, it)| (key.var.serial, it)).collect();
     assert_eq!([128, 137, 72, 12].map(|it| lengths[&it].clone()), [2, 1, 5, 4].map(Content::Count));
 }
 
 #[test]
-fn an_entry_that_was_dumped_stays_at_its_index_in_any_form() {
-    let cells = data(SAMPLE).1;
-    for line in SAMPLE.lines().filter(|it| it.contains(r#""value":[["#) && it.contains("\"at\"")) {
-        let at = serde_json::from_str::<super::Line>(line).unwrap()["at"].clone();
-        assert!(cells.keys().any(|key| at == format!("{:x}", key.index)), "{line}");
-    }
-    let row = SAMPLE.lines().find(|line| line.contains(r#"{"row":3,"aisle":"north"}"#)).unwrap();
-    let again = r#"{"in":"3.9d8e9437859091a0.128","value":[[{"aisle":"north","row":3},0]]}"#;
-    for lines in [[row, again], [again, row]] {
-        assert!(refusal(SAMPLE.replace(row, &lines.join("\n"))).contains("twice"));
+fn an_entry_stays_where_an_earlier_version_put_it_and_its_key_is_not_added_again() {
+    let unsorted = Dynamic::Map(vec![("b".into(), 2.into()), ("a".into(), 1.into())]);
+    let Placing { index, earlier_index, .. } = Placing::of(ClusterId(7), &unsorted).unwrap();
+    let map = r#"{"create":"1.a.1","kind":"map"}"#;
+    let old =
+        &format!(r#"{{"in":"1.a.1","at":"{earlier_index:x}","value":[[{{"b":2,"a":1}},0]]}}"#);
+    let indexes: Vec<_> = data(&dump(&[map, old])).1.keys().map(|key| key.index).collect();
+    assert!(indexes == [0, earlier_index] && index != earlier_index);
+
+    let again = r#"{"in":"1.a.1","value":[[{"a":1,"b":2},0]]}"#;
+    for lines in [[map, old, again], [map, again, old]] {
+        assert!(refusal(dump(&lines)).starts_with("line 4 of dump: the map has the key"));
     }
 }
 
