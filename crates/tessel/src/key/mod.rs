@@ -95,7 +95,11 @@ impl Places {
 pub struct Placing {
     /// The key's canonical form.
     pub key: Dynamic,
-    /// The index of an entry with that form.
+    /// Whether the key was given in that form.
+    pub was_canonical: bool,
+    /// Bytes that are the same exactly for equal keys.
+    pub identity: Value,
+    /// The index of an entry with the canonical form.
     pub index: u64,
     /// The index at which an earlier version put an entry with the key as it was given.
     pub earlier_index: u64,
@@ -104,10 +108,12 @@ pub struct Placing {
 impl Placing {
     /// The places of `key`, whose handles belong to `cluster`.
     pub fn of(cluster: ClusterId, key: &Dynamic) -> Result<Self> {
-        let earlier_index = index_of(compared_as(cluster, key, Form::Given)?);
+        let given = value::encode(key, cluster)?;
         let key = in_form(cluster, key, Form::Canonical)?;
-        let index = index_of(compared_as(cluster, &key, Form::Canonical)?);
-        Ok(Self { key, index, earlier_index })
+        let was_canonical = value::encode(&key, cluster)? == given;
+        let identity = compared_as(cluster, &key, Form::Canonical)?;
+        let (index, earlier_index) = (index_of(identity.clone()), index_of(given));
+        Ok(Self { key, was_canonical, identity, index, earlier_index })
     }
 }
 

@@ -48,7 +48,11 @@ impl Iterator for Lines {
 }
 
 fn parse(text: &str) -> Result<Line> {
-    ensure!(!["{", "["].contains(&text.trim()), "each object must be on one line, as from `jq -c`");
+    let is_pretty = ["{", "["].contains(&text.trim()) || text.trim().contains('\r');
+    ensure!(
+        !is_pretty,
+        "each object must be on one line that ends in a line feed, as from `jq -c`"
+    );
     let Json::Object(line) = json::parse(text)? else { bail!("it is not a JSON object") };
     Ok(line)
 }

@@ -4,7 +4,7 @@
 //! An entry stays at an index that an earlier version chose for it, since the program that wrote
 //! it may know that its key holds a set or a time, and so would not look for it anywhere else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use tessel::Dynamic;
@@ -54,24 +54,34 @@ impl Maps {
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         let pairs = pairs_in(list).context("its value is not a list of `[key, value]`")?;
-        let (count, mut cells) = (pairs.len(), BTreeMap::<Key, Vec<Dynamic>>::new());
-        for [key, value] in pairs {
-            let (cell, key) = self.place(outline, (var, at), key)?;
-            let is_map = matches!(outline.get(cell.var), Some((_, Room::Map)));
-            ensure!(is_map, "the entry belongs in {}, which is not created as a map", cell.var);
-            self.create(cell.var, part);
-            let map = self.maps.get_mut(&cell.var).expect("it is created");
+        let (mut cells, mut is_as_dumped) = (BTreeMap::<Key, Vec<Dynamic>>::new(), true);
+        let mut keys = HashSet::new();
+        for [given, value] in pairs {
+            let placing = Placing::of(self.values.0, &given)?;
+            let is_earlier = at == Some(placing.earlier_index) && at != Some(placing.index);
+            let canonical = outline.home_of(var, placing.index).at(placing.index);
+            let (cell, key) = if is_earlier {
+                ensure!(!self.added.contains(&canonical), twice(&given));
+                self.vacated.insert(canonical);
+                (var.at(placing.earlier_index), given)
+            } else if at == Some(placing.index) && placing.was_canonical {
+                (canonical, given)
+            } else {
+                ensure!(!self.vacated.contains(&canonical), twice(&given));
+                self.added.insert(canonical);
+                is_as_dumped = false;
+                (canonical, placing.key)
+            };
+            let map = self.open(outline, cell.var, part)?;
             // Keys that differ and have one hash are on one line.
-            let sharers = cells.entry(cell).or_default();
-            let shares = Some(cell.index) == at
-                && !sharers.is_empty()
-                && sharers.iter().all(|pair| pair[0] != key);
-            ensure!(map.indexes.insert(cell.index) || shares, twice(&key));
+            let is_free = map.indexes.insert(cell.index) || cells.contains_key(&cell);
+            ensure!(is_free && keys.insert(placing.identity.bytes().to_vec()), twice(&key));
             map.entries += 1;
-            sharers.push(vec![key, value].into());
+            cells.entry(cell).or_default().push(vec![key, value].into());
         }
+        let is_as_dumped = is_as_dumped && cells.len() == 1;
         for (cell, pairs) in cells {
-            let list = match Some(cell.index) == at && pairs.len() == count {
+            let list = match is_as_dumped {
                 true => list.clone(),
                 false => self.values.encode(&to_json(&pairs.into()), &[])?,
             };
@@ -80,26 +90,16 @@ impl Maps {
         Ok(())
     }
 
-    /// The cell in which an entry belongs, and the form that its key has there.
-    fn place(
+    fn open(
         &mut self,
         outline: &Outline,
-        (var, at): (VarId, Option<u64>),
-        given: Dynamic,
-    ) -> Result<(Key, Dynamic)> {
-        let Placing { key, index, earlier_index } = Placing::of(self.values.0, &given)?;
-        let canonical = outline.home_of(var, index).at(index);
-        if at == Some(index) {
-            Ok((canonical, given))
-        } else if at == Some(earlier_index) {
-            ensure!(!self.added.contains(&canonical), twice(&key));
-            self.vacated.insert(canonical);
-            Ok((var.at(earlier_index), given))
-        } else {
-            ensure!(!self.vacated.contains(&canonical), twice(&key));
-            self.added.insert(canonical);
-            Ok((canonical, key))
-        }
+        var: VarId,
+        part: &mut Vec<Mutation>,
+    ) -> Result<&mut Map> {
+        let is_map = matches!(outline.get(var), Some((_, Room::Map)));
+        ensure!(is_map, "the entry belongs in {var}, which is not created as a map");
+        self.create(var, part);
+        Ok(self.maps.get_mut(&var).expect("it is created"))
     }
 
     /// The length of one more map, once every entry has been added.

@@ -231,9 +231,9 @@ impl Reader {
 
 /// Reads the first line, which gives the cluster and the time.
 fn title(lines: &mut Lines) -> Result<(ClusterId, u64)> {
-    const NEITHER: &str =
-        "it does not begin a dump, and if the file is a backup then its header is garbled";
-    let line = &mut lines.next().context("the file is empty")?.context(NEITHER)?;
+    let line = &mut lines.next().context("the file is empty")?.map_err(|why| {
+        anyhow!("{why:#}. So the file is no dump, and if it is a backup then its header is garbled")
+    })?;
     let version = natural(&field(line, TITLE).context("it does not begin a dump")?)?;
     ensure!(version as u64 == VERSION, "it is a dump of version {version}, from a later release");
     let cluster = hexadecimal(line, "cluster")?;

@@ -118,6 +118,12 @@ fn a_line_may_hold_several_entries_under_a_wrong_index() {
 }
 
 #[test]
+fn a_key_whose_fields_a_tool_has_sorted_is_still_found() {
+    let sorted = SAMPLE.replace(r#""row":3,"aisle":"north""#, r#""aisle":"north","row":3"#);
+    assert!(sorted != SAMPLE && data(&sorted) == data(SAMPLE));
+}
+
+#[test]
 fn a_job_with_no_suffix_has_had_no_tries() {
     let jobs = |suffix: &str| {
         dump(&[
@@ -199,7 +205,7 @@ fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
         (r#"{"in":"1.a.1","at":1,"count":6}"#, "element 1 of 1.a.1 is given twice"),
         (r#"{"in":"1.a.2","value":2}"#, "is full"),
         (r#"{"in":"1.a.4","value":[[2.0,5]]}"#, "has the key 2.0 twice"),
-        (r#"{"in":"1.a.4","value":[[3,1],[3,2]]}"#, "has the key 3 twice"),
+        (r#"{"in":"1.a.4","value":[[3,1],[3.0,2]]}"#, "has the key 3.0 twice"),
         (r#"{"in":"1.a.4","value":["bob",5]}"#, "not a list of `[key, value]`"),
         (r#"{"in":"1.a.4","at":"abc","count":5}"#, "cannot hold"),
         (r#"{"name":"a","is":"b"}"#, "not an id"),

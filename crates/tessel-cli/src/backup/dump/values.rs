@@ -144,7 +144,7 @@ pub fn handles_in(value: &Value) -> Vec<Id> {
 pub fn natural(json: &Json) -> Result<i64> {
     json.as_i64()
         .filter(|&number| number >= 0)
-        .with_context(|| format!("{json} is not a whole number from 0 up"))
+        .with_context(|| format!("{json} is not a whole number from 0 up, in plain digits"))
 }
 
 /// A variable is written as the middle part of a handle's id.

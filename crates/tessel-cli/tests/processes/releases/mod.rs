@@ -61,7 +61,6 @@ impl Release {
         let names = fs::read_dir(Self::root()).unwrap().map(|entry| entry.unwrap().file_name());
         let mut all: Vec<_> = names.map(|name| Self::named(name.to_str().unwrap())).collect();
         all.sort_by_key(|release| release.number);
-        assert_eq!(all.last().unwrap().number, Self::this().number, "run scripts/freeze-release");
         all
     }
 
@@ -123,6 +122,12 @@ fn operate(args: &[&str]) -> Process {
 fn files_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder.join("store")).unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn this_release_is_stored() {
+    let last = Release::all().pop().unwrap();
+    assert_eq!(last.number, Release::this().number, "run scripts/freeze-release");
 }
 
 #[test]
