@@ -276,7 +276,6 @@ impl Shared {
                 }
             };
             let saved = self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot))??;
-            crate::log::trial::trace(format_args!("snapshot {}", saved.bytes));
             self.ledger.lock().end_saving(host, saved);
             self.report([DiskEvent::Saved(host, saved.point)]);
             _ = chores.send(Chore::Look);

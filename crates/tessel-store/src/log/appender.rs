@@ -66,26 +66,11 @@ impl Appender {
         let header = batch::encode(self.next_batch, batch, &mut self.buffer);
         let rolled = self.make_room()?;
         self.buffer[..HEADER_BYTES].copy_from_slice(&header.to_bytes(self.tail.segment.salt));
-        let began = std::time::Instant::now();
         self.tail.write(&self.buffer, self.tail.end)?;
-        if super::trial::is("twice") {
-            self.tail.write(&self.buffer, self.tail.end + self.buffer.len() as u64)?;
-        }
         self.tail.flush()?;
         self.tail.end += self.buffer.len() as u64;
         self.next_batch += 1;
-        if super::trial::is("packed") || super::trial::is("beside") {
-            let seal = Header::empty(self.next_batch).to_bytes(self.tail.segment.salt);
-            self.tail.write(&seal, self.tail.end)?;
-        } else {
-            self.seal.write(self.tail.segment, self.next_batch)?;
-        }
-        if super::trial::is("flush-seal") {
-            self.seal.flush()?;
-        }
-        let (room, took) = (self.buffer.len(), began.elapsed().as_micros());
-        let used = HEADER_BYTES + tessel_wire::frame::encoded_len(batch);
-        super::trial::trace(format_args!("batch {} {room} {used} {took}", self.tail.end));
+        self.seal.write(self.tail.segment, self.next_batch)?;
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES);
 

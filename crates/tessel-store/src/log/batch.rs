@@ -73,8 +73,7 @@ pub fn encode(number: u64, batch: &Batch, out: &mut Vec<u8>) -> Header {
     let (host, _) = batch.first().expect("a batch is not empty");
     let pad = frame::encode(&(host, Vec::<Record>::new()));
     let used = HEADER_BYTES + frame::encoded_len(batch);
-    let room =
-        used.next_multiple_of(if super::trial::is("packed") { HEADER_BYTES } else { BLOCK_BYTES });
+    let room = used.next_multiple_of(BLOCK_BYTES);
     let pads = (room - used).saturating_sub(COUNT_GROWTH_BYTES) / pad.len();
 
     out.clear();

@@ -22,7 +22,6 @@ mod maintainer;
 mod manifest;
 mod replay;
 mod seal;
-pub mod trial;
 
 pub use appender::Appender;
 pub use ledger::SharedLedger;
