@@ -63,7 +63,10 @@ fn the_last_block_of_a_packed_log_is_never_put_at_risk() {
         let disk = Disk::with(Cut::RuinsBlocks, packed_log(seed % 2 == 0), seed);
         let images = Arc::new(Mutex::new(Vec::new()));
         let kept = images.clone();
-        disk.before_flush(move |platter| Ok(kept.lock().unwrap().push(platter.cut_power())));
+        disk.before_flush(move |platter| {
+            kept.lock().unwrap().push(platter.cut_power());
+            Ok(())
+        });
         let append = |dir: &OwnedDir| {
             Appender::resume(dir, read(dir).unwrap()).unwrap().append(&batch_of(1, 9)).unwrap();
             read(dir).unwrap().histories[&HostId(1)].records.len()
