@@ -28,6 +28,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [addresses](addresses.md) | changing addresses without the directory, and two copies of one folder | partly: [runs](bugs/two-processes-as-one-node.md) now keep two copies apart |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
+| [elapsed-time](elapsed-time.md) | the clocks that delays and leases go by | current |
 | [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |
 | [upgrades](upgrades.md) | one format that only grows, finalising in two steps, a second build to test with, and dumps | current |
 | [security](security.md) | TLS, and forged ids and timestamps | current |

@@ -25,6 +25,8 @@ Meanwhile another transaction on that host went from a median of 0.4 ms to 5 ms,
 
 ## Whose clock
 
+This section describes release 0.2. [Elapsed time](elapsed-time.md) has replaced its choice.
+
 A worker's clock would make a lease as wrong as that clock is, so the host starts a delay when it applies the write. The first version
 stored only the resulting time. But `tessel torture` moves wall clocks by up to a year, and a lease of one second that began under
 such a leader would have lasted a year under the next. That loses no item in theory, and loses it in practice.

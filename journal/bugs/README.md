@@ -244,7 +244,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Some wakeups still waited for a large entry](wakeups-behind-a-large-entry.md). **Open** after a failover.
 - [A wakeup waits behind a large answer on its worker's connection](wakeup-behind-a-large-answer.md). **Open.**
 - [Some wakes were late under overload](late-wakes-under-overload.md). **Open.**
-- [Four timers fired 2 or 3 ms early](timers-a-little-early.md). Fixed for a clock that is up to a second ahead, even across a failover, and not for more. **Open.**
+- [Four timers fired 2 or 3 ms early](timers-a-little-early.md). Patched for a clock that is up to a second ahead, and then fixed by [elapsed time](../elapsed-time.md).
 
 ### Reclaiming
 

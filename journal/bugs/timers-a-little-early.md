@@ -1,5 +1,7 @@
 # Four timers fired 2 or 3 ms early
 
+The patch that this file describes, and its tests, have been replaced by [the host's own clocks](../elapsed-time.md).
+
 **How it showed.** In two runs under network faults, four timers of 1 s were received 2 or 3 ms less than a
 second after their calls began, by the workers' monotonic clock. About 47,000 others were not.
 

@@ -96,7 +96,7 @@ impl Driver {
             if let Some(took) = self.store.take_flush_time() {
                 self.core.note_flush(took);
             }
-            self.core.set_wall_clock(SystemTime::now().into(), time(now));
+            self.core.set_machine_time(system::machine_time(time(now)));
             self.core.poll(time(now), &mut self.effects);
             self.check_address()?;
             if self.core.is_superseded() {

@@ -1,12 +1,13 @@
 //! What a node asks of its machine.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
+use tessel_base::{MachineTime, Time};
 use tessel_wire::status::ProcessStatus;
 
 use crate::NodeError;
@@ -70,6 +71,12 @@ pub(crate) fn process_status() -> ProcessStatus {
         cpu_us: (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1_000) as u64,
         rss_bytes: pages * rustix::param::page_size() as u64,
     }
+}
+
+/// Reads the clocks that timers go by. `at` is the monotonic time.
+pub(crate) fn machine_time(at: Time) -> MachineTime {
+    let uptime: Duration = clock_gettime(ClockId::Boottime).try_into().unwrap_or_default();
+    MachineTime { wall: SystemTime::now().into(), boot: Time(0) + uptime, at }
 }
 
 pub(crate) fn thread_cpu() -> Duration {

@@ -72,6 +72,8 @@ pub enum Mutation {
     Horizon(SessionId, Option<Timestamp>),
     /// Keeps or drops the record that a session has said goodbye, which some other host could not be told.
     Goodbye(SessionId, bool),
+    /// A reading of the clocks that delays and leases go by. Since format 0.3.
+    Time(HostTime),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),
@@ -179,4 +181,7 @@ pub enum Record {
     /// A `Restart` and the entries after it, as one step. It repeats entries that were logged long
     /// ago, so that the old part of the log can be dropped.
     Rewrite(Point, Vec<Entry>),
+    /// This replica's estimate, and what its own wall clock showed with it. The last one counts, and
+    /// losing it only makes delays late. Since format 0.3.
+    Estimate(Estimate, WallTime),
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Configuration, Entry, Point};
-use crate::{NodeId, Runs, Term};
+use crate::{Estimate, NodeId, Runs, Term};
 
 /// One run of a replica, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +130,12 @@ pub enum Body {
         delays: Delays,
         probation_ticks: u32,
     },
+    /// What the leader's clock for delays shows. Since format 0.3.
+    Time {
+        delays_us: u64,
+    },
+    /// Goes just ahead of a vote for the receiver. Since format 0.3.
+    Estimate(Estimate),
 }
 
 /// How long a machine has recently made a node's work wait, on average.

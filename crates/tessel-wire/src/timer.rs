@@ -3,15 +3,20 @@
 //! The cell is an empty value while the timer is not armed. Otherwise its bytes are a header that
 //! says when the timer is due, followed by the item's bytes. Its references are the target,
 //! followed by the item's references. So a timer keeps both alive as any variable would.
+//!
+//! The header is a tag and two numbers of microseconds. Format 0.3 keeps that layout, and uses only
+//! what the clients of format 0.2 ignore or hosts overwrite, so both can read each [`Schedule`].
 
 use std::iter::once;
 use std::ops::Add;
 use std::time::{Duration, SystemTime};
 
-use crate::{Value, VarId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Term, Value, VarId};
 
 /// Microseconds since 1970 on some machine's wall clock, which may be wrong and may jump.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WallTime(pub u64);
 
 impl From<SystemTime> for WallTime {
@@ -30,7 +35,7 @@ impl Add<Duration> for WallTime {
     type Output = Self;
 
     fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
+        Self(self.0.saturating_add(micros(span)))
     }
 }
 
@@ -39,8 +44,7 @@ impl Add<Duration> for WallTime {
 pub enum Due {
     /// When the wall clock of the host's leader shows this time.
     At(WallTime),
-    /// This long after the write is applied. The host notes when that was, so the worker's clock
-    /// plays no part.
+    /// This long after the write is applied, in elapsed time. A fault can make that later.
     After(Duration),
 }
 
@@ -56,61 +60,109 @@ impl From<SystemTime> for Due {
     }
 }
 
-impl Due {
-    /// The time that this stands for, in a write that is applied at `now`.
-    fn resolve(self, now: WallTime) -> WallTime {
-        match self {
-            Self::At(time) => time,
-            Self::After(delay) => now + delay,
-        }
-    }
+fn micros(span: Duration) -> u64 {
+    span.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 const AT: u8 = 0;
 const AFTER: u8 = 1;
-/// One of the two tags above, the due time or the delay, and the start. Numbers are microseconds.
 const HEADER_BYTES: usize = 1 + 2 * size_of::<u64>();
+
+/// The two kinds of span that a timer can wait for. A host has a clock for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Span {
+    /// It counts the time for which its host is down too.
+    Delay,
+    /// It counts only the time in which its host could have taken a renewal.
+    Lease,
+}
+
+impl Span {
+    fn of(bit: u64) -> Self {
+        if bit == 0 { Self::Delay } else { Self::Lease }
+    }
+}
+
+/// What a host's clocks for timers show, in microseconds from no particular time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostTime {
+    /// The term of the leader that was running the clocks.
+    pub term: Term,
+    pub delays_us: u64,
+    pub leases_us: u64,
+}
+
+/// A replica's estimate of its host's clock for delays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// The term of the leader whose reading the replica has counted on from.
+    pub term: Term,
+    pub delays_us: u64,
+}
 
 /// The header of an armed timer's cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Schedule {
-    pub due: Due,
-    /// When the host applied the write, if that gave a delay. Otherwise it is zero.
-    pub started: WallTime,
+pub enum Schedule {
+    /// The timer was set for a date and time.
+    At(WallTime),
+    /// A span that has this long left once a host starts it. Workers write it, and backups hold it.
+    Unstarted(Span, Duration),
+    /// A span that ends when its host's clock for such spans shows `ends_us`. That will be at
+    /// `expected` if nothing fails. The timer does not go by `expected`, which is only reported.
+    Running { span: Span, ends_us: u64, expected: WallTime },
+    /// A delay or lease as format 0.2 stores it, with what the leader's wall clock showed at its start.
+    ByWallClock { length: Duration, started: WallTime },
 }
 
 impl From<Due> for Schedule {
     fn from(due: Due) -> Self {
-        Self { due, started: WallTime(0) }
+        match due {
+            Due::At(time) => Self::At(time),
+            Due::After(delay) => Self::Unstarted(Span::Delay, delay),
+        }
     }
 }
 
 impl Schedule {
+    /// The highest `ends_us` that a header has room for. It is over 100,000 years.
+    const LATEST_END_US: u64 = u64::MAX >> 2;
+
     /// Decodes the header of a timer's cell. Returns `None` if the timer is not armed.
     pub fn of(cell: &Value) -> Option<Self> {
         let (&tag, rest) = cell.bytes().split_first().filter(|_| !cell.refs().is_empty())?;
-        let (&micros, rest) = rest.split_first_chunk()?;
-        let (micros, started) = (u64::from_be_bytes(micros), *rest.first_chunk()?);
-        let due = match tag {
-            AT => Due::At(WallTime(micros)),
-            AFTER => Due::After(Duration::from_micros(micros)),
-            _ => return None,
-        };
-        Some(Self { due, started: WallTime(u64::from_be_bytes(started)) })
-    }
-
-    /// The schedule as a host stores it, if it applies the write at `now`.
-    #[must_use]
-    pub fn start(self, now: WallTime) -> Self {
-        match self.due {
-            Due::At(_) => self.due.into(),
-            Due::After(_) => Self { started: now, ..self },
+        let (&first, rest) = rest.split_first_chunk()?;
+        let (first, second) = (u64::from_be_bytes(first), u64::from_be_bytes(*rest.first_chunk()?));
+        let (time, length) = (WallTime(first), Duration::from_micros(first));
+        match (tag, second) {
+            (AT, 0) => Some(Self::At(time)),
+            (AT, _) => {
+                let (span, ends_us) = (Span::of(second & 1), second >> 2);
+                Some(Self::Running { span, ends_us, expected: time })
+            }
+            (AFTER, 0 | 1) => Some(Self::Unstarted(Span::of(second), length)),
+            (AFTER, _) => Some(Self::ByWallClock { length, started: WallTime(second) }),
+            _ => None,
         }
     }
 
-    /// When the timer is due, once a host has stored the schedule.
-    pub fn time(self) -> WallTime {
-        self.due.resolve(self.started)
+    fn header(self) -> (u8, [u64; 2]) {
+        match self {
+            Self::At(time) => (AT, [time.0, 0]),
+            Self::Running { span, ends_us, expected } => {
+                (AT, [expected.0, ends_us.min(Self::LATEST_END_US) << 2 | 2 | span as u64])
+            }
+            Self::Unstarted(span, length) => (AFTER, [micros(length), span as u64]),
+            Self::ByWallClock { length, started } => (AFTER, [micros(length), started.0.max(2)]),
+        }
+    }
+
+    /// When the timer is due if nothing fails, and if a span that has not started starts `now`.
+    pub fn expected(self, now: WallTime) -> WallTime {
+        match self {
+            Self::At(time) | Self::Running { expected: time, .. } => time,
+            Self::Unstarted(_, length) => now + length,
+            Self::ByWallClock { length, started } => started + length,
+        }
     }
 }
 
@@ -139,9 +191,8 @@ impl Delivery {
 
     /// The cell of a timer that is armed to do this.
     pub fn to_cell(&self) -> Value {
-        let Schedule { due, started } = self.schedule;
-        let tag = if matches!(due, Due::At(_)) { AT } else { AFTER };
-        let times = [due.resolve(WallTime(0)), started].map(|time| time.0.to_be_bytes());
+        let (tag, numbers) = self.schedule.header();
+        let times = numbers.map(u64::to_be_bytes);
         let refs = once(self.target).chain(self.item.refs().iter().copied());
         Value::new(&[&[tag], times.as_flattened(), self.item.bytes()].concat(), refs.collect())
     }
@@ -149,5 +200,28 @@ impl Delivery {
     /// Whether the cell of `timer` may hold this value.
     pub fn is_valid(timer: VarId, cell: &Value) -> bool {
         cell.weight() == 0 || (Schedule::of(cell).is_some() && cell.refs()[0].host == timer.host)
+    }
+}
+
+/// A client of format 0.2 takes tag 0 for a time, whatever follows it. It takes tag 1 for a delay,
+/// and its host overwrites the second number.
+#[test]
+fn every_schedule_reads_back_and_shows_a_client_of_format_0_2_when_it_is_due() {
+    let (length, now) = (Duration::from_secs(60), WallTime(1_800_000_000_000_000));
+    let running = |span, ends_us| Schedule::Running { span, ends_us, expected: now + length };
+    let schedules = [
+        Schedule::At(now + length),
+        Schedule::Unstarted(Span::Delay, length),
+        Schedule::Unstarted(Span::Lease, length),
+        running(Span::Delay, 0),
+        running(Span::Lease, Schedule::LATEST_END_US),
+        Schedule::ByWallClock { length, started: now },
+    ];
+    for schedule in schedules {
+        let target = VarId::root(crate::HostId(1));
+        let cell = Delivery { schedule, target, item: Value::default() }.to_cell();
+        assert_eq!((Schedule::of(&cell), schedule.expected(now)), (Some(schedule), now + length));
+        let (tag, [first, _]) = schedule.header();
+        assert_eq!(if tag == AT { first } else { now.0 + first }, (now + length).0);
     }
 }

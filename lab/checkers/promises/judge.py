@@ -534,6 +534,11 @@ def timers_and_jobs(record):
         record.examined["S8"] += 1
         if call.known < armed.get(item, 0) - 0.001:
             yield "S8", f"the timer of {item} fired at least {armed[item] - call.known:.3f} s early"
+    ends = {(op[1], op[2]): call.began + op[3] for call, op in ops_of(record.applied, "lease")}
+    for call, (verb, job, *number) in ops_of(record.applied, "claim", "dead"):
+        end = ends.get((job, number[0] - 1 if verb == "claim" else load.TRIES), 0)
+        if call.known < end - 0.001:
+            yield "S8", f"a lease on job {job} ended at least {end - call.known:.3f} s early"
     tries = defaultdict(list)
     for _, (_, job, number) in ops_of(record.applied, "claim"):
         tries[job].append(number)

@@ -7,7 +7,7 @@ Each attempt notes what it saw and did, as a list of operations:
 ["same", what, x, y]     in any one state, x equals y
 ["add", counter, amount]     ["count", receipt counter, n]
 ["put", box, item]           ["take", box, item]           ["empty", box]
-["timer", item, delay]       ["fired", item]
+["timer", item, delay]       ["fired", item]               ["lease", job, tries, length]
 ["claim", job, tries]        ["finish", job, tries]        ["dead", job]
 """
 
@@ -326,11 +326,10 @@ def submit(a):
 
 
 def claim(a):
-    jobs = a.world.jobs
-    got = a.tx.or_else(
-        lambda tx: jobs.claim(tx, a.rng.choice([0.002, 0.02, LONGEST_DELAY])), lambda _: None
-    )
+    jobs, length = a.world.jobs, a.rng.choice([0.002, 0.02, LONGEST_DELAY])
+    got = a.tx.or_else(lambda tx: jobs.claim(tx, length), lambda _: None)
     if got:
+        a.note("lease", got.job, got.tries, length)
         a.wrote(jobs, "claim", got.job, got.tries)
     elif dead := a.tx.or_else(jobs.dead_letters.pop, lambda _: None):
         a.wrote(jobs, "take", "jobs", dead)

@@ -282,6 +282,15 @@ PLANTED = [
     ),
     (
         "timers_and_jobs",
+        "S8",
+        "an early lease",
+        lambda bad: (
+            call(1, 1, 2, ["claim", "j", 1], ["lease", "j", 1, 5])
+            + call(2, 3, 4 if bad else 7, ["claim", "j", 2])
+        ),
+    ),
+    (
+        "timers_and_jobs",
         "S9",
         "a try is used twice",
         lambda bad: call(1, 1, 2, ["claim", "j", 1]) + call(2, 3, 4, ["claim", "j", 2 - bad]),

@@ -48,6 +48,9 @@ pub struct History {
     pub timer_calls: BTreeSet<usize>,
     /// Whether some node's wall clock has ever been wrong.
     pub has_wrong_wall_clock: bool,
+    /// Since when so many nodes have had their wall clocks set forward while they were stopped that
+    /// they could be a majority of a host's replicas.
+    pub clocks_misled: Option<Time>,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.

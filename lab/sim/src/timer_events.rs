@@ -24,6 +24,8 @@ pub enum TimerEvent {
     Armed { payload: Payload, delay: Duration, may_wait: bool },
     /// Found the timer armed, and gave it a new delay.
     Moved(Payload, Duration),
+    /// Found the lease held, and replaced it with this delay.
+    PutBack(Payload, Duration),
     /// Found the timer armed, and emptied or overwrote it. For a lease, this finishes the job.
     Cancelled(Payload),
     /// Took what the timer had delivered.

@@ -107,8 +107,7 @@ impl TimerLoad {
     /// Takes all that is delivered until no timer should be left, judges the timer events, and drops the
     /// name. No other call may be open or in doubt.
     pub fn drain(self: &Rc<Self>, world: &mut World, auditor: usize) -> Verdict {
-        // A delay may have started again just now, and a clock within the tolerance adds to it.
-        let all_due = world.now() + 2 * LONGEST_DELAY + ms(3000);
+        let all_due = world.now() + LONGEST_DELAY + ms(1000);
         let errands =
             self.targets.map(TimerOp::Receive).into_iter().chain([TimerOp::Claim, TimerOp::Bury]);
         loop {
@@ -221,7 +220,7 @@ impl TimerLoad {
             TimerOp::PutBack(lease, payload) => unless_lost(
                 lease.put_back(tx, delay).await,
                 payload,
-                TimerEvent::Moved(payload, delay),
+                TimerEvent::PutBack(payload, delay),
             )?,
             TimerOp::Finish(lease, payload) => {
                 unless_lost(lease.finish(tx).await, payload, TimerEvent::Cancelled(payload))?

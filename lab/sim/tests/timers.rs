@@ -53,8 +53,8 @@ fn delays_start_at_commit() {
 }
 
 #[test]
-fn delays_restart() {
-    seeds_need(rules::DelaysRestart, LOST);
+fn spans_ignore_wall_clock() {
+    seeds_need(rules::SpansIgnoreWallClock, "fired early");
 }
 
 #[test]

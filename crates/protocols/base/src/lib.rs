@@ -13,7 +13,7 @@ pub mod timing;
 
 pub use self::pace::Pace;
 pub use self::rules::Rule;
-pub use self::time::{Clock, Time, WallClock};
+pub use self::time::{Clock, MachineTime, Time, WallClock};
 
 /// One connection from a worker. The driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -44,7 +44,7 @@ impl Sub for Time {
     }
 }
 
-/// A reading of the machine's wall clock, and when it was taken. It decides only when timers fire.
+/// A reading of the machine's wall clock, and when it was taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WallClock {
     /// What the wall clock showed.
@@ -58,11 +58,18 @@ impl WallClock {
     pub fn read(self, now: Time) -> WallTime {
         self.reading + (now - self.at)
     }
+}
 
-    /// When the wall clock will show `time`, unless it jumps first.
-    pub fn reaches(self, time: WallTime) -> Time {
-        Time(self.at.0.saturating_add(time.0.saturating_sub(self.reading.0)))
-    }
+/// One reading of the machine's clocks, by which timers are kept. It is taken after a turn's input.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineTime {
+    /// The wall clock, which may be wrong and may be set.
+    pub wall: WallTime,
+    /// The boot clock (`CLOCK_BOOTTIME`), which cannot be set, and runs on while the machine is
+    /// suspended. Only its differences within one process are used.
+    pub boot: Time,
+    /// The monotonic clock.
+    pub at: Time,
 }
 
 /// A logical clock that keeps running between the timestamps it is shown.

@@ -92,9 +92,6 @@ pub const MOVE_GRACE: Duration = times(MIN_TIMEOUT, 2);
 
 /// A worker may at first be silent for this long before its running bodies lose their locks.
 pub const INITIAL_IDLE_TIMEOUT: Duration = part(KEEPALIVE, 13, 4);
-/// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
-/// It is also the longest that a leader holds back a delay which its wall clock has cut short.
-pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
 /// A read without a lock that still meets new intents after this long is refused, to retry with one.
 pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
 /// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.

@@ -29,19 +29,18 @@ mod watch;
 
 use std::sync::Arc;
 
+use tessel_base::Time;
 use tessel_base::detector::Detector;
-use tessel_base::{Time, WallClock};
 use tessel_state::{SpeculativeState, State};
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
-    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
-    WallTime, Write,
+    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId, Write,
 };
 
-pub use self::participant::wake_dormant;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
+pub use self::participant::{TimerClocks, wake_dormant};
 use self::request::{Asker, Firing, Wait, Work, is_prepare};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
@@ -98,19 +97,14 @@ impl Leader {
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
-        let timers = Timers::new(step.state(), step.now);
+        let timers = Timers::new(step.state());
         let watches = Watches::new(participant.view(step).intents, step);
         Self { participant, scheduler, watches, timers, messages: 0 }
     }
 
-    /// Takes a new reading of the wall clock, by which timers fire.
-    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.participant.set_wall_clock(wall_clock);
-    }
-
-    /// What the wall clock shows.
-    pub fn wall_time(&self, now: Time) -> WallTime {
-        self.participant.wall_clock().read(now)
+    /// The clocks by which timers fire. They must be advanced before each turn.
+    pub fn clocks(&mut self) -> &mut TimerClocks {
+        &mut self.participant.timer_clocks
     }
 
     /// The term that it leads in.
@@ -150,6 +144,7 @@ impl Leader {
         }
         self.retry_ready(step);
         self.fire_timers(step);
+        self.participant.timer_clocks.poll(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
         self.participant.purge(&mut self.watches.purges, step);
@@ -202,7 +197,7 @@ impl Leader {
         (self.participant.next_timer())
             .min(self.scheduler.next_timer())
             .min(self.watches.next_timer())
-            .min(self.timers.next_timer(self.participant.wall_clock()))
+            .min(self.timers.next_timer(&self.participant.timer_clocks))
     }
 
     /// Answers every request that the leader still holds, now that it has lost the leadership.
@@ -247,8 +242,12 @@ impl Leader {
     }
 
     /// Returns `image` with the prepared transactions that `is_in` selects committed. They commit
-    /// at the wall time that comes with the image.
-    pub fn settle(host: HostId, image: (State, WallTime), is_in: impl Fn(TxId) -> bool) -> State {
+    /// by the clocks that come with the image.
+    pub fn settle(
+        host: HostId,
+        image: (State, TimerClocks),
+        is_in: impl Fn(TxId) -> bool,
+    ) -> State {
         Participant::commit_prepared(host, image, is_in)
     }
 
@@ -423,13 +422,12 @@ impl Leader {
 
     /// Fires one slice of the timers that are due.
     fn fire_timers(&mut self, step: &mut Step) {
-        let (clock, now) = (self.participant.wall_clock(), step.now);
-        self.timers.watch_clock(clock.read(now), step.state());
-        if now < self.timers.next_timer(clock) {
+        let (clocks, now) = (&self.participant.timer_clocks, step.now);
+        if now < self.timers.next_timer(clocks) {
             return;
         }
         let priority = self.participant.draw_priority(now);
-        let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        let mut slice = self.timers.start_slice(priority, clocks.readings(), step.speculative, now);
         // A timer that waits for room has stopped being a root, though it has not been tried.
         let targets = self.timers.take_lengthened();
         if !targets.is_empty() {
@@ -464,8 +462,8 @@ impl Leader {
             return;
         }
         let (priority, clock) =
-            (self.participant.draw_priority(step.now), self.participant.wall_clock());
-        if let Some(void) = self.timers.on_changed(key, priority, clock, step.now, step.state()) {
+            (self.participant.draw_priority(step.now), self.participant.timer_clocks.readings());
+        if let Some(void) = self.timers.on_changed(key.var, priority, clock, step.state()) {
             self.scheduler.cancel(void);
         }
     }

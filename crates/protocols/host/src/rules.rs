@@ -69,6 +69,12 @@ tessel_base::rules! {
 
     /// A delay is counted from when the host applies the write that gives it.
     DelaysStartAtCommit,
+    /// A leader times delays and leases by its boot clock, whatever its wall clock does.
+    SpansIgnoreWallClock,
+    /// Leases stop running while their host commits nothing, though it has a leader.
+    LeasesStopWithTheLog,
+    /// A new leader logs its clocks at gaps that start short and double.
+    NewLeadersLogTimeOften,
     /// A firing waits for the undecided transactions that use its timer's cell.
     FiringWaitsForIntents,
     /// A firing waits for the undecided transaction that creates its target.

@@ -1,7 +1,10 @@
 //! A leader on its own, and readers that meet its intents.
 
+mod timers;
+
 use std::time::Duration;
 
+use tessel_base::MachineTime;
 use tessel_wire::host::{Decision, Proposal, Vote};
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
@@ -33,6 +36,10 @@ struct Bench {
     /// test replaces it.
     detector: Detector,
     now: Time,
+    /// How far the wall clock and the boot clock are ahead of `now`.
+    wall_ahead_ms: i64,
+    suspended: Duration,
+    format: Format,
     out: Vec<Output>,
 }
 
@@ -60,6 +67,9 @@ impl Bench {
             leader,
             detector: Detector::new(GATEWAY),
             now: Time(0),
+            wall_ahead_ms: 0,
+            suspended: Duration::ZERO,
+            format: Format::NEWEST,
             out: Vec::new(),
         }
     }
@@ -68,7 +78,14 @@ impl Bench {
         self.send_from(GATEWAY, n, request);
     }
 
+    fn read_clocks(&mut self) {
+        let wall = WallTime(self.now.0.saturating_add_signed(1000 * self.wall_ahead_ms));
+        let time = MachineTime { wall, boot: self.now + self.suspended, at: self.now };
+        self.leader.clocks().advance(time, self.format);
+    }
+
     fn send_from(&mut self, gateway: NodeId, n: u64, request: Request) {
+        self.read_clocks();
         let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
         let step = &mut Step { speculative: &mut self.speculative, now: self.now };
         self.leader.handle(gateway, message, step);
@@ -105,6 +122,7 @@ impl Bench {
     }
 
     fn poll(&mut self) {
+        self.read_clocks();
         let step = &mut Step { speculative: &mut self.speculative, now: self.now };
         self.leader.poll(0, &mut self.detector, step, &mut self.out);
         step.speculative.settle(step.speculative.head());
@@ -572,200 +590,6 @@ fn a_holder_whose_prepares_keep_aborting_still_loses_the_front() {
         assert!(matches!(b.count_read_by(10), Some(Found::Item { .. })));
         assert_eq!(b.reply(110), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
     }
-}
-
-/// A leader that takes over an empty bag, and `count` timers that are due to fill it.
-fn with_due_timers(bag: Shape, count: u32) -> (Bench, Vec<VarId>) {
-    let mut b = Bench::new();
-    let timers: Vec<_> = (0..count).map(|nth| VarId { serial: 100 + nth, ..BAG.var }).collect();
-    let schedule = Due::At(WallTime(10_000)).into();
-    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
-    b.speculative.mutation(Mutation::Create(BAG.var, bag, Timestamp(1)));
-    for &timer in &timers {
-        b.speculative.mutation(Mutation::Create(timer, Shape::Timer(cell.clone()), Timestamp(1)));
-    }
-    b.leader =
-        Leader::new(HOST, Term(2), 0, &mut Step { speculative: &mut b.speculative, now: b.now });
-    (b, timers)
-}
-
-fn items_in_bag(b: &Bench) -> usize {
-    b.speculative.state().variable(BAG.var).unwrap().items().unwrap().items.len()
-}
-
-#[test]
-fn a_timer_whose_cancellation_is_undecided_holds_up_no_other() {
-    let (mut b, timers) = with_due_timers(Shape::Bag, 3);
-    b.prepare(2, Write::Set(timers[0].head(), Value::default()));
-    b.wait_ms(20);
-    assert_eq!(items_in_bag(&b), 2);
-    b.decide(2);
-    assert_eq!((items_in_bag(&b), b.leader.status().waiting), (2, 0));
-}
-
-#[test]
-fn one_firing_waits_at_a_full_target_however_many_timers_are_due() {
-    let (mut b, _) = with_due_timers(Shape::BoundedBag { capacity: 2 }, 5000);
-    b.wait_ms(50);
-    assert_eq!((items_in_bag(&b), b.leader.status().waiting), (2, 1));
-    assert!(b.leader.next_timer() > b.now);
-}
-
-/// The node has been paused, and its monotonic clock has leapt. It handles a request before it next
-/// reads the wall clock, and so takes that to have leapt too.
-#[test]
-fn a_delay_that_starts_by_a_stale_reading_of_the_wall_clock_starts_again() {
-    let (mut b, timers) = with_due_timers(Shape::Bag, 1);
-    b.wait_ms(20);
-    let schedule = Due::After(Duration::from_millis(5)).into();
-    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
-    b.prepare(2, Write::Set(timers[0].head(), cell));
-    let reading = b.leader.wall_time(b.now);
-    b.now = b.now + Duration::from_secs(3600);
-    let request = Request::Decide(id(2), Decision::Commit(Timestamp(2)));
-    let message = ToHost { host: HOST, id: RequestId(3), clock: Timestamp::NEVER, request };
-    b.leader.handle(GATEWAY, message, &mut Step { speculative: &mut b.speculative, now: b.now });
-    b.leader.set_wall_clock(WallClock { reading, at: b.now });
-    b.poll();
-    b.wait_ms(20);
-    assert_eq!(items_in_bag(&b), 2);
-}
-
-/// A leader that has just started a delay, and when it did so.
-fn with_delay(ms: u64) -> (Bench, Time) {
-    let (mut b, timers) = with_due_timers(Shape::Bag, 1);
-    b.wait_ms(20);
-    let schedule = Due::After(Duration::from_millis(ms)).into();
-    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
-    b.prepare(2, Write::Set(timers[0].head(), cell));
-    let start = b.now;
-    b.decide(2);
-    (b, start)
-}
-
-fn step_wall_clock(b: &mut Bench, ms: i64) {
-    let reading = WallTime(b.leader.wall_time(b.now).0.saturating_add_signed(1000 * ms));
-    b.leader.set_wall_clock(WallClock { reading, at: b.now });
-    b.poll();
-}
-
-/// Polls only when the leader asks, until the delay is over. Returns the milliseconds since `start`.
-fn fires_after_ms(b: &mut Bench, start: Time) -> u128 {
-    while items_in_bag(b) < 2 {
-        b.now = b.now.max(b.leader.next_timer());
-        assert!(b.now - start < Duration::from_secs(60), "the timer never fired");
-        b.poll();
-    }
-    (b.now - start).as_millis()
-}
-
-/// How long a delay lasts, if the wall clock steps half a second after its start.
-fn lasts_ms(delay_ms: u64, step_ms: i64) -> u128 {
-    let (mut b, start) = with_delay(delay_ms);
-    b.wait_ms(499);
-    step_wall_clock(&mut b, step_ms);
-    fires_after_ms(&mut b, start)
-}
-
-#[test]
-fn a_delay_lasts_its_whole_time_though_the_wall_clock_steps_ahead() {
-    for (delay_ms, step_ms) in [(1000, 0), (1000, 3), (1000, 3_600_000), (10_000, 1000)] {
-        assert_eq!(lasts_ms(delay_ms, step_ms), delay_ms.into(), "a step of {step_ms} ms");
-    }
-}
-
-/// The monotonic clock stands still meanwhile, so the leader sees only a step of the wall clock.
-#[test]
-fn a_delay_counts_the_time_for_which_its_machine_was_suspended() {
-    assert_eq!(lasts_ms(10_000, 3_600_000), 500);
-    assert_eq!(lasts_ms(10_000, 4000), 6000);
-}
-
-#[test]
-fn a_delay_that_is_held_back_still_ends_if_the_wall_clock_is_then_set_back() {
-    for (back_ms, lasts_ms) in [(600, 1000), (700, 1100)] {
-        let (mut b, start) = with_delay(1000);
-        b.wait_ms(500);
-        step_wall_clock(&mut b, 600);
-        step_wall_clock(&mut b, -back_ms);
-        assert_eq!(fires_after_ms(&mut b, start), lasts_ms);
-    }
-}
-
-/// Replaces the leader with one whose wall clock is this far ahead.
-fn fail_over(b: &mut Bench, ahead_ms: u64) {
-    let reading = b.leader.wall_time(b.now) + Duration::from_millis(ahead_ms);
-    b.leader =
-        Leader::new(HOST, Term(3), 0, &mut Step { speculative: &mut b.speculative, now: b.now });
-    b.leader.set_wall_clock(WallClock { reading, at: b.now });
-}
-
-/// How long a delay lasts, if a leader whose wall clock is ahead takes over some time after its start.
-fn lasts_across_a_failover_ms(delay_ms: u64, after_ms: u64, ahead_ms: u64) -> u128 {
-    let (mut b, start) = with_delay(delay_ms);
-    b.now = start + Duration::from_millis(after_ms);
-    fail_over(&mut b, ahead_ms);
-    fires_after_ms(&mut b, start)
-}
-
-#[test]
-fn a_delay_lasts_its_whole_time_though_the_next_leaders_clock_is_ahead() {
-    assert_eq!(lasts_across_a_failover_ms(1000, 0, 3), 1000);
-    assert_eq!(lasts_across_a_failover_ms(1000, 300, 3), 1300);
-    assert_eq!(lasts_across_a_failover_ms(100, 50, 900), 150);
-    assert_eq!(lasts_across_a_failover_ms(10_000, 5000, 1000), 10_000);
-}
-
-#[test]
-fn an_inherited_delay_is_at_most_a_second_late_however_often_the_leader_changes() {
-    assert_eq!(lasts_across_a_failover_ms(10_000, 5000, 0), 11_000);
-    assert_eq!(lasts_across_a_failover_ms(10_000, 30_000, 0), 30_000);
-
-    let (mut b, start) = with_delay(1000);
-    for _ in 0..9 {
-        b.now = b.now + Duration::from_millis(200);
-        fail_over(&mut b, 0);
-        b.poll();
-    }
-    assert_eq!(fires_after_ms(&mut b, start), 2000);
-}
-
-#[test]
-fn an_inherited_delay_that_is_held_back_can_be_armed_again() {
-    for delay_ms in [100, 5000] {
-        let (mut b, start) = with_delay(10_000);
-        b.now = start + Duration::from_millis(10_200);
-        fail_over(&mut b, 0);
-        b.poll();
-        let timer = b.speculative.state().timers().first().unwrap().timer;
-        let schedule = Due::After(Duration::from_millis(delay_ms)).into();
-        let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
-        b.prepare(3, Write::Set(timer.head(), cell));
-        let start = b.now;
-        b.decide(3);
-        assert_eq!(fires_after_ms(&mut b, start), delay_ms.into());
-    }
-}
-
-#[test]
-#[should_panic(expected = "the timer fired early")]
-fn known_issue_a_delay_lasts_its_whole_time_though_the_next_leaders_clock_is_far_ahead() {
-    assert!(lasts_across_a_failover_ms(10_000, 0, 3000) >= 10_000, "the timer fired early");
-}
-
-#[test]
-#[should_panic(expected = "the timer fired early")]
-fn known_issue_a_delay_lasts_its_whole_time_though_the_wall_clock_steps_far_ahead() {
-    assert!(lasts_ms(10_000, 3000) >= 10_000, "the timer fired early");
-}
-
-#[test]
-fn a_crowd_of_timers_fires_in_slices() {
-    let (mut b, _) = with_due_timers(Shape::Bag, 5000);
-    b.wait_ms(11);
-    assert!((1..1000).contains(&items_in_bag(&b)));
-    b.wait_ms(50);
-    assert_eq!(items_in_bag(&b), 5000);
 }
 
 #[test]

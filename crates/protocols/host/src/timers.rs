@@ -6,30 +6,19 @@
 //! attempt for each change however many timers are due. A firing that waits at its own timer holds up
 //! no other.
 //!
-//! A new leader also scans the whole index once, for delays that were started by a wall clock ahead
-//! of its own. A leader whose wall clock is set back does the same.
-//!
-//! A delay that this leader started is also timed by its monotonic clock, in case the wall clock steps
-//! ahead. That holds it back for at most [`timing::WALL_CLOCK_TOLERANCE`], since a larger step looks
-//! just like the end of a suspension, during which the monotonic clock stood still.
-//!
-//! A delay that an earlier leader started may have been started by a wall clock that is behind this
-//! one. It is held back for as long, but only until this leader has led for the whole delay.
-//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use tessel_base::{Time, WallClock};
-use tessel_state::{Armed, Deadline, Position, SpeculativeState, State};
-use tessel_wire::{Key, Priority, RequestId, VarId, WallTime};
+use tessel_base::Time;
+use tessel_state::{Armed, Deadline, Position, Readings, SpeculativeState, State, TimerClock};
+use tessel_wire::{Priority, RequestId, VarId};
 
-use super::participant::Unfired;
+use super::participant::{TimerClocks, Unfired};
 use super::request::{Asker, Firing, Wait};
-use crate::rules;
-use crate::timing;
+use crate::{rules, timing};
 
 /// A slice ends after this many attempts, or once it has logged this many bytes.
 const SLICE_FIRINGS: usize = 256;
@@ -41,21 +30,9 @@ const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Timers {
-    /// Every armed timer that comes before this deadline is in `due` or `early`. With `None`, they
-    /// all are.
-    cursor: Option<Deadline>,
-    /// How far the scan for delays that were started by a clock ahead has got, if a scan is under
-    /// way.
-    search: Option<Deadline>,
-    /// The latest that the wall clock has shown since that search began.
-    latest: WallTime,
-    /// When this leader took over. Every delay that it inherited had started by then.
-    took_over: Time,
-    /// When each running delay ends, by the monotonic clock. An inherited delay is entered only once
-    /// the wall clock shows that it is due.
-    ends: BTreeMap<VarId, Time>,
-    /// The delays that are over only by the wall clock, with their `ends`.
-    early: BTreeSet<(Time, VarId)>,
+    /// For each clock, a deadline before which every armed timer is in `due`. With `None`, they all
+    /// are.
+    cursors: [Option<Deadline>; TimerClock::ALL.len()],
     /// The timers that have been taken from the index, and have not fired.
     due: FxHashMap<VarId, DueTimer>,
     backlogs: FxHashMap<VarId, Backlog>,
@@ -89,25 +66,29 @@ struct Backlog {
     is_runnable: bool,
 }
 
+impl Backlog {
+    /// Takes the timer that has been due for longest, whichever clock it goes by.
+    fn pop(&mut self, now: Readings) -> Option<Deadline> {
+        let first = |clock| self.untried.range(Deadline::earliest(clock)..).next().copied();
+        let overdue_us = |it: &Deadline| now.of(it.clock).saturating_sub(it.at_us);
+        let next = TimerClock::ALL.into_iter().filter_map(first).max_by_key(overdue_us)?;
+        self.untried.take(&next)
+    }
+}
+
 /// What is left of one slice of firings.
 pub struct Slice {
     attempts: usize,
+    readings: Readings,
     start: Position,
     max_batch_bytes: usize,
 }
 
 impl Timers {
-    pub fn new(state: &State, now: Time) -> Self {
-        let first = state.timers().first().filter(|_| rules::TimersAreInherited.kept());
-        Self { cursor: first, search: first, took_over: now, ..Self::default() }
-    }
-
-    /// Notes what the wall clock shows, in case it has been set back.
-    pub fn watch_clock(&mut self, now: WallTime, state: &State) {
-        if now + timing::WALL_CLOCK_TOLERANCE < self.latest {
-            (self.search, self.latest) = (state.timers().first(), now);
-        }
-        self.latest = self.latest.max(now);
+    pub fn new(state: &State) -> Self {
+        let first = |clock| state.timers().after(Deadline::earliest(clock));
+        let inherited = |clock| first(clock).filter(|_| rules::TimersAreInherited.kept());
+        Self { cursors: TimerClock::ALL.map(inherited), ..Self::default() }
     }
 
     /// How many of the scheduler's waiters are firings.
@@ -116,21 +97,20 @@ impl Timers {
     }
 
     /// When there is next a slice to start.
-    pub fn next_timer(&self, clock: WallClock) -> Time {
+    pub fn next_timer(&self, clocks: &TimerClocks) -> Time {
         let can_fire = !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES;
-        if can_fire || self.search.is_some() {
+        if can_fire {
             return Time(0);
         }
-        let due = self.cursor.map(|deadline| clock.reaches(deadline.time));
-        let held = self.postponed.front().into_iter().chain(self.early.first()).map(|it| it.0);
-        held.chain(due).fold(Time::NEVER, Time::min)
+        let due = self.cursors.iter().flatten().map(|&deadline| clocks.reaches(deadline));
+        due.chain(self.postponed.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
     }
 
     /// Takes the timers that have come due, to be fired with this priority.
     pub fn start_slice(
         &mut self,
         priority: Priority,
-        clock: WallClock,
+        readings: Readings,
         speculative: &SpeculativeState,
         now: Time,
     ) -> Slice {
@@ -138,23 +118,20 @@ impl Timers {
             self.update(target, |backlog| backlog.stalled -= 1);
         }
         let state = speculative.state();
-        for _ in 0..MAX_TAKEN {
-            let Some(&(end, timer)) = self.early.first().filter(|it| it.0 <= now) else { break };
-            self.early.remove(&(end, timer));
-            self.follow(timer, priority, clock, now, state);
-        }
-        for _ in 0..MAX_TAKEN {
-            let Some(next) = self.cursor.filter(|it| it.time <= clock.read(now)) else { break };
-            self.cursor = state.timers().after(next);
-            self.take(next.timer, priority, clock, now, state);
-        }
-        for _ in 0..MAX_TAKEN {
-            let Some(next) = self.search else { break };
-            self.search = state.timers().after(next);
-            self.take(next.timer, priority, clock, now, state);
+        for clock in 0..self.cursors.len() {
+            for _ in 0..MAX_TAKEN {
+                let Some(next) = self.cursors[clock].filter(|&it| is_ready(it, readings)) else {
+                    break;
+                };
+                self.cursors[clock] = state.timers().after(next);
+                if let Some(armed) = state.timers().get(next.timer) {
+                    self.take(armed, priority, readings);
+                }
+            }
         }
         Slice {
             attempts: if self.unflushed.len() < MAX_UNFLUSHED_SLICES { SLICE_FIRINGS } else { 0 },
+            readings,
             start: speculative.head(),
             max_batch_bytes: speculative.batch_bytes() + SLICE_BYTES,
         }
@@ -173,7 +150,7 @@ impl Timers {
             let mut next = None;
             self.update(target, |backlog| {
                 backlog.is_runnable = false;
-                next = (backlog.stalled == 0).then(|| backlog.untried.pop_first()).flatten();
+                next = (backlog.stalled == 0).then(|| backlog.pop(slice.readings)).flatten();
             });
             if let Some(due) = next.map(|deadline| self.due[&deadline.timer]) {
                 slice.attempts -= 1;
@@ -206,28 +183,25 @@ impl Timers {
         wait
     }
 
-    /// Notes that a key has changed. If the key is the cell of a due timer, the firing of its old
+    /// Notes that a variable's head has changed. If it is a due timer, the firing of its old
     /// content is cancelled and returned.
     pub fn on_changed(
         &mut self,
-        key: Key,
+        timer: VarId,
         priority: Priority,
-        clock: WallClock,
-        now: Time,
+        readings: Readings,
         state: &State,
     ) -> Option<Asker> {
-        // A delay may just have started at this time, which the next reading could show to be wrong.
-        self.latest = self.latest.max(clock.read(now));
-        let timer = key.var;
         let void = self.forget(timer);
-        if let Some(end) = self.ends.remove(&timer) {
-            self.early.remove(&(end, timer));
+        match state.timers().get(timer) {
+            // Take this timer directly. Moving the cursor back to it would read the whole backlog
+            // again.
+            Some(armed) if is_ready(armed.deadline, readings) => {
+                self.take(armed, priority, readings)
+            }
+            Some(armed) => self.rewind(armed.deadline),
+            None => {}
         }
-        if let Some(armed) = state.timers().get(timer).filter(|it| it.started != WallTime(0)) {
-            self.ends
-                .insert(timer, WallClock { reading: armed.started, at: now }.reaches(armed.time));
-        }
-        self.follow(timer, priority, clock, now, state);
         void
     }
 
@@ -258,53 +232,18 @@ impl Timers {
 
     /// Makes the next slice read the index again from `deadline` on.
     fn rewind(&mut self, deadline: Deadline) {
-        self.cursor = Some(self.cursor.map_or(deadline, |cursor| cursor.min(deadline)));
-    }
-
-    /// Sees to it that a timer is taken when it is due, though the cursor may have passed it.
-    fn follow(
-        &mut self,
-        timer: VarId,
-        priority: Priority,
-        clock: WallClock,
-        now: Time,
-        state: &State,
-    ) {
-        match state.timers().get(timer).map(|armed| armed.time) {
-            // Take this timer directly. Moving the cursor back to it would read the whole backlog
-            // again.
-            Some(time) if time <= clock.read(now) => self.take(timer, priority, clock, now, state),
-            Some(time) => self.rewind(Deadline { time, timer }),
-            None => {}
-        }
+        let cursor = &mut self.cursors[deadline.clock as usize];
+        *cursor = Some(cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }
 
     /// Adds a timer to its target's backlog, if it needs firing and is not there already.
-    fn take(
-        &mut self,
-        timer: VarId,
-        priority: Priority,
-        clock: WallClock,
-        now: Time,
-        state: &State,
-    ) {
-        let armed = state.timers().get(timer).filter(|armed| armed.needs_firing(clock.read(now)));
-        let Some(Armed { time, started, target }) =
-            armed.filter(|_| !self.due.contains_key(&timer))
-        else {
+    fn take(&mut self, Armed { deadline, target }: Armed, priority: Priority, readings: Readings) {
+        let timer = deadline.timer;
+        if !is_ready(deadline, readings) || self.due.contains_key(&timer) {
             return;
-        };
-        if started != WallTime(0) && time <= clock.read(now) {
-            let end = *self.ends.entry(timer).or_insert_with(|| {
-                let whole = WallClock { reading: started, at: self.took_over }.reaches(time);
-                whole.min(clock.reaches(time + timing::WALL_CLOCK_TOLERANCE))
-            });
-            if now < end && end - now <= timing::WALL_CLOCK_TOLERANCE {
-                self.early.insert((end, timer));
-                return;
-            }
         }
-        let deadline = Deadline { time, timer };
+        // Putting a timer on a clock delivers nothing, so it does not wait behind a full target.
+        let target = if readings.needs_clock(deadline) { timer } else { target };
         self.last_id += 1;
         let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
         let asker = Asker { node: Asker::LEADER, id: asker };
@@ -329,4 +268,8 @@ impl Timers {
         self.update(due.firing.target, |backlog| _ = backlog.untried.remove(&due.deadline));
         Some(due.asker)
     }
+}
+
+fn is_ready(deadline: Deadline, now: Readings) -> bool {
+    now.is_due(deadline) || now.needs_clock(deadline)
 }

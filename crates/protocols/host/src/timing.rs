@@ -46,6 +46,15 @@ pub const MAX_BLOCKED_RETRY_INTERVAL: Duration = times(HEARTBEAT, 2);
 /// That interval is this much for each of them.
 pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVAL, 1, 2000);
 
+// Timers.
+
+/// How often a host with an armed lease logs its clocks. A failover adds up to this much to a lease.
+pub const LEASE_READING_INTERVAL: Duration = part(WAKE_DEADLINE, 1, 4);
+/// How often a host with only delays does. Its replicas count the time in between.
+pub const DELAY_READING_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
+/// Leases stop running once no reading has become durable for this long.
+pub const LEASE_STALL: Duration = times(LEASE_READING_INTERVAL, 3);
+
 // Logging, forgetting and backing up.
 
 /// The longest that the watermark waits for that rerun.

@@ -12,7 +12,7 @@ mod timing;
 use std::collections::BTreeMap;
 
 use tessel_base::detector::Detector;
-use tessel_base::{ConnId, Time, WallClock};
+use tessel_base::{ConnId, MachineTime, Time};
 use tessel_host::{Leader, Output, Step};
 use tessel_io::Effect;
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
@@ -35,7 +35,7 @@ pub struct HostedReplica {
     leader: Option<Leader>,
     images: Images,
     heat: Heat,
-    wall_clock: WallClock,
+    machine_time: MachineTime,
     /// The last read index round. The numbering continues from one leader to the next.
     round: u64,
     /// The epoch of the last map that this leader was shown.
@@ -55,7 +55,7 @@ impl HostedReplica {
             leader: None,
             images: Images::default(),
             heat: Heat::default(),
-            wall_clock: WallClock::default(),
+            machine_time: MachineTime::default(),
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
@@ -71,9 +71,10 @@ impl HostedReplica {
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
     }
 
-    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.wall_clock = wall_clock;
-        self.leader.iter_mut().for_each(|leader| leader.set_wall_clock(wall_clock));
+    pub fn set_machine_time(&mut self, time: MachineTime) {
+        self.machine_time = time;
+        self.replica.set_machine_time(time);
+        self.leader.iter_mut().for_each(|it| it.clocks().advance(time, self.replica.format()));
     }
 
     pub fn has_leader(&self) -> bool {
@@ -186,6 +187,9 @@ impl HostedReplica {
             self.round = round;
             self.replica.request_read_index(round);
         }
+        if let Some(delays_us) = self.as_leader(now).and_then(|it| it.0.clocks().delays_us()) {
+            self.replica.tell_time(delays_us);
+        }
         self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
         if self.shrink.poll(self.replica.speculative_mut().chores().freed_bytes, now) {
             self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);
@@ -258,7 +262,9 @@ impl HostedReplica {
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
         let leader = Leader::new(self.host, term, self.round, &mut step);
-        self.leader.insert(leader).set_wall_clock(self.wall_clock);
+        let clocks = self.leader.insert(leader).clocks();
+        clocks.catch_up(self.replica.agreed_time().unwrap_or(0));
+        clocks.advance(self.machine_time, self.replica.format());
         true
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_state::{Bundle, Fetch, Fetched, State};
 use tessel_wire::consistency::Digest;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
-use tessel_wire::{ClusterMap, HostId, Runs, Term};
+use tessel_wire::{ClusterMap, Estimate, HostId, Runs, Term, WallTime};
 
 /// One consistency check: its leader's term, and that leader's number for it.
 pub type CheckId = (Term, u64);
@@ -125,6 +125,8 @@ pub struct StoredReplica {
     pub ballot: Ballot,
     /// The consecutive entries that follow the snapshot.
     pub entries: Vec<Entry>,
+    /// The last [`Record::Estimate`], if the log still has one.
+    pub estimate: Option<(Estimate, WallTime)>,
 }
 
 /// The log does not join up with the snapshot, so part of one of them is lost.
@@ -149,9 +151,11 @@ impl StoredReplica {
     ) -> Result<Self, Disjoint> {
         let base = snapshot.as_ref().map_or(Point::default(), |snapshot| snapshot.point);
         let (mut ballot, mut entries, mut needed) = (Ballot::default(), Vec::<Entry>::new(), 0);
+        let mut estimate = None;
         for record in records {
             match record {
                 Record::Ballot(latest) => ballot = latest,
+                Record::Estimate(latest, wall) => estimate = Some((latest, wall)),
                 Record::Restart(point) => (entries, needed) = (Vec::new(), point.index),
                 Record::Rewrite(point, kept) => (entries, needed) = (kept, point.index),
                 Record::Entries(new) => {
@@ -174,6 +178,6 @@ impl StoredReplica {
             entries.clear();
         }
         entries.retain(|entry| entry.point.index > base.index);
-        Ok(Self { snapshot, ballot, entries })
+        Ok(Self { snapshot, ballot, entries, estimate })
     }
 }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_base::detector::Detector;
-use tessel_base::{ConnId, Pace, Time, WallClock};
+use tessel_base::{ConnId, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
 use tessel_host::Output;
 use tessel_hosted::{HostedReplica, bounce};
@@ -38,7 +38,7 @@ use tessel_wire::host::ToHost;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
@@ -65,7 +65,7 @@ pub struct Node {
     detector: Detector,
     detours: Detours,
     delay_meter: DelayMeter,
-    wall_clock: WallClock,
+    machine_time: MachineTime,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
@@ -127,7 +127,7 @@ impl Node {
             detector: Detector::new(id),
             detours: Detours::default(),
             delay_meter: DelayMeter::default(),
-            wall_clock: WallClock::default(),
+            machine_time: MachineTime::default(),
             gateway,
             replicas,
             unmapped: Stored::new(),
@@ -166,9 +166,9 @@ impl Node {
         self
     }
 
-    /// Takes a reading of the wall clock, by which timers fire. The driver gives one before each poll.
-    pub fn set_wall_clock(&mut self, reading: WallTime, now: Time) {
-        self.wall_clock = WallClock { reading, at: now };
+    /// Takes a reading of the clocks by which timers fire. The driver gives one before each poll.
+    pub fn set_machine_time(&mut self, time: MachineTime) {
+        self.machine_time = time;
     }
 
     /// Takes in one input.
@@ -229,7 +229,7 @@ impl Node {
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
-        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
+        self.replicas.values_mut().for_each(|hosted| hosted.set_machine_time(self.machine_time));
         self.answer_one_inquiry(now);
         self.seek_detours(now);
         self.keys_left = KEYS_PER_TURN;

@@ -7,9 +7,9 @@
 //!
 //! A dormant target counts as full, since only the disk knows whether it is.
 
-use tessel_state::{ArmedTimers, Deadline, Heap, Items, Variable};
+use tessel_state::{ArmedTimers, Deadline, Heap, Items, Readings, Variable};
+use tessel_wire::VarId;
 use tessel_wire::reclaim::Counts;
-use tessel_wire::{VarId, WallTime};
 
 use crate::rules;
 
@@ -20,21 +20,21 @@ const PAGE: usize = 1024;
 
 pub struct TimerSnapshot {
     timers: ArmedTimers,
-    /// The wall clock's reading when the snapshot was taken.
-    now: WallTime,
+    /// What the clocks showed when the snapshot was taken.
+    now: Readings,
     /// Where each later page of timers starts, since a deadline does not fit in an offset.
     bookmarks: Vec<Deadline>,
 }
 
 impl TimerSnapshot {
-    pub fn new(timers: ArmedTimers, now: WallTime) -> Self {
+    pub fn new(timers: ArmedTimers, now: Readings) -> Self {
         Self { timers, now, bookmarks: Vec::new() }
     }
 
     /// Adds the reference that `var` has for being an armed timer, if it is one.
     pub fn count(&self, var: VarId, heap: &Heap, counts: &mut Counts) {
         let Some(armed) = self.timers.get(var) else { return };
-        if armed.time > self.now || !blocks(armed.target, heap) {
+        if !self.now.is_due(armed.deadline) || !blocks(armed.target, heap) {
             counts.named += u64::from(tessel_base::rules::ArmedTimersAreRoots.kept());
         } else if rules::TargetsKeepBlockedTimers.kept() {
             let is_dormant = heap.is_dormant(armed.target);
@@ -61,7 +61,7 @@ impl TimerSnapshot {
             Some(bookmark) => Some(*self.bookmarks.get(bookmark as usize)?),
             None => None,
         };
-        let mut due = self.timers.of_target(var, first).take_while(|it| it.time <= self.now);
+        let mut due = self.timers.due_at(var, first, self.now);
         refs.extend(due.by_ref().take(PAGE).map(|it| it.timer));
         self.bookmarks.push(due.next()?);
         Some(FIRST_OFFSET + self.bookmarks.len() as u64)

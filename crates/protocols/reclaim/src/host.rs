@@ -227,7 +227,7 @@ impl Server {
                 collection,
                 heap,
                 exports,
-                timers: TimerSnapshot::new(state.timers().clone(), leader.wall_time(step.now)),
+                timers: TimerSnapshot::new(state.timers().clone(), leader.clocks().readings()),
                 horizon: Timestamp::NEVER,
                 expires: Time::NEVER,
             }

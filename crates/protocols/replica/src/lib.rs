@@ -13,6 +13,7 @@
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
+//! - `timekeeping` counts the time for which the host has no leader;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `stall` notices a log that has stopped committing, and `lag` a follower that is behind;
 //! - `writer` logs and saves, and holds back votes and acknowledgements until they are flushed;
@@ -41,6 +42,7 @@ mod snapshot_transfer;
 mod stall;
 #[cfg(test)]
 mod tests;
+mod timekeeping;
 mod timing;
 mod unpack;
 mod witness;
@@ -56,7 +58,7 @@ use tessel_wire::log::{Mutation, Point};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId, Runs, Term, VarId};
+use tessel_wire::{Format, HostId, NodeId, Runs, Term, VarId};
 
 pub use self::configuration::Assignment;
 use self::consensus::{Consensus, Stance};
@@ -70,6 +72,7 @@ use self::rejoin::Rejoin;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
+use self::timekeeping::Timekeeper;
 use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
@@ -125,6 +128,7 @@ pub struct Replica {
     stall: Stall,
     lag: Lag,
     slowness: Slowness,
+    timekeeper: Timekeeper,
     /// Whether the next entry to apply loads dormant variables that are still on the disk.
     awaits_fetch: bool,
     /// It is `Some` exactly while Raft says that this replica leads.
@@ -184,6 +188,7 @@ impl Replica {
             stall: Stall::default(),
             lag: Lag::default(),
             slowness: Slowness::default(),
+            timekeeper: Timekeeper::new(stored.estimate),
             awaits_fetch: false,
             leader_state: None,
             incoming: None,
@@ -349,6 +354,11 @@ impl Replica {
         self.consensus.term()
     }
 
+    /// The format that entries and messages must keep to.
+    pub fn format(&self) -> Format {
+        self.assignment.format
+    }
+
     /// The host's state.
     pub fn speculative(&self) -> &SpeculativeState {
         &self.speculative
@@ -452,6 +462,8 @@ impl Replica {
             Body::Slowness { delays, probation_ticks } if current => {
                 self.handle_slowness(from, delays, probation_ticks)
             }
+            Body::Time { delays_us } if current => self.handle_time(delays_us),
+            Body::Estimate(estimate) if current => self.handle_estimate(from, estimate),
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
             Body::Checked { round } if current => self.handle_checked(from, round),
@@ -572,6 +584,9 @@ impl Replica {
             && self.leader() == Some(to)
         {
             self.report_slowness(to);
+        }
+        if let Message::Linked { body: Body::Vote { binding: true, granted: true }, .. } = message {
+            self.send_estimate(to);
         }
         self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
     }

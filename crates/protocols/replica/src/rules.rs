@@ -41,6 +41,15 @@ tessel_base::rules! {
     /// A leader tells all the replicas of each other's latest runs before it gives a learner a vote.
     NewcomersAreBriefed,
 
+    // Counting the time without a leader.
+
+    /// A new leader goes by the least estimate of the time, among those of a majority.
+    LeastEstimateCounts,
+    /// It ignores an estimate from a term before that of the last logged reading.
+    OldEstimatesAreIgnored,
+    /// A replica saves its estimate again when its wall clock is set.
+    EstimatesFollowSteps,
+
     // Moving replicas.
 
     /// A restarted replica asks the replicas that there are now, not those that its disk remembers.

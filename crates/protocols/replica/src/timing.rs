@@ -52,3 +52,10 @@ pub const DRAIN_TICKS: u32 = 3;
 pub const RESEND_TICKS: u32 = 4;
 /// The longest of those gaps.
 pub const LONGEST_RESEND_TICKS: u32 = 32;
+
+// Counting the time without a leader.
+
+/// How often a leader tells its replicas the time, while a delay is armed.
+pub const TIME_INTERVAL: Duration = WAKE_DEADLINE;
+/// A saved estimate is behind by this much, so that a little jitter needs no new record.
+pub const ESTIMATE_SLACK: Duration = SWEEP_INTERVAL;

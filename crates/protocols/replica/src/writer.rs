@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 
 use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Snapshot};
+use tessel_state::TimerClock;
 use tessel_wire::NodeId;
 use tessel_wire::log::{Ballot, Point, Record};
 use tessel_wire::replica::{Body, ElectionKind, Message};
@@ -97,6 +98,7 @@ impl Replica {
         if !entries.is_empty() {
             self.writer.records.push(Record::Entries(entries));
         }
+        self.writer.records.extend(self.timekeeper.take_record(!self.writer.records.is_empty()));
         if !self.writer.records.is_empty() {
             self.writer.issued += 1;
             let (number, records) = (self.writer.issued, std::mem::take(&mut self.writer.records));
@@ -169,6 +171,10 @@ impl Replica {
 
     pub(super) fn handle_saved(&mut self, point: Point) {
         self.writer.saved = point;
+        let state = self.speculative.state();
+        if state.timers().awaits(TimerClock::Delays, state.time().delays_us) {
+            self.timekeeper.forget_record();
+        }
         self.install_if_awaited(point);
     }
 

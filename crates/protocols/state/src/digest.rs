@@ -39,6 +39,7 @@ impl State {
             pins,
             unborn,
             configuration,
+            time,
             // The index of timers is derived from the variables.
             timers: _,
         } = self;
@@ -64,6 +65,8 @@ impl State {
         let outcomes = outcomes.chain(goodbyes.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
+        let time = (time != Default::default()).then(|| hash(frame::encode(&time)));
+        let outcomes = outcomes.chain(time);
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);
@@ -161,6 +164,7 @@ mod tests {
             Mutation::Watermark(Timestamp(3)),
             Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
+            Mutation::Time(tessel_wire::HostTime { leases_us: 7, ..Default::default() }),
             fence(1),
             fence(2),
         ]

@@ -38,10 +38,10 @@ pub use table::Table;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, Priority, Recollection, Schedule, SessionId, Shape,
-    Timestamp, TxId, Value, VarId,
+    Cell, Content, HostId, HostTime, Key, NodeId, Priority, Recollection, Schedule, SessionId,
+    Shape, Timestamp, TxId, Value, VarId,
 };
-pub use timers::{Armed, ArmedTimers, Deadline};
+pub use timers::{Armed, ArmedTimers, Deadline, Readings, TimerClock};
 pub use unborn::Unborn;
 pub use variable::{Items, Variable};
 
@@ -54,6 +54,7 @@ pub const HOLDERS_AT_ONCE: usize = 4096;
 pub struct State {
     variables: Heap,
     timers: ArmedTimers,
+    time: HostTime,
     /// The outcomes are stored densely, so that they take little of the cache however many there
     /// once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
@@ -114,6 +115,11 @@ impl State {
     /// The timers that are armed.
     pub fn timers(&self) -> &ArmedTimers {
         &self.timers
+    }
+
+    /// See [`Mutation::Time`]. It is the default until a leader has logged one.
+    pub fn time(&self) -> HostTime {
+        self.time
     }
 
     /// What `key` holds, unless it is an item or does not exist.
@@ -300,6 +306,7 @@ impl State {
         ]
         .into_iter()
         .chain([Mutation::Led(0, self.led_ms)])
+        .chain((self.time != HostTime::default()).then_some(Mutation::Time(self.time)))
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
         .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
@@ -357,6 +364,7 @@ impl State {
                 Some(Mutation::Forgotten(replace(&mut self.forgotten, new)))
             }
             Mutation::Led(_, new) => Some(Mutation::Led(0, replace(&mut self.led_ms, new))),
+            Mutation::Time(new) => Some(Mutation::Time(replace(&mut self.time, new))),
             Mutation::Obsolete(..) => None,
             Mutation::Birth(var, born) => {
                 self.variables.set_birth(var, born).map(|old| Mutation::Birth(var, old))

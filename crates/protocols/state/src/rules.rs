@@ -3,8 +3,6 @@
 tessel_base::rules! {
     /// What is logged just before a large part does not share its entry, and so is durable sooner.
     LargePartsStartAnEntry,
-    /// A delay restarts if it was started by a wall clock far ahead of the leader's.
-    DelaysRestart,
     /// An enrolment shows that a record was not dropped only for the commits that began after the
     /// enrolment.
     LateEnrolmentProvesNothing,

@@ -1,7 +1,7 @@
 //! Timers. Arming, moving and cancelling one are ordinary writes of its cell, so they compose under
 //! `or_else` and `retry` like any others. Only firing is left to the host.
 
-use tessel_wire::{Delivery, Due, Shape, Value, VarId};
+use tessel_wire::{Delivery, Schedule, Shape, Value, VarId};
 
 use super::{Error, Stop, Tx};
 
@@ -34,7 +34,7 @@ impl Tx {
     }
 
     /// Changes when a timer is due. Returns whether it was still armed.
-    pub async fn reschedule(&self, timer: VarId, due: Due) -> Result<bool, Stop> {
+    pub async fn reschedule(&self, timer: VarId, due: impl Into<Schedule>) -> Result<bool, Stop> {
         let Some(delivery) = self.pending(timer).await? else { return Ok(false) };
         self.arm(timer, &Delivery { schedule: due.into(), ..delivery }).map(|()| true)
     }

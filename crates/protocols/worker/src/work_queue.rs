@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tessel_wire::{Content, Delivery, Due, HostId, Shape, Value, VarId, limits};
+use tessel_wire::{Content, Delivery, Due, HostId, Schedule, Shape, Span, Value, VarId, limits};
 
 use super::error::check_size;
 use super::{Error, Items, Stop, Tx};
@@ -90,8 +90,8 @@ impl WorkQueue {
             true => (self.dead_letters(), job.clone()),
             false => (self.ready(), with_tries(&job, tries)),
         };
-        let timer =
-            tx.schedule(&Delivery { schedule: Due::After(duration).into(), target, item })?;
+        let schedule = Schedule::Unstarted(Span::Lease, duration);
+        let timer = tx.schedule(&Delivery { schedule, target, item })?;
         Ok(Claim { job, tries, lease: Lease(timer) })
     }
 }
@@ -106,7 +106,7 @@ impl Lease {
 
     /// Makes the lease expire `duration` after the commit.
     pub async fn extend(self, tx: &Tx, duration: Duration) -> Result<(), Stop> {
-        let is_held = tx.reschedule(self.0, Due::After(duration)).await?;
+        let is_held = tx.reschedule(self.0, Schedule::Unstarted(Span::Lease, duration)).await?;
         if is_held { Ok(()) } else { Err(Error::LeaseLost.into()) }
     }
 

@@ -127,6 +127,7 @@ impl Ledger {
     fn note_record(&mut self, host: HostId, record: &Record) {
         match record {
             Record::Ballot(ballot) => self.account(host).ballot = *ballot,
+            Record::Estimate(..) => {}
             Record::Restart(_) => self.drop_entries(host),
             Record::Rewrite(_, entries) => {
                 self.drop_entries(host);

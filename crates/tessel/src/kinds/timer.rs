@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tessel_wire::{Delivery, Due, Shape, Value, VarId, WallTime};
+use tessel_wire::{Delivery, Due, Shape, Value, VarId};
 
 use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue, Tessel, Tx};
@@ -16,12 +16,10 @@ use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue,
 /// commits, and compose under [`Tx::or_else`] and [`Tx::retry`]. Firing is a transaction too, which
 /// the target's host runs. So an item is either delivered or cancelled, exactly once.
 ///
-/// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. The wall
-/// clock of the host's leader decides when it has come, so a clock that is wrong or jumps moves
-/// that time. If it is set back, or the next leader's is behind, a delay at worst starts again. A
-/// delay that is running when the leader changes may last up to a second longer, so a timer that was
-/// due just after it may fire first. A timer whose target is full waits for room. An armed timer is
-/// kept even if no one refers to it.
+/// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. A duration
+/// is elapsed time, which includes outages and ignores steps of the wall clocks. A `SystemTime` has
+/// come when the wall clock of the host's leader shows it. A timer whose target is full waits for
+/// room. An armed timer is kept even if no one refers to it.
 ///
 /// ```
 /// use std::time::Duration;
@@ -81,8 +79,8 @@ impl TTimer {
         })
     }
 
-    /// When it is due, if it is still armed. A delay that this transaction has set is counted from
-    /// now.
+    /// When it is due, if it is still armed. A fault can make a delay end after that time. A delay
+    /// that this transaction has set is counted from now.
     pub fn due(&self, tx: &Tx) -> impl Future<Output = Attempt<Option<SystemTime>>> {
         tx.operation("`TTimer::due`", async move { tx.due(tx.admit(self)?.var).await })
     }
@@ -128,10 +126,7 @@ impl Tx {
 
     pub(super) async fn due(&self, timer: VarId) -> Attempt<Option<SystemTime>> {
         let pending = self.core.pending(timer).await?;
-        Ok(pending.map(|Delivery { schedule, .. }| match schedule.started {
-            WallTime(0) => schedule.start(SystemTime::now().into()).time().into(),
-            _ => schedule.time().into(),
-        }))
+        Ok(pending.map(|it| it.schedule.expected(SystemTime::now().into()).into()))
     }
 }
 

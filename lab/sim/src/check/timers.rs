@@ -3,8 +3,10 @@
 //! - An item that a timer was armed with is either received or cancelled, exactly once.
 //! - A job is claimed with one try after another, and ends exactly once: finished by its last claim,
 //!   or in the dead letters after its last try.
-//! - While every wall clock is right, no timer fires early, and without faults none is a second
-//!   late.
+//! - No lease ends early in true time, whatever the wall clocks do. Nor does a delay, unless a majority
+//!   of its host's replicas have had their wall clocks set forward while they were stopped.
+//! - A timer is under a second late once there has been no fault for its whole length. While every
+//!   wall clock is right, a delay counts the time that faults took as well.
 //!
 //! No worker sees a firing, so these transactions are not in the [model](crate::model).
 
@@ -63,6 +65,7 @@ pub fn check(history: &History, events: &[CommittedEvent]) -> Verdict {
             TimerEvent::DeadLetter(number) => Payload { number, tries: MAX_TRIES },
             TimerEvent::Armed { payload, .. } | TimerEvent::Moved(payload, _) => payload,
             TimerEvent::Cancelled(payload)
+            | TimerEvent::PutBack(payload, _)
             | TimerEvent::Received(payload)
             | TimerEvent::Lost(payload) => payload,
         };
@@ -86,9 +89,7 @@ pub fn check(history: &History, events: &[CommittedEvent]) -> Verdict {
                 "{payload:?} was armed {armed} times and ended {ended}: {life:?}"
             ));
         }
-        if !history.has_wrong_wall_clock {
-            check_times(history, life)?;
-        }
+        check_times(history, *payload, life)?;
     }
     Ok(())
 }
@@ -114,11 +115,13 @@ fn check_jobs(
 }
 
 /// `life` is one payload's events, in the serial order.
-fn check_times(history: &History, life: &[CommittedEvent]) -> Verdict {
+fn check_times(history: &History, payload: Payload, life: &[CommittedEvent]) -> Verdict {
     // A report of a lost lease has no position in the order, so it may follow any of the lease's
     // delays.
     let (mut earliest, mut ever_earliest) = (Time(0), Time::NEVER);
-    let mut latest = Time::NEVER;
+    // The timer has fired once there has been so long a calm, from this time on.
+    let mut latest = None;
+    let mut is_lease = payload.tries > 0;
     let may_wait = life
         .iter()
         .any(|event| matches!(event.timer_event, TimerEvent::Armed { may_wait: true, .. }));
@@ -128,23 +131,35 @@ fn check_times(history: &History, life: &[CommittedEvent]) -> Verdict {
             TimerEvent::Lost(_) => event.known < ever_earliest,
             _ => false,
         };
-        if is_early {
+        let is_excused = !is_lease && history.clocks_misled.is_some_and(|at| at <= event.known);
+        if is_early && !is_excused {
             return Promise::Woken
                 .broken(format!("a timer had fired early by {event:?}: {life:?}"));
         }
-        if matches!(event.timer_event, TimerEvent::Moved(..) | TimerEvent::Cancelled(_))
-            && !may_wait
-            && latest != Time::NEVER
-            && history.troubles.calm_by(event.worker, latest, SECOND) < event.began
+        if matches!(
+            event.timer_event,
+            TimerEvent::Moved(..) | TimerEvent::PutBack(..) | TimerEvent::Cancelled(_)
+        ) && !may_wait
+            && latest.is_some_and(|(from, calm)| {
+                history.troubles.calm_by(event.worker, from, calm) < event.began
+            })
         {
             return Promise::Woken
                 .broken(format!("a timer had still not fired by {event:?}: {life:?}"));
         }
-        if let TimerEvent::Armed { delay, .. } | TimerEvent::Moved(_, delay) = event.timer_event {
+        if let TimerEvent::Armed { delay, .. }
+        | TimerEvent::Moved(_, delay)
+        | TimerEvent::PutBack(_, delay) = event.timer_event
+        {
+            is_lease &= !matches!(event.timer_event, TimerEvent::PutBack(..));
             earliest = event.began + delay;
             ever_earliest = ever_earliest.min(earliest);
             // A host that is slow to hear the decision starts the delay late.
-            latest = history.troubles.calm_by(event.worker, event.known, SECOND) + delay;
+            let start = history.troubles.calm_by(event.worker, event.known, SECOND);
+            latest = Some(match is_lease || history.has_wrong_wall_clock {
+                true => (start, delay + SECOND),
+                false => (start + delay, SECOND),
+            });
         }
     }
     Ok(())

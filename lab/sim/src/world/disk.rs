@@ -86,6 +86,10 @@ impl Disk {
         self.unflushed.push_back(Append { host, number, records });
     }
 
+    pub fn is_flushed(&self) -> bool {
+        self.unflushed.is_empty()
+    }
+
     /// Starts a flush, if one is needed and none is running.
     pub fn start_flush(&mut self) -> bool {
         let starts = self.flushing == 0 && !self.unflushed.is_empty();
@@ -189,7 +193,7 @@ impl Files {
                 entries.iter().all(|entry| entry.point.index <= point.index)
             }
             Record::Restart(from) => from.index <= point.index,
-            Record::Ballot(_) => true,
+            Record::Ballot(_) | Record::Estimate(..) => true,
         };
         self.drop_oldest(self.records.iter().take_while(covered).count());
     }

@@ -55,7 +55,7 @@ pub enum Fault {
     SlowFlushes(NodeId, Duration),
     /// The node gets half of its CPU, in slices of this length. Zero ends that.
     HalveCpu(NodeId, Duration),
-    /// The node's clock leaps ahead, then ticks this often for each thousand true ticks.
+    /// The node's monotonic clock leaps ahead, then ticks this often for each thousand true ticks.
     Skew(NodeId, Duration, u64),
     /// The node's wall clock is this many milliseconds ahead of true time from now on.
     SetWallClock(NodeId, i64),
@@ -140,7 +140,9 @@ impl World {
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
             Fault::SetWallClock(node, ahead_ms) => {
                 self.history.borrow_mut().has_wrong_wall_clock = true;
-                self.machine(node).wall_clock_ahead_ms = ahead_ms;
+                let machine = self.machine(node);
+                machine.wall_clock_ahead_ms = ahead_ms;
+                machine.least_ahead_ms = machine.least_ahead_ms.map(|least| least.min(ahead_ms));
                 self.run_node_at(node, now);
             }
             Fault::Rumour(node, peer) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessel_base::{Time, WallClock};
+use tessel_base::{MachineTime, Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob};
 use tessel_io::{Effect, Input};
 use tessel_node::{Fence, Node};
@@ -41,6 +41,11 @@ pub struct Machine {
     /// The nodes whose addresses the node is started with.
     pub seeds: Vec<NodeId>,
     pub wall_clock_ahead_ms: i64,
+    /// The least that this has been since the node last ran and had all its writes flushed, and the
+    /// least that it has ever been.
+    pub least_ahead_ms: [i64; 2],
+    /// Whether the node has started with its wall clock further ahead than its disk can know of.
+    is_misled: bool,
     pub twin: Option<Twin>,
 }
 
@@ -72,6 +77,8 @@ impl Machine {
             condemned: false,
             seeds: Vec::new(),
             wall_clock_ahead_ms: 0,
+            least_ahead_ms: [0; 2],
+            is_misled: false,
             twin: None,
         }
     }
@@ -117,6 +124,7 @@ impl World {
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
         self.ends.reset(id);
+        self.note_if_misled(id);
         let machine = &mut self.machines[id.0 as usize - 1];
         machine.life += 1;
         // No promise may depend on the clock that a run starts with, so it is often lost.
@@ -135,6 +143,18 @@ impl World {
             stall_began: None,
         });
         self.run_node_at(id, now);
+    }
+
+    fn note_if_misled(&mut self, id: NodeId) {
+        let machine = self.machine(id);
+        let has_old_disk = machine.suspect || machine.twin.is_some();
+        machine.is_misled |=
+            machine.wall_clock_ahead_ms > machine.least_ahead_ms[usize::from(has_old_disk)];
+        let misled = self.machines.iter().filter(|machine| machine.is_misled).count();
+        let has_lone_replica = self.map.hosts.values().any(|replicas| replicas.len() == 1);
+        if misled >= if has_lone_replica { 1 } else { 2 } {
+            self.history.borrow_mut().clocks_misled.get_or_insert(self.agenda.now());
+        }
     }
 
     /// Hands `input` to the node, if it is up. Inputs that come close together make one batch.
@@ -157,6 +177,8 @@ impl World {
         let now = self.now();
         let next_slice = self.machine(id).next_slice(now);
         let wall_clock = self.machine(id).wall_clock(now);
+        // A boot clock keeps true time, from a start that differs with each machine and each life.
+        let boot = now + ms(u64::from((id.0 + self.machine(id).life) % 3) * 86_400_000);
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         if !process.schedule.claim(now) {
             return;
@@ -179,7 +201,7 @@ impl World {
             process.node.handle(input, local);
         }
         let mut effects = Vec::new();
-        process.node.set_wall_clock(wall_clock, local);
+        process.node.set_machine_time(MachineTime { wall: wall_clock, boot, at: local });
         process.node.poll(local, &mut effects);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());
@@ -195,6 +217,10 @@ impl World {
             self.carry_out(id, effect);
         }
         self.start_flush(id);
+        let machine = self.machine(id);
+        if machine.disk.is_flushed() {
+            machine.least_ahead_ms[0] = machine.wall_clock_ahead_ms;
+        }
         self.run_node_at(id, timer.max(now + us(1)));
         self.stop_if_retired(id);
     }

@@ -4,12 +4,17 @@
 //! Each item that a timer was armed with is received or cancelled, once. Each job is claimed with
 //! one try after another, and ends once: finished by its last claim, or given up after its last
 //! try. A lease that was reported lost, or whose job was claimed again, does nothing more.
+//!
+//! No lease ends early. Nor does a delay, unless a host was without a majority meanwhile: its
+//! replicas then go by their own wall clocks, which a restart may have set forward.
 
 use std::collections::BTreeMap;
 
+use crate::clock::{Nanos, SECOND};
 use crate::findings::{Findings, Promise};
-use crate::record::{Call, Record};
-use crate::timer_group::{Effect, JobTry, MAX_TRIES};
+use crate::journal::Job;
+use crate::record::{Call, Record, Scope};
+use crate::timer_group::{Effect, JobTry, MAX_TRIES, TimerOp};
 
 type Life<'a> = Vec<(Effect, &'a Call)>;
 
@@ -42,7 +47,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
     let faults = (items.iter().map(|(item, life)| ("item", item, life, check_item(life))))
         .chain(jobs.iter().map(|(job, life)| ("job", job, life, check_job(life))));
     for (kind, number, life, result) in faults {
-        if let Err((promise, what)) = result {
+        if let Err((promise, what)) = result.and_then(|()| check_times(record, life)) {
             let life: Vec<_> =
                 life.iter().map(|(effect, call)| format!("{effect:?} by {call}")).collect();
             findings.broke(promise, format!("{kind} {number} {what}: {}", life.join("; ")));
@@ -64,6 +69,48 @@ fn begins_and_ends_once(begun: usize, ended: usize) -> Verdict {
     require(begun == 1, Promise::P2, "was invented")?;
     require(ended > 0, Promise::P1, "was lost")?;
     require(ended == 1, Promise::P2, "ended twice")
+}
+
+/// Each delay or lease that a call started has lasted, unless a later call moved it or ended it.
+fn check_times(record: &Record, life: &Life) -> Verdict {
+    use Effect::*;
+    let tries = |effect| match effect {
+        Claimed(it) | Extended(it) | PutBack(it) => Some(it.tries),
+        _ => None,
+    };
+    for &(effect, call) in life {
+        let Job::TimerGroup(timer_call) = call.job else { continue };
+        let is_moved = |&(other, by): &(Effect, &Call)| {
+            matches!(other, Extended(_) | PutBack(_))
+                && tries(other) == tries(effect)
+                && !std::ptr::eq(by, call)
+                && by.known >= call.start
+        };
+        // The record does not say which item a call to move one of the group's own timers has moved.
+        let is_dropped = matches!(timer_call.timer_op, TimerOp::Schedule { .. });
+        let shows_end = |other| match (effect, other) {
+            (Armed(_), Received(_)) => is_dropped,
+            (Claimed(it) | Extended(it), Lost(lost)) => it == lost,
+            (_, Claimed(next)) => tries(effect).is_some_and(|tries| tries < next.tries),
+            (_, DeadLetter(_)) => tries(effect).is_some(),
+            _ => false,
+        };
+        let ends = life.iter().filter(|(other, _)| shows_end(*other));
+        let Some(ended) = ends.map(|(_, by)| by.known).min() else { continue };
+        let is_excused = life.iter().any(is_moved)
+            || (matches!(effect, Armed(_) | PutBack(_)) && was_down(record, call.start, ended));
+        let due = call.start + timer_call.delay.as_nanos() as Nanos;
+        require(due <= ended || is_excused, Promise::P2, "came early")?;
+    }
+    Ok(())
+}
+
+/// A replica that has restarted hears the time from its leader within a second.
+fn was_down(record: &Record, from: Nanos, to: Nanos) -> bool {
+    record.troubles.as_ref().is_none_or(|troubles| {
+        let outages = troubles.iter().filter(|it| it.scope == Scope::Cluster);
+        outages.map(|it| &it.span).any(|it| it.start <= to && from <= it.end.saturating_add(SECOND))
+    })
 }
 
 fn check_item(life: &Life) -> Verdict {

@@ -84,7 +84,7 @@ impl Participant {
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {
             let shape = match shape {
-                Shape::Timer(cell) => Shape::Timer(self.start_delay(cell, step.now)),
+                Shape::Timer(cell) => Shape::Timer(self.timer_clocks.start(cell)),
                 other => other.clone(),
             };
             step.speculative.mutation(Mutation::Create(*var, shape, version));
@@ -110,6 +110,7 @@ impl Participant {
             }
         }
         changed.extend(writes.filter_map(|write| self.write(write, version, step)));
+        self.timer_clocks.log_for_starts(step);
         self.clock.note_unflushed(version, step);
         changed.extend(proposal.part.creates.iter().map(|(var, _)| var.head()));
         changed
@@ -139,7 +140,7 @@ impl Participant {
         let old = old.expect("a valid part writes to cells that exist");
         let content = match (write, &old.content) {
             (Write::Set(_, cell), _) if let Some(Variable::Timer(_)) = variable => {
-                Content::Value(self.start_delay(cell, step.now))
+                Content::Value(self.timer_clocks.start(cell))
             }
             (Write::Set(_, value), _) => Content::Value(value.clone()),
             (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),

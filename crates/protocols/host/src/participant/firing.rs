@@ -5,20 +5,19 @@
 //!
 //! - A timer fires at most once each time that it is armed. Both writes are in one entry of the log,
 //!   and wait for any undecided transaction that has read or written the cell.
-//! - A timer does not fire before this leader's wall clock shows its due time.
+//! - A timer does not fire before [its clock](super::timer_clocks) shows its deadline.
 //! - A timer is armed only if its target exists, or is being created. In that case the firing waits
 //!   for the decision, of which the worker that armed it may have heard long before this host does.
 //!
-//! If a delay was started by a wall clock far ahead of this leader's, the timer could take any time
-//! to come due. Firing such a timer only writes its cell again, which restarts the delay. So no
-//! timer is ever much further from firing than its delay.
+//! A delay or lease that was restored, or stored by format 0.2, is on none of the host's clocks. Its
+//! first firing only writes its cell again, which starts what is left of it.
 //!
 //! No worker will ask about a firing, so the host keeps no outcome for it. If a firing is lost with
 //! its leader, the timer is still armed at the next leader, which fires it again.
 
 use std::sync::Arc;
 
-use tessel_base::{Time, WallClock};
+use tessel_base::Time;
 use tessel_state::Variable;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::{Mutation, Suspicion};
@@ -44,14 +43,6 @@ pub enum Unfired {
 }
 
 impl Participant {
-    pub fn wall_clock(&self) -> WallClock {
-        self.wall_clock
-    }
-
-    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.wall_clock = wall_clock;
-    }
-
     /// A priority that is younger than those of the transactions that this host has seen.
     pub fn draw_priority(&self, now: Time) -> Priority {
         Priority { drawn: self.clock.next(Timestamp::NEVER, now), session: LEADER }
@@ -65,9 +56,12 @@ impl Participant {
         step: &mut Step,
     ) -> Result<Vec<Key>, Unfired> {
         let Firing { timer, target, .. } = firing;
-        let now = self.wall_clock.read(step.now);
-        let armed = step.state().timers().get(timer).filter(|armed| armed.needs_firing(now));
-        let restarts = armed.ok_or(Unfired::NotDue)?.is_ahead(now);
+        let now = self.timer_clocks.readings();
+        let deadline = step.state().timers().get(timer).ok_or(Unfired::NotDue)?.deadline;
+        let restarts = now.needs_clock(deadline);
+        if !restarts && !now.is_due(deadline) {
+            return Err(Unfired::NotDue);
+        }
         if !wake_dormant([timer, target].into_iter(), step) {
             return Err(Unfired::Busy);
         }
@@ -98,7 +92,9 @@ impl Participant {
         let (cell, state) = (timer.head(), step.state());
         let empty = Write::Set(cell, Value::default());
         let writes = match state.variable(timer).and_then(Variable::timer).and_then(Delivery::of) {
-            Some(delivery) if restarts => vec![Write::Set(cell, delivery.to_cell())],
+            Some(delivery) if restarts => {
+                vec![Write::Set(cell, self.timer_clocks.stop(&delivery.to_cell()))]
+            }
             Some(Delivery { target, item, .. })
                 if state.variable(target).and_then(Variable::items).is_some() =>
             {
@@ -120,15 +116,5 @@ impl Participant {
             part,
             members: Vec::new(),
         })
-    }
-
-    /// What to store when `cell` is written to a timer. A delay starts now.
-    pub(super) fn start_delay(&self, cell: &Value, now: Time) -> Value {
-        let Some(delivery) = Delivery::of(cell).filter(|_| rules::DelaysStartAtCommit.kept())
-        else {
-            return cell.clone();
-        };
-        let schedule = delivery.schedule.start(self.wall_clock.read(now));
-        Delivery { schedule, ..delivery }.to_cell()
     }
 }

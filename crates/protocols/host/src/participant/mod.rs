@@ -30,16 +30,17 @@ mod purge;
 mod read;
 mod reclaim;
 mod recovery;
+mod timer_clocks;
 mod validate;
 mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tessel_base::{Time, WallClock};
+use tessel_base::Time;
 use tessel_state::{Position, SpeculativeState, State};
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -56,6 +57,7 @@ pub use self::purge::RecentPurges;
 pub use self::read::{ReadPolicy, passes_unvoted};
 use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
+pub use self::timer_clocks::TimerClocks;
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
 use super::Step;
@@ -75,7 +77,7 @@ pub struct Participant {
     host: HostId,
     term: Term,
     clock: HostClock,
-    wall_clock: WallClock,
+    pub timer_clocks: TimerClocks,
     intents: Intents,
     members: BatchMembers,
     /// The votes whose prepares are not yet durable, in log order.
@@ -102,7 +104,7 @@ impl Participant {
             host,
             term,
             clock: HostClock::new(step),
-            wall_clock: WallClock::default(),
+            timer_clocks: TimerClocks::new(term, step.state()),
             intents: Intents::default(),
             members: BatchMembers::default(),
             unflushed_votes: VecDeque::new(),
@@ -142,10 +144,10 @@ impl Participant {
         }
     }
 
-    /// Returns `image` with the prepared transactions that `is_in` selects committed at the time `now`.
+    /// Returns `image` with the prepared transactions that `is_in` selects committed, by these clocks.
     pub fn commit_prepared(
         host: HostId,
-        (image, now): (State, WallTime),
+        (image, clocks): (State, TimerClocks),
         is_in: impl Fn(TxId) -> bool,
     ) -> State {
         let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
@@ -153,7 +155,7 @@ impl Participant {
         let mut speculative = SpeculativeState::new(image);
         let mut step = Step { speculative: &mut speculative, now: Time(0) };
         let mut participant = Self::new(host, Term(0), 0, &mut step);
-        participant.wall_clock = WallClock { reading: now, at: step.now };
+        participant.timer_clocks = clocks;
         for id in ids {
             let timestamp = participant.cast_vote(id, step.now);
             participant.finish(id, timestamp, &mut step);
@@ -207,6 +209,7 @@ impl Participant {
         let durable = step.speculative.durable();
         self.clock.settle(durable);
         self.purger.settle(durable);
+        self.timer_clocks.settle(durable);
         self.outbox.release(durable, confirmed);
     }
 
@@ -238,6 +241,7 @@ impl Participant {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.recover_at.min(self.sweep_at).min(self.purger.next_timer())
+        let chores = self.purger.next_timer().min(self.timer_clocks.next_timer());
+        self.recover_at.min(self.sweep_at).min(chores)
     }
 }

@@ -4,18 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::{ConnId, Time};
-use tessel_host::{Leader, Step};
+use tessel_host::{Leader, Step, TimerClocks};
 use tessel_state::State;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{HostId, TxId, WallTime, frame};
+use tessel_wire::{HostId, Shape, TxId, frame};
 
 /// Small enough that commits hardly wait while a part is encoded.
 const PART_BYTES: usize = 128 << 10;
 
 enum Image {
-    /// The image, and the wall clock's time when it was taken.
-    Held(Box<State>, WallTime),
+    /// The image, and the clocks for timers when it was taken.
+    Held(Box<State>, TimerClocks),
     Settled(Box<dyn Iterator<Item = Mutation> + Send>),
 }
 
@@ -37,7 +37,7 @@ impl Images {
             }
             (Order::Hold, Some(leader), _) => leader.pause().hold(conn, now).then(|| {
                 let state = Box::new(step.speculative.state().clone());
-                (Some(Image::Held(state, leader.wall_time(now))), Report::Done)
+                (Some(Image::Held(state, leader.clocks().clone())), Report::Done)
             }),
             (Order::Release, Some(leader), image) => {
                 match (leader.pause().release(conn, now), image) {
@@ -74,8 +74,15 @@ impl Image {
             }
             (Order::Settle(out), Self::Held(state, taken)) => {
                 let out = BTreeSet::from_iter(out);
-                let state = Leader::settle(host, (*state, taken), |id| !out.contains(&id));
-                Some((Some(Self::Settled(Box::new(state.into_mutations().fuse()))), Report::Done))
+                let state = Leader::settle(host, (*state, taken.clone()), |id| !out.contains(&id));
+                // Another cluster has other clocks, so a backup has what is left of each delay and lease.
+                let mutations = state.into_mutations().map(move |mutation| match mutation {
+                    Mutation::Create(var, Shape::Timer(cell), version) => {
+                        Mutation::Create(var, Shape::Timer(taken.stop(&cell)), version)
+                    }
+                    other => other,
+                });
+                Some((Some(Self::Settled(Box::new(mutations.fuse()))), Report::Done))
             }
             (Order::Next, Self::Settled(mut mutations)) => {
                 let part = next_part(&mut mutations);

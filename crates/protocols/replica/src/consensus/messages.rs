@@ -72,6 +72,8 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         | Body::Consistency(_)
         | Body::Behind { .. }
         | Body::Slowness { .. }
+        | Body::Time { .. }
+        | Body::Estimate(_)
         | Body::Check { .. }
         | Body::Checked { .. }
         | Body::Chunk(_)

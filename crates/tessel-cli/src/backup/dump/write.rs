@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::io::{BufWriter, Write};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId};
+use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime};
 
 use super::values::Values;
 use super::{Line, TITLE, VERSION};
@@ -20,8 +21,13 @@ pub fn write(
     out: impl Write,
 ) -> Result<()> {
     let values = Values(contents.cluster);
-    let mut writer = Writer { out: BufWriter::new(out), values, shapes: HashMap::new() };
     let (cluster, taken_at) = (contents.cluster.to_string(), contents.taken_at);
+    let mut writer = Writer {
+        out: BufWriter::new(out),
+        values,
+        shapes: HashMap::new(),
+        taken_at: WallTime(0) + Duration::from_secs(taken_at.saturating_add(1)),
+    };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
     for part in parts {
         part?.1.into_iter().try_for_each(|mutation| writer.mutation(mutation))?;
@@ -35,6 +41,8 @@ struct Writer<W: Write> {
     values: Values,
     /// The shape of each host's latest variable. A variable's cells come straight after it.
     shapes: HashMap<HostId, Shape>,
+    /// The end of the second in which the state was taken.
+    taken_at: WallTime,
 }
 
 impl<W: Write> Writer<W> {
@@ -76,7 +84,7 @@ impl<W: Write> Writer<W> {
                 Some(fill)
             }
             Shape::Timer(cell) => Delivery::of(&cell).map(|delivery| {
-                line["due_us"] = json!(delivery.schedule.time().0);
+                line["due_us"] = json!(delivery.schedule.expected(self.taken_at).0);
                 line["target"] = json!(delivery.target.to_string());
                 Content::Value(delivery.item)
             }),
