@@ -1,10 +1,5 @@
 # Finds the toolchains that the clients need, and as root installs those that Debian has.
-
-# Installs Debian's packages, if that is possible here.
-apt_install() {
-    [ "$(id -u)" = 0 ] && command -v apt-get >/dev/null &&
-        apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y "$@"
-}
+. scripts/lib/tools.sh
 
 missing() {
     echo "The clients need $1." >&2

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks Tessel's promises from outside, on real processes under real faults.
 
-It must run as root. See README.md.
+It must run as root, except with `--address`. See README.md.
 
 Exits with 0 if every promise that it judged held, 1 if any was broken, and 2 if the check itself
 could not run.
@@ -31,8 +31,11 @@ import judge
 import languages
 import load
 import restarts
+import stops
 import twins
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
+from contention import run as contention
+from contention import verdict
 
 import tessel
 
@@ -40,9 +43,10 @@ Worker = namedtuple("Worker", "number role machine process")
 RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
-SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS
+SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS | stops.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
-SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault is not faults.long_cut]
+SPECIAL = SCENARIOS["absence"] + SCENARIOS["stops"] + SCENARIOS["growth"]
+SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
 
 
@@ -59,6 +63,8 @@ class Run:
             options.reclaim_every,
             *self.rng.choice([[], ["--log-limit", "4MiB"]]),
         ]
+        if options.contention:
+            flags[2:] = contention.NODE_FLAGS
         self.cluster = Cluster(
             self.folder,
             self.scratch,
@@ -66,6 +72,7 @@ class Run:
             flags,
             options.tls,
             options.clocks and random.Random(options.seed),
+            options.grown,
         )
         os.environ.update(
             self.cluster.identity("worker"),
@@ -85,8 +92,11 @@ class Run:
             heavy=options.bulk or options.flood or options.crowd,
             clocks=options.clocks,
             untimed=options.untimed,
+            contention=options.contention,
         )
         self.has_recovered = True
+        self.program = None  # The worker of `--contention` that has joined as one more node.
+        self.recovery_limit = contention.TIMEOUT if options.contention else RECOVERY_LIMIT
         self.attempt = load.persist if options.untimed else load.once
         self.call_limit = UNTIMED_LIMIT if options.untimed else CALL_LIMIT
 
@@ -242,8 +252,12 @@ class Run:
                 error=done.stderr[-300:] if done.returncode else None,
             )
 
-    def trouble_nodes(self, deck):
+    def save_folders(self):
+        stops.save_folders(faults.Trouble(self, self.rng))
+
+    def trouble_nodes(self):
         """Deals faults one at a time, each once the cluster has recovered from the last."""
+        deck = [fault for name in self.options.scenarios for fault in DECKS[name]]
         deadline, hand = time.monotonic() + self.options.seconds, []
         owed = len(deck) * self.options.each
         while deck and (time.monotonic() < deadline or owed > 0):
@@ -267,6 +281,7 @@ class Run:
                 mended=mended,
                 severe=trouble.severe,
                 cut_off=[machine.ip for machine in trouble.cut_off],
+                paused=[node.address for node in trouble.paused_nodes],
             )
             status = self.await_recovery("healthy", mended)
             self.record(
@@ -287,7 +302,7 @@ class Run:
         """
         while (
             not (status := self.cluster.wait_until(key, 1)).get(key)
-            and time.monotonic() < mended + RECOVERY_LIMIT
+            and time.monotonic() < mended + self.recovery_limit
         ):
             for node in filter(self.notice_exit, self.cluster.nodes):
                 node.has_joined = False
@@ -411,12 +426,19 @@ class Run:
         for node in self.cluster.nodes:
             self.notice_exit(node)
 
+    def go_contend(self):
+        self.await_recovery("healthy", time.monotonic())
+        stuck = contention.conduct(self.options, TESSEL, self)
+        self.expect("G2", not stuck, stuck)
+        for node in self.cluster.nodes:
+            self.notice_exit(node)
+
     def cause_trouble(self, *meanwhile):
         """Deals the faults, with each of `meanwhile` on a thread. Then tells workers to stop."""
         threads = [threading.Thread(target=job, daemon=True) for job in meanwhile]
         for thread in threads:
             thread.start()
-        self.trouble_nodes([fault for name in self.options.scenarios for fault in DECKS[name]])
+        self.trouble_nodes()
         self.is_over.set()
         for thread in threads:
             thread.join()
@@ -516,7 +538,6 @@ def parse_options():
     parser.add_argument(
         "scenarios",
         nargs="*",
-        default=["all"],
         help=f"any of: {', '.join(SCENARIOS)}; or single faults: {', '.join(FAULTS)}",
     )
     parser.add_argument(
@@ -529,7 +550,9 @@ def parse_options():
         "--seconds", type=float, default=90, help="how long to go on starting faults"
     )
     parser.add_argument(
-        "--each", type=int, default=0, help="go on until each fault has been dealt this often"
+        "--each",
+        type=int,
+        help="go on until each fault has been dealt this often: 0, or 1 with --contention",
     )
     parser.add_argument(
         "--untimed", action="store_true", help="judge only what does not depend on time"
@@ -543,6 +566,18 @@ def parse_options():
         default=5,
         choices=range(1, 13),
         help="with fewer than 3, use only power_twice, power_several, kill_several and twin_wakes",
+    )
+    parser.add_argument(
+        "--grown", action="store_true", help="found one node alone, and have the others join"
+    )
+    parser.add_argument(
+        "--contention",
+        action="store_true",
+        help="use the other load: every kind against a model, the fast paths, and a program node",
+    )
+    parser.add_argument("--workers", type=int, default=5, help="the ordinary ones of --contention")
+    parser.add_argument(
+        "--address", help="put that load on this running cluster, whose faults are yours to inject"
     )
     parser.add_argument(
         "--bulk",
@@ -579,7 +614,9 @@ def parse_options():
         "--think", type=float, default=0.02, help="a task's mean pause between calls, in seconds"
     )
     parser.add_argument(
-        "--reclaim-every", type=float, default=1, help="the nodes' setting; their own default is 20"
+        "--reclaim-every",
+        type=float,
+        help="the nodes' setting: 1, or 2 with --contention; their own default is 20",
     )
     parser.add_argument(
         "--folder",
@@ -587,6 +624,18 @@ def parse_options():
         help="a new folder for the record; by default a temporary one, kept only on failure",
     )
     options = parser.parse_args()
+    options.contention |= bool(options.address)
+    usual = ["stops" if options.contention else "all"] + ["growth"] * options.grown
+    options.scenarios = options.scenarios or usual
+    options.each = int(options.contention) if options.each is None else options.each
+    options.reclaim_every = options.reclaim_every or (2 if options.contention else 1)
+    for name in ("bulk", "flood", "crowd", "handles", "pages", "languages", "tls"):
+        if options.contention and getattr(options, name):
+            parser.error(f"--{name} is for the usual load, and not for --contention")
+    if options.grown and (options.address or options.nodes < 3):
+        parser.error("--grown needs three or more nodes of the check's own")
+    if {"growth", "lone_folder"} & set(options.scenarios) and not options.grown:
+        parser.error("`growth` and `lone_folder` need --grown")
     if unknown := set(options.scenarios) - set(DECKS):
         parser.error(f"there is no such scenario or fault: {unknown}")
     if unknown := set(options.languages) - set(languages.LANGUAGES):
@@ -597,7 +646,7 @@ def parse_options():
 def main():
     options = parse_options()
     # As the first process of its namespaces, it takes every process, link and mount with it.
-    if os.getpid() != 1:
+    if os.getpid() != 1 and not options.address:
         os.execvp(
             "unshare",
             [
@@ -631,8 +680,25 @@ def main():
         f"seed {options.seed}, {' '.join(options.scenarios)}, recorded in {options.folder}",
         flush=True,
     )
+    has_held = visit(options) if options.address else host(options)
+    if has_held and is_temporary:
+        shutil.rmtree(options.folder)
+    return 0 if has_held else 1
+
+
+def visit(options):
+    """Loads a cluster that is not the check's own. Returns whether the promises held."""
+    if stuck := contention.conduct(options, TESSEL):
+        print(stuck)
+    return not stuck and verdict.report(options.folder / "contention", [], [], options.untimed)
+
+
+def host(options):
+    """Starts a cluster, and loads and troubles it. Returns whether the promises held."""
     run = Run(options)
-    if options.untimed:
+    if options.contention:
+        run.go_contend()
+    elif options.untimed:
         signal.signal(signal.SIGALRM, signal.default_int_handler)
         signal.alarm(2 * UNTIMED_LIMIT)  # Its calls never give up, so a hang has to end here.
         run.go_untimed()
@@ -641,10 +707,9 @@ def main():
     for node in run.cluster.nodes:
         node.process.kill()
     has_held = judge.report(options.folder)
-    if has_held and is_temporary:
+    if has_held:
         subprocess.run(["umount", "--lazy", run.scratch])
-        shutil.rmtree(options.folder)
-    return 0 if has_held else 1
+    return has_held
 
 
 if __name__ == "__main__":

@@ -101,7 +101,10 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder, scratch, count, flags, tls, clocks=None):
+    #: A name that a grown cluster's founder stored while it was alone.
+    FIRST_VARIABLE = "elder"
+
+    def __init__(self, folder, scratch, count, flags, tls, clocks=None, is_grown=False):
         self.folder, self.scratch, self.flags, self.tls, self.clocks = (
             folder,
             scratch,
@@ -123,11 +126,52 @@ class Cluster:
             Node(n, Machine(scratch, n, f"machine{n}"), Disk(scratch / f"disk{n}"), 7400)
             for n in range(1, count + 1)
         ]
+        self.nodes, joiners = (self.nodes[:1], self.nodes[1:]) if is_grown else (self.nodes, [])
         for node in self.nodes:
             self.start(node)
-        done = self.command("init", "--timeout", 100, *self.addresses())
-        if done.returncode:
+        self.must("init", "--timeout", 100, *self.addresses())
+        if is_grown:
+            self.grow(joiners)
+
+    def must(self, *words):
+        if (done := self.command(*words)).returncode:
             raise SetupFailed(done.stderr)
+
+    def grow(self, joiners):
+        """Keeps a copy of the founder's folder from when it was alone, and has the others join."""
+
+        def until(holds, what):
+            deadline = time.monotonic() + 120
+            while not holds():
+                if time.monotonic() > deadline:
+                    raise SetupFailed(f"{what} took over 120 s")
+                time.sleep(0.1)
+
+        (founder,) = self.nodes
+        # A process that exits does this, since a killed node could lose a session's close.
+        self.must("set", self.FIRST_VARIABLE, "null")
+        founder.process.kill()
+        founder.process.wait()
+        self.lone_copy = shutil.copytree(founder.folder, self.scratch / "alone")
+        self.start(founder)
+        until(lambda: self.ask("status").get("healthy"), "restarting alone")
+        for node in joiners:
+            node.has_joined = True
+            self.start(node)
+            self.nodes.append(node)
+            until(lambda: len(self.shown_addresses()) == len(self.nodes), "joining")
+        founder.process.terminate()
+        founder.process.wait()
+        self.start(founder)  # Now with `--peers`.
+        until(self.is_settled, "growing")
+
+    def shown_addresses(self):
+        return [node["address"] for node in self.ask("status").get("nodes", [])]
+
+    def is_settled(self):
+        status = self.ask("status")
+        is_still = status.get("healthy") and not any(it["moving_to"] for it in status["hosts"])
+        return is_still and all(len(it["copies"]) == 3 for it in status["hosts"][: len(self.nodes)])
 
     def addresses(self):
         return [node.address for node in self.nodes + self.visitors]

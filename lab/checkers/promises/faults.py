@@ -9,6 +9,16 @@ from contextlib import ExitStack, contextmanager
 from cluster import Node, sh
 
 
+@contextmanager
+def stopped(processes):
+    processes = list(processes)
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    yield
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+
+
 class Trouble:
     """One fault, and what it excuses: every limit if it is `severe`, and those of the machines that
     are `cut_off`.
@@ -17,10 +27,21 @@ class Trouble:
     def __init__(self, run, rng):
         self.run, self.cluster, self.rng = run, run.cluster, rng
         self.nodes = rng.sample(self.cluster.nodes, len(self.cluster.nodes))
-        self.severe, self.cut_off, self.details = False, [], []
+        self.severe, self.cut_off, self.paused_nodes, self.details = False, [], [], []
 
     def wait(self, least=1.5, most=5):
         time.sleep(self.rng.uniform(least, most))
+
+    def comes_true(self, holds, limit):
+        deadline = time.monotonic() + limit
+        while not (has_held := holds()) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return has_held
+
+    def await_health(self):
+        status = self.run.await_recovery("healthy", time.monotonic())
+        self.run.expect("O2", status.get("healthy"), f"not healthy: {status.get('problems')}")
+        return status
 
     def spare_last_address(self):
         """Keeps one of the first addresses in use, since a worker that sleeps through the run knows
@@ -103,11 +124,9 @@ class Trouble:
     @contextmanager
     def paused(self, nodes):
         self.say("pause", nodes)
-        for node in nodes:
-            node.process.send_signal(signal.SIGSTOP)
-        yield
-        for node in nodes:
-            node.process.send_signal(signal.SIGCONT)
+        self.paused_nodes += nodes
+        with stopped(node.process for node in nodes):
+            yield
 
     @contextmanager
     def unpowered(self, nodes):

@@ -17,6 +17,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import load
+from contention import verdict as contention
 
 WAKE_LIMIT, MOST_ATTEMPTS, CALM_LIMIT, TROUBLED_LIMIT, RECLAIM_LIMIT = 1.0, 50, 2.0, 10.0, 300
 CROWD_LIMIT = 60
@@ -861,8 +862,12 @@ CHECKS = [
 def report(folder, shown=4):
     """Prints a verdict for each promise. Returns whether all held."""
     record, broken = Record(read_events(folder)), defaultdict(list)
-    skipped = NEED_FATES * (not record.final) + NEED_TIME * record.events["run"][0]["untimed"]
-    for check in (check for check in CHECKS if check not in skipped):
+    (run,) = record.events["run"]
+    skipped = NEED_FATES * (not record.final) + NEED_TIME * run["untimed"]
+    checks = [check for check in CHECKS if check not in skipped]
+    if run.get("contention"):  # That load has a record and checks of its own.
+        checks = [crashes, recovery, operations]
+    for check in checks:
         for promise, complaint in check(record):
             broken[promise].append(complaint)
     listed = re.findall(
@@ -871,7 +876,8 @@ def report(folder, shown=4):
         re.M,
     )
     for promise, text, covered_by in listed:
-        if broken[promise] or not covered_by.startswith("not "):
+        is_covered = not covered_by.startswith("not ") and not run.get("contention")
+        if broken[promise] or record.examined[promise] or is_covered:
             verdict = (
                 f"BROKEN {len(broken[promise])} times"
                 if broken[promise]
@@ -896,7 +902,12 @@ def report(folder, shown=4):
         workers_killed=len(record.killed),
         workers_paused=len(record.events["worker_paused"]),
     )
-    print(json.dumps(totals), "; ".join(record.notes), sep="\n")
+    if run.get("contention"):
+        faults = record.events["fault"], record.events["recovery"]
+        if not contention.report(Path(folder) / "contention", *faults, run["untimed"]):
+            broken["contention"].append("see its violations")
+    else:
+        print(json.dumps(totals), "; ".join(record.notes), sep="\n")
     failures = " ".join(promise for promise in broken if broken[promise])
     print(
         f"seed {record.events['run'][0]['seed']}: "

@@ -9,7 +9,7 @@ from time import monotonic
 import tessel
 
 from . import load
-from .faults import ask, line_from, until
+from .crew import ask, line_from, until
 
 EVERY = 15
 
@@ -20,7 +20,7 @@ class Backups:
 
     def take(self):
         file, began = self.folder / f"{len(self.taken)}.tessel", monotonic()
-        ask(self.binary, self.addresses, "backup", str(file))
+        ask(self.binary, self.addresses(), "backup", str(file))
         if is_whole := file.exists():
             self.taken.append((file, began, monotonic()))
         return is_whole

@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import jobs, safety, timing
+from . import jobs, safety, timing, verdict
 from .load import CONTAINERS, unwrap, wrap
 from .record import RECEIPT, Record
 
@@ -275,7 +275,23 @@ def test_every_check_has_a_planted_flaw():
     assert {check for check, *_ in PLANTED.values()} == checks
 
 
-@pytest.mark.parametrize(("until", "verdict"), [(11.3, timing.Starved), (10.6, str)])
-def test_a_stall_explains_only_as_much_as_it_lasted(until, verdict):
+@pytest.mark.parametrize(("until", "kind"), [(11.3, timing.Starved), (10.6, str)])
+def test_a_stall_explains_only_as_much_as_it_lasted(until, kind):
     stall = note("stall", began=10.5, at=until, worker=None)
-    assert [type(finding) for finding in timing.late_wakes(woken(11.6, stall))] == [verdict]
+    assert [type(finding) for finding in timing.late_wakes(woken(11.6, stall))] == [kind]
+
+
+@pytest.mark.parametrize(
+    ("facts", "excused"),
+    [
+        ({}, []),
+        ({"severe": True}, ["all"]),
+        ({"paused": ["a:1"]}, ["a:1"]),
+        ({"cut_off": ["b"]}, [7]),
+    ],
+)
+def test_a_fault_of_the_nodes_excuses_only_those_whom_it_hits(facts, excused):
+    machines = [{"worker": 6, "ip": "a"}, {"worker": 7, "ip": "b"}]
+    assert (
+        verdict.excuses({"severe": False, "paused": [], "cut_off": []} | facts, machines) == excused
+    )

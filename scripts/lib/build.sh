@@ -1,0 +1,58 @@
+# The builds that the tests use. Each configuration has a folder of its own, so that they can be
+# made side by side, and so that none replaces another's programs.
+target="${CARGO_TARGET_DIR:-$PWD/target}"
+
+# The last release, from which a rolling upgrade must work.
+RELEASED=0be3218e
+
+# The packages that have the feature `sabotage`, or ask for it. Cargo gives every package of one
+# build the same features, so these are built apart from what ships.
+sabotaged_packages() {
+    for manifest in $(grep -l sabotage crates/*/Cargo.toml crates/*/*/Cargo.toml lab/*/Cargo.toml); do
+        sed -n "0,/^name = /s/^name = \"\(.*\)\"/$1 \1/p" "$manifest"
+    done
+}
+
+# Each of these runs a Cargo command on its set of packages. To name fewer packages would change
+# their features, and compile them all again.
+shipped() {
+    verb=$1 && shift
+    cargo "$verb" --locked --workspace --exclude tessel-python $(sabotaged_packages --exclude) "$@"
+}
+
+sabotaged() {
+    verb=$1 && shift
+    CARGO_TARGET_DIR="$target/sabotage" cargo "$verb" --locked $(sabotaged_packages --package) "$@"
+}
+
+# Sets $TESSEL_BUILD to the folder of the shipped programs. If it is set, they are built already.
+build_shipped() {
+    [ -n "${TESSEL_BUILD:-}" ] || shipped build --all-targets --quiet
+    export TESSEL_BUILD="${TESSEL_BUILD:-$target/debug}"
+}
+
+# The other side of an upgrade is not optimised, so that it is quick to make.
+build_unoptimised() {
+    CARGO_INCREMENTAL=0 CARGO_PROFILE_DEV_DEBUG=0 CARGO_PROFILE_DEV_OPT_LEVEL=0 \
+        cargo build --quiet --locked --target-dir "$@"
+}
+
+# These sources, with the format in crates/tessel-wire/src/next.rs switched on.
+build_next() {
+    RUSTFLAGS="${RUSTFLAGS:-} --cfg next_format -D warnings" build_unoptimised "$target/next"
+}
+
+has_released() {
+    git cat-file -e "$RELEASED^{commit}" 2>/dev/null
+}
+
+build_released() {
+    mkdir -p "$target/released/source"
+    git archive "$RELEASED" | tar --extract --directory "$target/released/source"
+    TESSEL_COMMIT=$RELEASED build_unoptimised "$target/released" \
+        --manifest-path "$target/released/source/Cargo.toml"
+}
+
+clippy() {
+    cargo clippy --quiet --target-dir "$target/clippy" --workspace --all-targets --locked -- -D warnings
+}

@@ -1,0 +1,135 @@
+"""Runs the stages of scripts/test and scripts/check side by side, and reports on them.
+
+A stage is a shell command, which can use the functions of build.sh and tools.sh. It starts once the
+stages that it needs have passed. Its output goes to a file in target/stages.
+"""
+
+import asyncio
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+LOGS = TARGET / "stages"
+CORES = len(os.sched_getaffinity(0))
+#: What is shown of a stage that passed: its test runner's closing lines, and what it left out.
+CLOSING = re.compile(r"^(test result: ok\. [1-9]|\d+ passed|ok\s+\S+\s+(\d|\(cached)|SKIPPED)")
+
+Stage = asyncio.Future[bool]
+
+
+@dataclass
+class Lane:
+    """Stages that share a priority and a limit on how many run at once."""
+
+    at_once: asyncio.Semaphore
+    prefix: str = ""
+
+
+#: Set-up and builds that others wait for. They give way to real processes.
+BUILD = Lane(asyncio.Semaphore(max(2, CORES // 4)), "nice -n 15")
+#: Work that no delay can fail. It runs only on cores that nothing else wants.
+SPARE = Lane(asyncio.Semaphore(max(2, CORES // 2)), "chrt --idle 0")
+#: Real processes, which have time limits.
+REAL = Lane(asyncio.Semaphore(max(1, CORES // 6)))
+
+began, stages, rows = time.monotonic(), list[Stage](), list[tuple[str, str, str]]()
+
+
+def log_of(name: str) -> Path:
+    return LOGS / (re.sub(r"\W+", "-", name) + ".log")
+
+
+def execute(name: str, lane: Lane, command: str) -> tuple[bool, float]:
+    """Returns whether the command passed, and the seconds of CPU that it took."""
+    script = f". scripts/lib/build.sh; . scripts/lib/tools.sh; {command}"
+    with log_of(name).open("w") as log:
+        words = [*lane.prefix.split(), "sh", "-euc", script]
+        child = subprocess.Popen(words, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    _, child.returncode, usage = os.wait4(child.pid, 0)
+    return child.returncode == 0, usage.ru_utime + usage.ru_stime
+
+
+def stage(name: str, lane: Lane, command: str, *needs: Stage) -> Stage:
+    async def run() -> bool:
+        if not all([await need for need in needs]):
+            rows.append(("NOT RUN", name, ""))
+            return False
+        async with lane.at_once:
+            start = time.monotonic()
+            has_passed, cpu = await asyncio.to_thread(execute, name, lane, command)
+        times = f"{time.monotonic() - start:5.0f} s, from {start - began:4.0f} s, CPU {cpu:5.0f} s"
+        rows.append(("ok" if has_passed else "FAILED", name, times))
+        lines = log_of(name).read_text(errors="replace").splitlines()
+        print(line_of(*rows[-1]), *filter(CLOSING.match, lines), sep="\n", flush=True)
+        return has_passed
+
+    stages.append(asyncio.create_task(run()))
+    return stages[-1]
+
+
+def line_of(verdict: str, name: str, times: str) -> str:
+    return f"{verdict:8}{name:52}{times}"
+
+
+def test_programs(packages: str) -> Iterator[tuple[str, str]]:
+    """The name and the command of each test program that `build` has made."""
+    for line in (LOGS / f"{packages}.json").read_text().splitlines():
+        unit = json.loads(line)
+        if unit.get("executable") and unit["profile"]["test"]:
+            folder, (kind, *_) = Path(unit["manifest_path"]).parent, unit["target"]["kind"]
+            name = (
+                unit["target"]["name"] if kind == "test" else f"({kind} {unit['target']['name']})"
+            )
+            command = f"cd {shlex.quote(str(folder))}; {shlex.quote(unit['executable'])}"
+            yield f"{folder.relative_to(ROOT)} {name}", command
+
+
+def build(packages: str, lane: Lane) -> Stage:
+    """Builds the programs and the tests of `shipped` or `sabotaged`."""
+    flags = "--all-targets --message-format json-render-diagnostics"
+    command = f'{packages} build {flags} >"$target/stages/{packages}.json"'
+    return stage(f"build {packages}", lane, command)
+
+
+def after(need: Stage, add_stages: Callable[[], None]) -> None:
+    """Adds stages that are known only once `need` has passed."""
+
+    async def run() -> bool:
+        if has_passed := await need:
+            add_stages()
+        return has_passed
+
+    stages.append(asyncio.create_task(run()))
+
+
+def main(add_stages: Callable[[], None]) -> None:
+    async def run() -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2 * CORES + 8))
+        add_stages()
+        for each in stages:  # The list grows meanwhile.
+            await each
+
+    shutil.rmtree(LOGS, ignore_errors=True)
+    LOGS.mkdir(parents=True)
+    os.environ["PATH"] = f"{TARGET}/venv/bin:{os.environ['PATH']}"
+    os.environ["TESSEL_BUILD"] = f"{TARGET}/debug"
+    asyncio.run(run())
+    bad = [row for row in rows if row[0] != "ok"]
+    for _, name, _ in (row for row in bad if row[0] == "FAILED"):
+        print(f"\n{'=' * 20} {name} failed: {log_of(name)} {'=' * 20}")
+        print(log_of(name).read_text(errors="replace"))
+    print("", *(line_of(*row) for row in bad), sep="\n")
+    print(f"It took {time.monotonic() - began:.0f} s on {CORES} cores. The logs are in {LOGS}.")
+    print(f"stages: {len(rows) - len(bad)} passed, {len(bad)} failed")
+    sys.exit(bool(bad))
