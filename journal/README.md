@@ -54,6 +54,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | [simulator](simulator.md) | judging a seeded run in milliseconds | current |
 | [model-check](model-check.md) | every order of a commit, on the shipped code | current |
 | [torture](torture.md) | checking the promises from outside | current |
+| [one-outside-check](one-outside-check.md) | folding two checks from outside into one, case by case | current |
+| [test-stages](test-stages.md) | running the tests side by side, on the shipped configuration | current |
 | [first-checks](first-checks.md) | the first runs of the checks, on one machine and on seventeen | history |
 | [fault-runs](fault-runs.md) | wait queues for locks under overload, large commits, and a late enrolment | current |
 | [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books | current |

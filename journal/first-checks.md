@@ -1,7 +1,7 @@
 # The first checks of the promises
 
 These are the runs of `tessel torture`, the simulator and
-[the second check](../docs/promises.md#a-second-check) up to commit `31999dd`.
+[the second check](../lab/checkers/promises/README.md#the-load-of---contention) up to commit `31999dd`.
 [Later runs](fault-runs.md) have an entry of their own.
 
 ## The second check's first runs
@@ -68,7 +68,7 @@ each check in turn for 170 s with `--address`. Each met these ten faults:
 | the second check, which also killed or paused its workers 49 times | 574,595, with 6,153 wakes and 11 backups | no violation; the slowest wake took 1.05 s |
 
 With `--address`, P6's limits of time are not judged, and P4's only
-[in part](../docs/promises.md#a-second-check). That wake's worker was connected to the machine that
+[in part](../lab/checkers/promises/README.md#the-load-of---contention). That wake's worker was connected to the machine that
 was destroyed at about that moment. An earlier run, of older code on eight machines, saw
 [one wake that it could not explain](bugs/README.md#not-explained), probably because names then woke each
 other.

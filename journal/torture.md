@@ -68,7 +68,7 @@ limit. Attempts did not grow, others kept committing, and the slower runs had fe
 ## Holding the cluster overloaded
 
 No run had overloaded the cluster, though P6 says what overload may do. `--overload` adds a flood, which
-[docs/promises.md](../docs/promises.md#under-overload) describes.
+[lab/TESTING.md](../lab/TESTING.md#tessel-torture) describes.
 
 - **A fixed backlog, not a fixed rate.** An open loop at four times the capacity would leave millions of calls open by the end of a run. A closed
   loop with four seconds' worth open looks the same to the cluster, takes bounded memory, and follows the speed of the machine.

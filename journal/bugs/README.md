@@ -522,7 +522,7 @@ What was seen on 80 machines or on 1,000 nodes cannot be tried on one machine, a
 
 | what was seen | what is known |
 | --- | --- |
-| The [second check](../../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. With one node down, each such stall leaves the hosts without a majority, so P4's second does not run. Pausing two real nodes for those times, just after a commit, made 1 wake in 14 take 1.73 s, which was 0.02 s after the second pause. So the stalls explain the wake. Why they stood still is **open**. |
+| The [second check](../one-outside-check.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. With one node down, each such stall leaves the hosts without a majority, so P4's second does not run. Pausing two real nodes for those times, just after a commit, made 1 wake in 14 take 1.73 s, which was 0.02 s after the second pause. So the stalls explain the wake. Why they stood still is **open**. |
 | In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed, and again at `d87681b3`, with 50 s of faults, and at `7c23c766`. The signal need not have come as they were resumed: a stopped worker that was sent SIGTERM lived until it was resumed, and then ended without a word. Only those ten have `sleep` on their command lines, so another user's `pkill -f sleep` would fit, but that cannot be shown now. The check now gives the exit code. |
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](../exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. At `d87681b3` it was watched on 12 busy cores, at 12,000 and 20,000 a second, which was 1.2 and 1.8 times what they carried. Commits never stopped, no call took over 11 attempts, and the backlogs drained in 4 and 18 s. A run at five times their capacity was cut off before it could drain. At `7c23c766`, on two cores that carried about 8,900 a second, every call of three runs ended, and none took over 10 attempts in a row. The backlog drained in 1 and 7 s at 15,000 a second, and in 47 s at 45,000. The full rate needs a whole machine, and was not tried again. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](../parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](../cold-start.md) and [a storm of recoveries](../scale.md#a-storm-of-recoveries). |

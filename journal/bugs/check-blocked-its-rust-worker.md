@@ -1,6 +1,6 @@
 # The check of the promises blocked its own Rust worker
 
-**How it showed.** At `e1c91cd3`, the [second check](../../docs/promises.md) saw one wake take 1.44 s (P4), with `chaos resets dead_connections
+**How it showed.** At `e1c91cd3`, the [second check](../one-outside-check.md) saw one wake take 1.44 s (P4), with `chaos resets dead_connections
 --seconds 120 --nodes 3 --think 0.001 --languages all --reclaim-every 0.25 --seed 5412`. A node's open connections had been silenced. A Rust
 worker left that node in time and worked for 150 ms. Then one of its tasks created a variable, and all its calls stood still for 1.8 s.
 

@@ -2,7 +2,7 @@
 //! Raft, under seeded faults, and checks every promise.
 //!
 //! [`run`] turns a seed into a cluster, a workload and faults. A test can also drive a [`World`] by
-//! hand, which is called a **story**. `docs/testing.md` has more.
+//! hand, which is called a **story**. `lab/TESTING.md` has more.
 
 pub mod check;
 mod dice;
