@@ -13,8 +13,9 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,20 +29,39 @@ CLOSING = re.compile(r"^(test result: ok\. [1-9]|\d+ passed|ok\s+\S+\s+(\d|\(cac
 Stage = asyncio.Future[bool]
 
 
+class Slots:
+    """A limit on what runs at once. Stages take their slots in the order in which they ask."""
+
+    def __init__(self, count: int) -> None:
+        self.count, self.free, self.turn = count, asyncio.Semaphore(count), asyncio.Lock()
+
+    @asynccontextmanager
+    async def take(self, count: int) -> AsyncIterator[None]:
+        async with self.turn:
+            for _ in range(count):
+                await self.free.acquire()
+        yield
+        for _ in range(count):
+            self.free.release()
+
+
 @dataclass
-class Lane:
-    """Stages that share a priority and a limit on how many run at once."""
+class Kind:
+    """Stages of one kind share slots, and a command that sets their priority."""
 
-    at_once: asyncio.Semaphore
+    slots: Slots
     prefix: str = ""
+    width: int = 1
 
 
-#: Set-up and builds that others wait for. They give way to real processes.
-BUILD = Lane(asyncio.Semaphore(max(2, CORES // 4)), "nice -n 15")
+#: Set-up and builds that others wait for. They leave the cores and the disk to real processes.
+BUILD = Kind(Slots(max(2, CORES // 4)), "nice -n 15 ionice -c 3")
 #: Work that no delay can fail. It runs only on cores that nothing else wants.
-SPARE = Lane(asyncio.Semaphore(max(2, CORES // 2)), "chrt --idle 0")
+SPARE = Kind(Slots(max(2, CORES // 2)), "chrt --idle 0 ionice -c 3")
 #: Real processes, which have time limits.
-REAL = Lane(asyncio.Semaphore(max(1, CORES // 6)))
+REAL = Kind(Slots(max(1, CORES // 6)))
+#: The same, for a stage that starts a cluster on each core. No other real processes run beside it.
+ALONE = Kind(REAL.slots, width=REAL.slots.count)
 
 began, stages, rows = time.monotonic(), list[Stage](), list[tuple[str, str, str]]()
 
@@ -50,24 +70,31 @@ def log_of(name: str) -> Path:
     return LOGS / (re.sub(r"\W+", "-", name) + ".log")
 
 
-def execute(name: str, lane: Lane, command: str) -> tuple[bool, float]:
+def shell(command: str) -> list[str]:
+    return ["sh", "-euc", f". scripts/lib/build.sh; . scripts/lib/tools.sh; {command}"]
+
+
+def holds(condition: str) -> bool:
+    return subprocess.run(shell(condition), cwd=ROOT).returncode == 0
+
+
+def execute(name: str, kind: Kind, command: str) -> tuple[bool, float]:
     """Returns whether the command passed, and the seconds of CPU that it took."""
-    script = f". scripts/lib/build.sh; . scripts/lib/tools.sh; {command}"
     with log_of(name).open("w") as log:
-        words = [*lane.prefix.split(), "sh", "-euc", script]
+        words = [*kind.prefix.split(), *shell(command)]
         child = subprocess.Popen(words, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
     _, child.returncode, usage = os.wait4(child.pid, 0)
     return child.returncode == 0, usage.ru_utime + usage.ru_stime
 
 
-def stage(name: str, lane: Lane, command: str, *needs: Stage) -> Stage:
+def stage(name: str, kind: Kind, command: str, *needs: Stage) -> Stage:
     async def run() -> bool:
         if not all([await need for need in needs]):
             rows.append(("NOT RUN", name, ""))
             return False
-        async with lane.at_once:
+        async with kind.slots.take(kind.width):
             start = time.monotonic()
-            has_passed, cpu = await asyncio.to_thread(execute, name, lane, command)
+            has_passed, cpu = await asyncio.to_thread(execute, name, kind, command)
         times = f"{time.monotonic() - start:5.0f} s, from {start - began:4.0f} s, CPU {cpu:5.0f} s"
         rows.append(("ok" if has_passed else "FAILED", name, times))
         lines = log_of(name).read_text(errors="replace").splitlines()
@@ -87,19 +114,19 @@ def test_programs(packages: str) -> Iterator[tuple[str, str]]:
     for line in (LOGS / f"{packages}.json").read_text().splitlines():
         unit = json.loads(line)
         if unit.get("executable") and unit["profile"]["test"]:
-            folder, (kind, *_) = Path(unit["manifest_path"]).parent, unit["target"]["kind"]
+            folder, (sort, *_) = Path(unit["manifest_path"]).parent, unit["target"]["kind"]
             name = (
-                unit["target"]["name"] if kind == "test" else f"({kind} {unit['target']['name']})"
+                unit["target"]["name"] if sort == "test" else f"({sort} {unit['target']['name']})"
             )
             command = f"cd {shlex.quote(str(folder))}; {shlex.quote(unit['executable'])}"
             yield f"{folder.relative_to(ROOT)} {name}", command
 
 
-def build(packages: str, lane: Lane) -> Stage:
+def build(packages: str, kind: Kind) -> Stage:
     """Builds the programs and the tests of `shipped` or `sabotaged`."""
     flags = "--all-targets --message-format json-render-diagnostics"
     command = f'{packages} build {flags} >"$target/stages/{packages}.json"'
-    return stage(f"build {packages}", lane, command)
+    return stage(f"build {packages}", kind, command)
 
 
 def after(need: Stage, add_stages: Callable[[], None]) -> None:
