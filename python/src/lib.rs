@@ -10,7 +10,6 @@
 
 mod bell;
 mod call;
-mod collector;
 mod connection;
 mod errors;
 mod local;
@@ -19,25 +18,42 @@ mod task;
 mod tx;
 mod values;
 
+use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTraceback};
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
     use super::{
         bell::Bell,
         call::Call,
-        collector::{aged_since, on_collection, young_awaitables},
         connection::Connection,
         local::{after_fork, before_fork, forked, prepare_to_exit},
         reference::Reference,
         task::Task,
+        tracebacks,
         tx::{Branch, Delay, Tx},
-        values::{Key, as_stored, decode_job},
+        values::{Key, as_stored, decode_job, is_plain},
     };
 
     #[pymodule_init]
     fn init(module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
         super::errors::classes(module.py()).map(drop)
     }
+}
+
+/// The tracebacks in the garbage collector's generations, up to `oldest`.
+///
+/// No Python code may run while the collector's list exists. Another thread could then be building
+/// a tuple, which fails if that list refers to the tuple.
+#[pyfunction]
+fn tracebacks(py: Python<'_>, oldest: u8) -> PyResult<Vec<Bound<'_, PyAny>>> {
+    let (gc, mut found) = (py.import("gc")?, Vec::new());
+    for generation in 0..=oldest {
+        let objects = gc.call_method1("get_objects", (generation,))?.cast_into::<PyList>()?;
+        found.extend(objects.iter().filter(|it| it.is_exact_instance_of::<PyTraceback>()));
+    }
+    Ok(found)
 }
 
 /// Runs `work`, which needs thread-local values, on a new thread if this one has lost its own. C's

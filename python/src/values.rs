@@ -27,6 +27,36 @@ pub fn as_stored<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>>
     to_python(object.py(), from_python(object)?)
 }
 
+/// Whether `object` has only built-in scalars, inside at most `depth` lists, tuples and dicts.
+#[pyfunction]
+pub fn is_plain(object: &Bound<PyAny>, depth: usize) -> bool {
+    has_only_scalars(object, depth.min(DEPTH), &mut { BYTES })
+}
+
+/// Gives up after `budget` parts, since a value may repeat one part many times.
+fn has_only_scalars(object: &Bound<PyAny>, depth: usize, budget: &mut usize) -> bool {
+    *budget = budget.saturating_sub(1);
+    let is_scalar = object.is_exact_instance_of::<PyInt>()
+        || object.is_exact_instance_of::<PyString>()
+        || object.is_exact_instance_of::<PyFloat>()
+        || object.is_exact_instance_of::<PyBool>()
+        || object.is_exact_instance_of::<PyBytes>()
+        || object.is_none();
+    if is_scalar || depth == 0 || *budget == 0 {
+        return is_scalar;
+    }
+    let mut is_plain = |part| has_only_scalars(&part, depth - 1, budget);
+    if let Ok(list) = object.cast_exact::<PyList>() {
+        list.iter().all(is_plain)
+    } else if let Ok(tuple) = object.cast_exact::<PyTuple>() {
+        tuple.iter().all(is_plain)
+    } else if let Ok(dict) = object.cast_exact::<PyDict>() {
+        dict.iter().all(|(key, value)| is_plain(key) && is_plain(value))
+    } else {
+        false
+    }
+}
+
 /// The job of a claim. Its attempt must not have ended, since that holds the handles in the job.
 #[pyfunction]
 pub fn decode_job<'py>(py: Python<'py>, encoded: &[u8]) -> PyResult<Bound<'py, PyAny>> {
@@ -84,7 +114,7 @@ impl Encoder {
             Self { is_key: true, ..*self }.encode(key.get().0.bind(object.py()), depth)?
         } else {
             let simplify = SIMPLIFY.import(object.py(), "tessel._values", "simplify")?;
-            let simple = self.encode(&simplify.call1((object,))?, depth + 1)?;
+            let simple = self.encode(&simplify.call1((object, self.is_key))?, depth + 1)?;
             if self.is_key { marked(object, simple)? } else { simple }
         })
     }

@@ -6,15 +6,17 @@ import threading
 import weakref
 from abc import abstractmethod
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from types import CoroutineType, FunctionType, MethodType
 
 from . import _native
-from ._errors import Misuse, WrongType
+from ._errors import Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
-from ._typing import TYPE_CHECKING, Any, Literal, NoReturn
+from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_unions
 from ._variables import Variables
 
+A = TypeVar("A", bound="Attempt")
 Then = Callable[[Any], Any] | None
 
 #: These are always true, so to check one is to have forgotten a call or an `await`.
@@ -46,29 +48,40 @@ class Attempt(Variables):
         "__weakref__",
         "_actions",
         "_ended",
+        "_is_lent",
         "_lent",
         "_native",
         "_read_with_unknown",
+        "_root",
         "_thread",
-        "_threads",
     )
 
     #: What an operation returns that has nothing to return and no need to wait.
     _DONE: Any = None
+    #: Whether the body must await every coroutine that it makes.
+    _IS_ASYNC = False
 
     def __init__(self, native: _native.Tx, twin: Attempt | None = None) -> None:
         self._native = native
         self._actions: list[Callable[[], object]] = twin._actions if twin else []
         self._ended = False
-        #: The body gets a twin of the library's `tx`. This gives that, while anything has it.
-        self._lent: Callable[[], object] = type(None)
-        if twin:
-            twin._lent = weakref.ref(self)
-        self._thread = threading.get_ident()
-        #: For each thread that was given this `tx`, a function that says if its work has ended.
-        self._threads: list[Callable[[], bool]] = []
+        #: The library keeps the root, and lends twins of it to the body and its branches.
+        self._root: Attempt | None = twin and (twin._root or twin)
+        #: The twins that must be freed before the attempt commits. See `_lending`.
+        self._lent: list[Callable[[], Attempt | None]] = twin._lent if twin else []
+        self._is_lent = False
+        self._thread: int = twin._thread if twin else threading.get_ident()
         #: The variables whose record was read with unknown fields, and the class it was read as.
-        self._read_with_unknown: dict[Handle | type, type] = {}  # And such pydantic models.
+        #: A pydantic model that was read without some is its own key.
+        self._read_with_unknown: dict[Handle | type, type] = twin._read_with_unknown if twin else {}
+
+    def unchecked(self: A) -> A:
+        """The same `tx`, for an object that outlives the body, such as a service or a mock.
+
+        The commit does not wait for those who hold it. So the body must itself wait for all work
+        that uses it, or the attempt commits without that work.
+        """
+        return type(self)(self._native, self)
 
     @property
     def reason(self) -> Literal["first", "conflict", "woken"]:
@@ -173,6 +186,25 @@ class Attempt(Variables):
 
         logging.getLogger("tessel").exception("an action failed after its transaction committed")
 
+    def _lend(self: A) -> A:
+        twin = type(self)(self._native, self)
+        twin._is_lent = True
+        self._lent.append(weakref.ref(twin))
+        return twin
+
+    def _is_held(self) -> bool:
+        while self._lent and self._lent[-1]() is None:
+            self._lent.pop()
+        return bool(self._lent)
+
+    def _drop(self, coroutine: Any) -> None:
+        """Fails the attempt, since one of its coroutines will never run."""
+        with suppress(Error, Retry):
+            self._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
+
+    def _is_late(self) -> bool:
+        return self._root is not None and self._root._ended
+
     def _admit(self) -> None:
         """Fails the attempt if the caller may not use it just now."""
         self._admit_thread()
@@ -180,6 +212,8 @@ class Attempt(Variables):
     def _admit_thread(self) -> None:
         if threading.get_ident() != self._thread:
             self._native.refuse("a `tx` may be used only by the thread that runs its body")
+        if self._is_late():
+            self._native.refuse("`tx` was used after its body had returned; await each task")
 
     @abstractmethod
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:

@@ -5,15 +5,14 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
-from contextlib import suppress
 
-from . import _native
+from . import _dropped, _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
-from ._errors import Error, Misuse, Retry
+from ._errors import Misuse
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import holder_of, on_dropped_coroutine, pauses
+from ._lending import pauses
 from ._running import is_from_signal, running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -124,20 +123,20 @@ class Tx(Attempt):
         What a branch read still counts: if all retry, a change to what any read wakes the
         transaction.
         """
-        if not others:
-            return first(self)
-        self._admit()
-        branch, kept = self._native.branch(), len(self._actions)
-        try:
-            result = first(self)
-        except Exception as error:
-            if is_from_signal(error) or not branch.abandon_if_retried():
-                raise
-        else:
-            if not branch.abandon_if_retried():
-                return result
-        del self._actions[kept:]
-        return self.or_else(*others)
+        *branches, last = first, *others
+        for body in branches:
+            self._admit()
+            branch, kept = self._native.branch(), len(self._actions)
+            try:
+                result = body(self)
+            except Exception as error:
+                if is_from_signal(error) or not branch.abandon_if_retried():
+                    raise
+            else:
+                if not branch.abandon_if_retried():
+                    return result
+            del self._actions[kept:]
+        return last(self)
 
     def catch(
         self,
@@ -249,11 +248,12 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
     token = None
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
-        result = body(Tx(tx._native, tx), *args, **kwargs)
+        result = body(tx._lend(), *args, **kwargs)
         if isinstance(result, Coroutine):
             result.close()
             raise Misuse("an async body needs a connection from `tessel.aio`")
-        if tx._threads:
+        tx._ended = True
+        if tx._is_held():
             for seconds in pauses(tx):
                 time.sleep(seconds)
         return result, None
@@ -263,17 +263,8 @@ def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any,
         return None, error
     finally:
         tx._ended = True
-        tx._threads.clear()
         if token:
             running.reset(token)
 
 
-def _refuse_dropped(coroutine: Any) -> None:
-    """Fails an attempt whose body has called an async helper, which can never run."""
-    tx = running.get()
-    if isinstance(tx, Tx) and not tx._ended and holder_of(tx, [coroutine], True):
-        with suppress(Error, Retry):
-            tx._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
-
-
-on_dropped_coroutine.append(_refuse_dropped)
+_dropped.watch()

@@ -15,7 +15,7 @@ import asyncio
 import traceback
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from contextvars import Context, ContextVar
+from contextvars import ContextVar
 from dataclasses import dataclass
 
 from . import _native
@@ -64,13 +64,14 @@ class Scopes:
         self._waiting: list[asyncio.Future[None]] = []
         self._unfinished: dict[object, tuple[Scope, str]] = {}
 
-    def start(self, name: str, context: Context | None = None) -> object:
-        """Counts `name` as unfinished, until `finish` is called with the result.
-
-        It belongs to the scope of the caller, or to that of the task with this `context`.
-        """
-        self._unfinished[token := object()] = self._own(context), name
+    def start(self, name: str) -> object:
+        """Counts `name` as unfinished in the caller's scope, until `finish` is given the result."""
+        self._unfinished[token := object()] = self._own(), name
         return token
+
+    def is_kept(self) -> bool:
+        """Whether the caller's writes are still part of the attempt."""
+        return self._own().is_kept()
 
     def finish(self, token: object) -> None:
         del self._unfinished[token]
@@ -122,8 +123,8 @@ class Scopes:
                 self._open.remove(inner)
                 self._stir()
 
-    def _own(self, context: Context | None = None) -> Scope:
-        scope = _scope.get() if context is None else context.get(_scope)
+    def _own(self) -> Scope:
+        scope = _scope.get()
         return scope if scope and scope.owner is self else self._open[0]
 
     def _may_go(self, scope: Scope) -> bool:

@@ -40,6 +40,7 @@ class _Tasks(list[Any]):
 
 
 def show_doubts() -> None:
+    sys.meta_path.insert(0, _AnyioGuard())
     tasks: Any = asyncio.tasks
     gathering = tasks._GatheringFuture
     gathering.__await__ = gathering.__iter__ = _wrap_gathering(gathering.__await__)
@@ -67,11 +68,28 @@ class _AnyioTasks(set[Any]):
 _anyio_doubts: dict[object, list[InDoubt]] = {}
 
 
-def refuse_anyio_3() -> None:
+_ANYIO_BACKEND = "anyio._backends._asyncio"
+_ANYIO_ADVICE = "anyio 3 can hide that a cancelled call has committed; upgrade to anyio 4"
+
+
+def _has_anyio_3() -> bool:
     """Its cancel scopes swallow any kind of `CancelledError`, in code that is too late to wrap."""
-    # Its first use loads its backend. Only versions before 4 have an `ExceptionGroup` there.
-    if hasattr(sys.modules.get("anyio._backends._asyncio"), "ExceptionGroup"):
-        raise Misuse("anyio 3 can hide that a cancelled call has committed; upgrade to anyio 4")
+    return "ExceptionGroup" in getattr(sys.modules.get("anyio"), "__dict__", ())
+
+
+def refuse_anyio_3() -> None:
+    """Fails a call that begins after the first use of anyio 3, which loads its backend."""
+    if _ANYIO_BACKEND in sys.modules and _has_anyio_3():
+        raise Misuse(_ANYIO_ADVICE)
+
+
+class _AnyioGuard:
+    """Fails the first use of anyio 3 if a call has begun. It is a finder that finds no module."""
+
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        if name == _ANYIO_BACKEND and unsettled and _has_anyio_3():
+            # A `tessel.Error` would say that the call applied nothing, but the call goes on.
+            raise RuntimeError(_ANYIO_ADVICE)
 
 
 def watch_anyio() -> None:
@@ -80,10 +98,9 @@ def watch_anyio() -> None:
     anyio loads its classes late, and a group may by now be waiting for its tasks. So this wraps
     only what such a group has yet to look up: its set of tasks, and the exit of its cancel scope.
     """
-    backend = sys.modules.get("anyio._backends._asyncio")
+    backend = sys.modules.get(_ANYIO_BACKEND)
     kind: Any = getattr(backend, "TaskGroup", None)
-    # Version 3 may have been loaded since the call began.
-    if not backend or not kind or hasattr(backend, "ExceptionGroup"):
+    if not backend or not kind:
         return
     # Versions 4.0 and 4.1 have only the set of the group's cancel scope.
     is_oldest = _leaves_scope_first(kind) and "_tasks" not in _names_in(kind.__init__)

@@ -51,7 +51,7 @@ def _remembered(function: abc.Callable[..., Any]) -> abc.Callable[..., Any]:
     return call
 
 
-def simplify(value: Any) -> Any:
+def simplify(value: Any, is_key: bool = False) -> Any:
     """Converts a value that cannot be stored as it is, by one step towards one that can."""
     kind = class_of(value)
     if isinstance(value, Handle):

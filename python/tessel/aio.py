@@ -32,18 +32,9 @@ from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
 from ._errors import InDoubt
-from ._forgotten import (
-    Watch,
-    arguments,
-    is_collecting,
-    is_unstarted,
-    other_tasks,
-    pending_callbacks,
-    reachable,
-)
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
-from ._lending import holder_of, on_dropped_coroutine, pauses
+from ._lending import pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
 from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
@@ -108,19 +99,21 @@ async def _settle(result: Any) -> Any:
     return await result if inspect.isawaitable(result) else result
 
 
+def _has_retried(branch: _native.Branch, error: Exception | None) -> bool:
+    return (error is None or not is_from_signal(error)) and branch.abandon_if_retried()
+
+
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("_has_returned", "_scopes", "_watch")
+    __slots__ = ("_scopes",)
 
     _DONE = _Done()
+    _IS_ASYNC = True
 
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
-        self._has_returned = False
-        if twin:
-            self._watch: Watch = twin._watch
 
     if TYPE_CHECKING:
 
@@ -199,45 +192,60 @@ class Tx(Attempt):
         self._scopes.finish(token)
         return result
 
-    async def _or_else(self, first: Branch[T], *others: Branch[T]) -> T:
-        if not others:
-            return await _settle(first(self))
-        result, error, branch, abandon = await self._in_branch(first)
-        if (error is None or not is_from_signal(error)) and branch.abandon_if_retried():
-            abandon(error)
-            del error  # Its traceback leads to this frame, which would keep `tx` after the body.
-            return await self._or_else(*others)
-        if error is not None:
-            raise error
-        return result
+    async def _or_else(self, *branches: Branch[T]) -> T:
+        for body in branches[:-1]:
+            is_kept, result = await self._in_branch(body, _has_retried)
+            if is_kept:
+                return result
+        return await _settle(branches[-1](self))
 
     async def _catch(self, body: Branch[T], handler: Callable[..., Any], errors: Any) -> T:
-        result, error, branch, abandon = await self._in_branch(body)
-        if error is None:
-            return result
-        if not (isinstance(error, errors) and branch.abandon_failed()):
-            raise error
-        abandon(error)
-        return await _settle(handler(self, error))
+        def has_failed(branch: _native.Branch, error: Exception | None) -> bool:
+            return error is not None and isinstance(error, errors) and branch.abandon_failed()
 
-    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, Any]:
-        """The branch's result or error, its writes, and a function that discards all else of it."""
-        async with self._scopes.branch() as scope:
-            branch, kept, mark = self._native.branch(), len(self._actions), self._watch.mark()
+        is_kept, result = await self._in_branch(body, has_failed)
+        try:
+            return result if is_kept else await _settle(handler(self, result))
+        finally:
+            del result  # An error's traceback may lead to this frame, and so keep `tx` in a cycle.
 
-            def abandon(error: Exception | None) -> None:
-                scope.abandon(error)
-                del self._actions[kept:]
-                self._watch.excuse_since(mark)
-
-            try:
-                return await _settle(body(self)), None, branch, abandon
-            except Exception as error:
-                return None, error, branch, abandon
+    async def _in_branch(
+        self, body: Branch[T], abandons: Callable[[_native.Branch, Exception | None], bool]
+    ) -> tuple[bool, Any]:
+        """Gives true and the branch's result, or false and its error if it has been abandoned."""
+        error = None
+        try:
+            async with self._scopes.branch() as scope:
+                branch, kept, lent = self._native.branch(), len(self._actions), len(self._lent)
+                try:
+                    result = await _settle(body(self._lend()))
+                except Exception as failure:
+                    error = failure
+            if not abandons(branch, error):
+                if error is not None:
+                    raise error
+                return True, result
+            del self._actions[kept:]
+            while (
+                len(self._lent) > lent
+            ):  # Nothing waits for an abandoned branch's work.
+                if twin := self._lent.pop()():
+                    twin._is_lent = False
+            scope.abandon(error)
+            return False, error
+        finally:
+            del error  # Its traceback leads to this frame, which would keep `tx` in a cycle.
 
     def _admit(self) -> None:
         self._admit_thread()
         self._scopes.admit()
+
+    def _is_late(self) -> bool:
+        return super()._is_late() and self._scopes.is_kept()
+
+    def _drop(self, coroutine: Any) -> None:
+        if coroutine.cr_code is not Tx._finish.__code__:  # Those were counted when they were made.
+            self._scopes.start(f"`{coroutine.__qualname__}`")
 
     async def _complete(self, task: _native.Task, then: Then) -> Any:
         scope = await self._scopes.enter()
@@ -349,19 +357,16 @@ async def _run_actions(tx: Tx) -> None:
 async def _run(
     body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
 ) -> tuple[Any, Exception | None]:
-    token, tx._watch = None, Watch()
+    token = None
     try:
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
-        result = await _settle(body(Tx(tx._native, tx), *args, **kwargs))
-        tx._has_returned = True
-        # A task can still be using the attempt only if the body's `tx` has outlived it, so most
-        # attempts need not search the loop's tasks.
-        if tx._lent() is not None:
-            for seconds in pauses(tx, lambda: _has_timer(tx)):
-                await asyncio.sleep(seconds)
-            _count_kept(tx, result, body, args, kwargs)
+        result = await _settle(body(tx._lend(), *args, **kwargs))
+        tx._ended = True
         tx._scopes.require_finished()
-        refuse_anyio_3()  # Its first use may have come since the call began.
+        if tx._is_held():
+            for seconds in pauses(tx):
+                await asyncio.sleep(seconds)
+            tx._scopes.require_finished()
         return result, None
     except Exception as error:
         if is_from_signal(error):
@@ -369,66 +374,10 @@ async def _run(
         return None, error
     finally:
         tx._ended = True
-        tx._threads.clear()
-        tx._watch.close()
         if token:
             running.reset(token)
 
 
-def _has_timer(tx: Tx) -> bool:
-    """Whether the body has left a callback with the loop or a future, and given it `tx`."""
-    callbacks = pending_callbacks(tx._watch)
-    own = [handle for handle, context in callbacks if context.get(running) is tx]
-    return holder_of(tx, own, True) is not None
-
-
-def _count_kept(tx: Tx, *roots: object) -> None:
-    """Counts each task and unstarted coroutine that still has `tx` as an unfinished operation."""
-    kept = [it for it in reachable(*roots) if is_unstarted(it) and _has(it, tx)]
-    tasks = [it for it in other_tasks() if it[1].get(running) is tx]
-    # A recent coroutine may be another body's. One that a task has is counted with that task.
-    if recent := set(filter(_is_helper, tx._watch.coroutines())):
-        recent -= {it for task, _ in tasks for it in reachable(task) if is_unstarted(it)}
-        # An action may rightly start a method of an object that still has `tx`.
-        for_later = {it for it in reachable(tx._actions) if is_unstarted(it)}
-        kept += (it for it in for_later if any(_is_twin(arg, tx) for arg in arguments(it)))
-        kept.append(holder_of(tx, recent - for_later, False))
-    for coroutine in filter(_is_helper, kept):
-        tx._scopes.start(f"`{coroutine.__qualname__}`")
-    for coroutine, context in tasks:
-        if _is_helper(coroutine) and _has(coroutine, tx):
-            tx._scopes.start(f"`{coroutine.__qualname__}`", context)
-
-
-def _is_helper(coroutine: Any) -> bool:
-    """The library's own coroutines were counted when they were made."""
-    return getattr(coroutine, "cr_code", None) not in (None, Tx._finish.__code__)
-
-
-def _has(coroutine: Any, tx: Tx) -> bool:
-    return any(_is_twin(it, tx) for it in reachable(coroutine))
-
-
-def _is_twin(it: object, tx: Tx) -> bool:
-    return type(it) is Tx and it._native is tx._native
-
-
-def _count_dropped(coroutine: Any) -> None:
-    """Counts a coroutine that a body drops as an unfinished operation.
-
-    The garbage collector runs in whichever body it interrupts, so what it frees may be another's.
-    So may what the search after the body frees, if another thread has dropped it meanwhile.
-    """
-    tx = running.get()
-    if (
-        isinstance(tx, Tx)
-        and _is_helper(coroutine)
-        and (not (is_collecting() or tx._has_returned) or _has(coroutine, tx))
-    ):
-        tx._scopes.start(f"`{coroutine.__qualname__}`")
-
-
-on_dropped_coroutine.append(_count_dropped)
 show_doubts()
 
 

@@ -165,3 +165,9 @@ def test_a_node_of_its_own_serves_one_loop_after_another(tmp_path):
 def test_it_has_every_name_of_the_blocking_form():
     assert [name for name in tessel.__all__ if not hasattr(tessel.aio, name)] == []
     assert tessel.aio.Timeout is tessel.Timeout
+
+
+@asynchronous
+async def test_or_else_takes_thousands_of_branches(t, cluster):
+    empty = await t.counter(0)
+    assert await t.atomically(lambda tx: tx.or_else(*[empty.take] * 5000, lambda tx: 7)) == 7

@@ -96,11 +96,11 @@ async def test_a_forgotten_coroutine_out_of_sight_applies_nothing(t, keep, helpe
             gc.collect()
 
 
-def test_the_search_for_coroutines_does_not_break_another_threads_tuple():
+def test_the_search_for_tracebacks_does_not_break_another_threads_tuple():
     with ThreadPoolExecutor() as pool:
         building = pool.submit(lambda: [len(tuple([n] for n in range(300))) for _ in range(5000)])
         while not building.done():
-            _native.young_awaitables()
+            _native.tracebacks(0)
         building.result()
 
 

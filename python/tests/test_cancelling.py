@@ -2,11 +2,12 @@
 
 import asyncio
 import gc
+import importlib
 import subprocess
 import sys
 import weakref
-from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from conftest import PATIENCE
@@ -328,40 +329,27 @@ async def test_a_cancel_scope_of_an_early_anyio_swallows_all_but_a_doubt(t, monk
 async def test_a_call_is_refused_under_anyio_3(t, monkeypatch, cluster):
     count = await t.counter(0)
     with monkeypatch.context() as patch, pytest.raises(tessel.Misuse, match="upgrade to anyio 4"):
-        backend = SimpleNamespace(ExceptionGroup=BaseException)
-        patch.setitem(sys.modules, "anyio._backends._asyncio", backend)
+        version_3 = SimpleNamespace(ExceptionGroup=BaseException)
+        patch.setitem(sys.modules, "anyio", version_3)
+        patch.setitem(sys.modules, "anyio._backends._asyncio", version_3)
         await t.atomically(count.add)
     assert await t.atomically(count.get) == 0
 
 
 @asynchronous
-async def test_so_is_one_that_began_before_anyio_3_was_first_used(t, monkeypatch, cluster):
-    count, has_begun = await t.counter(0), asyncio.Event()
-
-    async def take(tx):
-        has_begun.set()
-        await count.take(tx)
-
-    task = asyncio.create_task(t.atomically(take))
-    await has_begun.wait()
-    with monkeypatch.context() as patch, pytest.raises(tessel.Misuse, match="upgrade to anyio 4"):
-        backend = SimpleNamespace(ExceptionGroup=BaseException)
-        patch.setitem(sys.modules, "anyio._backends._asyncio", backend)
-        with tessel.connect(cluster.address) as blocking:
-            await asyncio.to_thread(blocking.atomically, count.add)
+async def test_the_first_use_of_anyio_3_is_refused_while_a_call_runs(
+    t, tmp_path, monkeypatch, cluster
+):
+    (tmp_path / "anyio/_backends").mkdir(parents=True)
+    (tmp_path / "anyio/__init__.py").write_text("ExceptionGroup = BaseException")
+    (tmp_path / "anyio/_backends/_asyncio.py").touch()
+    task = await hanging_after_commit(t)
+    with monkeypatch.context() as patch, mock.patch.dict(sys.modules):
+        patch.syspath_prepend(tmp_path)
+        for name in [it for it in sys.modules if it.partition(".")[0] == "anyio"]:
+            del sys.modules[name]
+        with pytest.raises(RuntimeError, match="upgrade to anyio 4"):
+            importlib.import_module("anyio._backends._asyncio")
+    task.cancel()
+    with pytest.raises(tessel.InDoubt):
         await task
-    assert await t.atomically(count.get) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-@asynchronous
-async def test_known_issue_a_late_first_use_of_anyio_3_hides_no_doubt(t, monkeypatch, cluster):
-    version_3 = SimpleNamespace(ExceptionGroup=BaseException)
-    monkeypatch.setitem(sys.modules, "anyio", version_3)
-    with pytest.raises((tessel.InDoubt, tessel.Misuse)):
-        await t.atomically(lambda tx: None)  # If this is refused, the next call would be too.
-        task = await hanging_after_commit(t)
-        monkeypatch.setitem(sys.modules, "anyio._backends._asyncio", version_3)
-        task.cancel()
-        with suppress(asyncio.CancelledError):  # As its cancel scopes do.
-            await task

@@ -123,25 +123,6 @@ def test_asyncio_can_connect_once_the_main_thread_has_ended(cluster, later):
     assert output_of(program + later, cluster.address) == "7\n"
 
 
-#: Each child has a collection fall at another point of its first search for coroutines.
-FIRST_SEARCH = """
-import faulthandler, gc, os, sys, tessel.aio
-for allocations in range(1, 20):
-    if not (child := os.fork()):
-        faulthandler.dump_traceback_later(int(sys.argv[1]), exit=True)
-        gc.collect()
-        watch = tessel._forgotten.Watch()
-        gc.set_threshold(gc.get_count()[0] + allocations)
-        watch.coroutines()
-        os._exit(0)
-    assert os.waitpid(child, 0)[1] == 0
-"""
-
-
-def test_a_collection_during_the_first_search_for_coroutines_does_not_deadlock():
-    output_of(FIRST_SEARCH, str(PATIENCE // 3))
-
-
 def test_the_warning_of_a_dropped_coroutine_names_the_programs_own_line():
     async def forgotten():
         pass
@@ -149,26 +130,3 @@ def test_the_warning_of_a_dropped_coroutine_names_the_programs_own_line():
     with pytest.warns(RuntimeWarning, match="forgotten' was never awaited") as caught:
         forgotten()
     assert [it.filename for it in caught] == [__file__]
-
-
-#: The interpreter never clears a weak reference that is made while a coroutine's finalizer runs.
-DROPPING = """
-import asyncio, gc, sys, warnings, weakref, tessel.aio
-def collect(coroutine):
-    gc.collect()
-    print(weakref.getweakrefcount(coroutine))
-warnings._showwarnmsg = lambda warning: collect(warning.source)
-sys.unraisablehook = lambda failure: collect(failure.object)
-async def fail_to_close():
-    try:
-        await asyncio.sleep(0)
-    finally:
-        raise KeyError
-watch = tessel._forgotten.Watch()
-fail_to_close()
-fail_to_close().send(None)
-"""
-
-
-def test_a_collection_leaves_no_reference_to_a_coroutine_that_is_being_freed():
-    assert output_of(DROPPING) == "0\n0\n"

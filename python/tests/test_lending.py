@@ -1,16 +1,12 @@
-"""An attempt does not commit while unfinished work has its `tx`, and waits for no other work."""
+"""An attempt does not commit while anything holds its `tx`, and waits for no other work."""
 
-import _thread
 import asyncio
 import contextlib
 import functools
 import gc
-import logging.handlers
 import queue
-import sys
 import threading
 import time
-import weakref
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
 from unittest.mock import MagicMock
@@ -24,7 +20,6 @@ import tessel
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
-#: No search from a body reaches a global.
 STORED = []
 
 
@@ -118,7 +113,7 @@ async def test_an_executor_that_was_not_awaited_applies_nothing(t, cluster):
 
 
 @asynchronous
-async def test_what_a_loops_timer_does_is_part_of_the_attempt(t, cluster):
+async def test_what_a_loops_timer_does_late_applies_nothing(t, cluster):
     count, loop = await t.counter(0), asyncio.get_running_loop()
 
     def body(tx):
@@ -127,8 +122,9 @@ async def test_what_a_loops_timer_does_is_part_of_the_attempt(t, cluster):
         loop.call_later(3600, count.add, tx).cancel()
         loop.call_later(3600, print, "this one was not given `tx`")
 
-    await t.atomically(body)
-    assert await t.atomically(count.get) == 2
+    with pytest.raises(tessel.Misuse, match="after its body"):
+        await t.atomically(body)
+    assert await t.atomically(count.get) == 0
 
 
 class Service:
@@ -147,8 +143,7 @@ def test_a_body_commits_beside_threads_that_were_not_given_its_tx(t):
     count, service, may_end = t.counter(0), Service(), threading.Event()
 
     def body(tx):
-        service.tx = tx
-        STORED.append(lambda: tx)
+        service.tx = tx.unchecked()
         try:
             raise KeyError
         except KeyError as error:
@@ -171,19 +166,11 @@ def test_a_body_commits_once_a_thread_has_ended_without_using_its_tx(t):
         assert logged.done()
 
 
-def test_a_body_does_not_wait_for_a_closure_that_only_describes_its_attempt(t):
-    def body(tx):
-        return pool.submit(lambda: f"{tx.attempt} {tx.reason}")
-
-    with ThreadPoolExecutor(1) as pool:
-        assert pool.submit(t.atomically, body).result().result() == "1 first"
-
-
 def test_a_body_may_start_a_service_that_is_a_thread_and_keeps_its_tx(t):
     may_end = threading.Event()
     service = threading.Thread(target=may_end.wait)
     try:
-        t.atomically(lambda tx: setattr(service, "tx", tx) or service.start())
+        t.atomically(lambda tx: setattr(service, "tx", tx.unchecked()) or service.start())
     finally:
         may_end.set()
 
@@ -192,7 +179,7 @@ def test_a_body_may_start_a_service_that_is_a_thread_and_keeps_its_tx(t):
 async def test_an_action_may_start_a_method_of_an_object_that_keeps_the_tx(t, cluster):
     def body(tx):
         service = Service()
-        service.tx = tx
+        service.tx = tx.unchecked()
         tx.after_commit(asyncio.create_task, service.flush())
 
     await t.atomically(body)
@@ -201,10 +188,10 @@ async def test_an_action_may_start_a_method_of_an_object_that_keeps_the_tx(t, cl
         await t.atomically(lambda tx: tx.after_commit(asyncio.create_task, take_later(tx, source)))
 
 
-def test_what_a_timer_of_uvloop_does_is_part_of_the_attempt(cluster):
+def test_what_a_timer_of_uvloop_does_late_applies_nothing(cluster):
     async def main():
         async with await tessel.aio.connect(cluster.address) as t:
-            await test_what_a_loops_timer_does_is_part_of_the_attempt.__wrapped__(t, cluster)
+            await test_what_a_loops_timer_does_late_applies_nothing.__wrapped__(t, cluster)
 
     pytest.importorskip("uvloop").run(main())
 
@@ -245,17 +232,16 @@ async def test_a_body_commits_beside_anothers_coroutine_that_shares_an_object(t,
 
     def body(tx):
         nonlocal current
-        STORED[0].tx = current = tx
+        STORED[0].tx = current = tx.unchecked()
 
     STORED.extend([service, service.flush()])
-    await t.atomically(lambda tx: setattr(STORED[0], "tx", tx))
+    await t.atomically(lambda tx: setattr(STORED[0], "tx", tx.unchecked()))
     STORED.extend([body, report()])
     await t.atomically(lambda tx: STORED[2](tx))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_stored_method_of_a_shared_object_applies_nothing(t, cluster):
+async def test_a_stored_method_of_a_shared_object_applies_nothing(t, cluster):
     source = await t.counter(10)
     STORED.append(Picker(None))
 
@@ -334,8 +320,7 @@ async def test_a_body_that_waits_for_a_thread_of_anyio_commits(t, cluster):
     await t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing(t):
+def test_a_tx_that_is_shared_with_a_running_thread_applies_nothing(t):
     late, service, returned = t.counter(0), Service(), threading.Event()
     with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
         pool.submit(lambda: returned.wait() and add_slowly(service.tx, late))
@@ -360,14 +345,15 @@ def test_a_pool_that_the_body_itself_imports_is_watched(cluster):
 
 
 @asynchronous
-async def test_what_a_tasks_callback_does_is_part_of_the_attempt(t, cluster):
+async def test_what_a_tasks_callback_does_late_applies_nothing(t, cluster):
     count = await t.counter(0)
 
     def body(tx):
         asyncio.create_task(asyncio.sleep(0.05)).add_done_callback(lambda _: count.add(tx))
 
-    await t.atomically(body)
-    assert await t.atomically(count.get) == 1
+    with pytest.raises(tessel.Misuse, match="after its body"):
+        await t.atomically(body)
+    assert await t.atomically(count.get) == 0
 
 
 @asynchronous
@@ -406,11 +392,8 @@ async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cl
     may_end.set()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(
-    t, cluster
-):
+async def test_a_coroutine_stored_beside_an_abandoned_branch_applies_nothing(t, cluster):
     source, is_open, is_stored = await t.counter(10), asyncio.Event(), asyncio.Event()
 
     async def branch(tx):
@@ -427,23 +410,6 @@ async def test_known_issue_a_coroutine_stored_beside_an_abandoned_branch_applies
         await t.atomically(lambda tx: asyncio.gather(tx.or_else(branch, repr), store(tx)))
 
 
-@asynchronous
-async def test_a_long_body_does_not_keep_a_note_of_every_coroutine(t, cluster):
-    def notes():
-        return sum(type(it) is weakref.ref for it in gc.get_objects())
-
-    async def body(tx):
-        before = notes()
-        for _ in range(10):
-            others = [Service().flush() for _ in range(1000)]
-            gc.collect(1)
-            while others:
-                await others.pop()
-        return notes() - before
-
-    assert await t.atomically(body) < 1000
-
-
 def test_a_body_commits_beside_a_thread_that_has_a_shared_object_from_a_local_variable(t):
     may_end = threading.Event()
     STORED.append(Service())
@@ -455,7 +421,7 @@ def test_a_body_commits_beside_a_thread_that_has_a_shared_object_from_a_local_va
 
     def body(tx):
         service = alias = STORED[0]
-        service.tx = tx
+        service.tx = tx.unchecked()
         pool.submit(Service.log, alias, may_end)
         start(service)
 
@@ -464,11 +430,6 @@ def test_a_body_commits_beside_a_thread_that_has_a_shared_object_from_a_local_va
             t.atomically(body)
         finally:
             may_end.set()
-
-
-def test_the_package_loads_where_queues_cannot_be_wrapped():
-    """gevent puts such a class in the place of `Queue`."""
-    assert output_of("import queue; queue.Queue = queue.SimpleQueue; import tessel") == ""
 
 
 @pytest.mark.parametrize("first", ["closure", "thread"])
@@ -550,24 +511,6 @@ def test_a_tx_that_a_consumer_a_callback_or_such_a_job_hands_on_applies_nothing(
             t.atomically(lambda tx: relay(pool, others, lambda: LOANS[loan](pool, tx, late)))
 
 
-@pytest.mark.parametrize("relay", RELAYS)
-@pytest.mark.parametrize("is_direct", [True, False])
-def test_those_may_leave_a_finished_job_in_a_queue(t, relay, is_direct):
-    finished, is_finished = queue.Queue(), threading.Event()
-
-    def body(tx):
-        def finish():
-            finished.put((tx, "done"))
-            is_finished.set()
-
-        relay(pool, others, finish if is_direct else lambda: pool.submit(finish))
-        is_finished.wait()
-
-    with ThreadPoolExecutor(2) as pool, ThreadPool(1) as others:
-        t.atomically(body)
-    assert finished.get()[1] == "done"
-
-
 @pytest.mark.parametrize("relay", [through_a_queue, lambda pool, others, job: job()])
 def test_the_jobs_that_a_terminated_pool_has_dropped_are_not_waited_for(t, relay):
     is_finished = threading.Event()
@@ -598,8 +541,7 @@ def test_a_job_that_outlives_its_terminated_pool_applies_nothing(t):
         t.atomically(body)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_tx_that_a_consumer_hands_on_after_taking_another_applies_nothing(t):
+def test_a_tx_that_a_consumer_hands_on_after_taking_another_applies_nothing(t):
     late, jobs, returned = t.counter(0), queue.Queue(), threading.Event()
 
     def consume():
@@ -624,7 +566,6 @@ def hand_on_through_a_queue(pool, others, job):
     others.apply(jobs.put, [job])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @pytest.mark.parametrize(
     "lend",
     [
@@ -635,7 +576,7 @@ def hand_on_through_a_queue(pool, others, job):
         hand_on_through_a_queue,
     ],
 )
-def test_known_issue_a_tx_that_is_mapped_or_handed_far_on_applies_nothing(t, lend):
+def test_a_tx_that_is_mapped_or_handed_far_on_applies_nothing(t, lend):
     late, returned = t.counter(0), threading.Event()
     with ThreadPoolExecutor(2) as pool, ThreadPool(1) as others, pytest.raises(tessel.Misuse):
         try:
@@ -660,37 +601,7 @@ def test_such_a_pool_is_not_given_the_tx_of_a_generator_that_it_maps(t):
         assert result.get() == [1]
 
 
-def test_such_a_pool_may_be_given_mocks_though_they_look_like_iterators():
-    callback = MagicMock()
-    with ThreadPool(1) as pool:
-        assert pool.map_async(MagicMock(return_value=2), [1], callback=callback).get() == [2]
-    callback.assert_called_once_with([2])
-
-
-def test_a_thread_starts_while_that_pool_is_replaced_by_a_fake(monkeypatch):
-    monkeypatch.setattr("multiprocessing.pool.ThreadPool", type("Fake", (), {}))
-    threading.Thread().start()
-
-
-def test_a_thread_that_python_does_not_know_can_log_while_a_tx_is_lent(t):
-    names = queue.SimpleQueue()
-
-    def log():
-        try:
-            names.put(logging.makeLogRecord({}).threadName)
-        except RecursionError:
-            names.put(None)
-
-    def job(_):
-        _thread.start_new_thread(log, ())
-        return names.get()
-
-    with ThreadPoolExecutor() as pool:
-        assert t.atomically(lambda tx: pool.submit(job, tx).result())
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t):
+def test_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t):
     late, returned, jobs = t.counter(0), threading.Event(), queue.SimpleQueue()
     with ThreadPoolExecutor() as pool, pytest.raises(tessel.Misuse):
         pool.submit(lambda: returned.wait() and add_slowly(jobs.get(), late))
@@ -700,9 +611,8 @@ def test_known_issue_a_tx_that_reaches_a_thread_indirectly_applies_nothing(t):
             returned.set()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 @asynchronous
-async def test_known_issue_a_tx_that_is_queued_for_an_older_task_applies_nothing(t, cluster):
+async def test_a_tx_that_is_queued_for_an_older_task_applies_nothing(t, cluster):
     late, jobs = await t.counter(0), asyncio.Queue()
 
     async def consume():
@@ -718,7 +628,7 @@ async def test_known_issue_a_tx_that_is_queued_for_an_older_task_applies_nothing
 @pytest.mark.parametrize("collections", [0, 3])
 @pytest.mark.parametrize("maker", ["gather", "executor"])
 @asynchronous
-async def test_what_a_futures_callback_does_is_part_of_the_attempt(t, maker, collections, cluster):
+async def test_what_a_futures_callback_does_late_applies_nothing(t, maker, collections, cluster):
     count, loop = await t.counter(0), asyncio.get_running_loop()
     make = {
         "gather": lambda: asyncio.gather(asyncio.sleep(0.05)),
@@ -730,23 +640,9 @@ async def test_what_a_futures_callback_does_is_part_of_the_attempt(t, maker, col
         for _ in range(collections):
             gc.collect()
 
-    await t.atomically(body)
-    assert await t.atomically(count.get) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-@asynchronous
-async def test_known_issue_what_an_older_futures_callback_does_is_part_of_the_attempt(t, cluster):
-    count, future = await t.counter(0), asyncio.Future()
-    gc.collect()
-
-    def body(tx):
-        future.add_done_callback(lambda _: count.add(tx))
-        tx.after_commit(future.cancel)
-
-    with contextlib.suppress(tessel.Misuse):  # To apply none of it would be right too.
+    with pytest.raises(tessel.Misuse, match="after its body"):
         await t.atomically(body)
-        assert await t.atomically(count.get) == 1
+    assert await t.atomically(count.get) == 0
 
 
 def test_a_body_commits_once_it_has_emptied_a_queue_of_its_own(t):
@@ -768,18 +664,18 @@ def test_a_body_commits_once_it_has_emptied_a_queue_of_its_own(t):
     assert t.atomically(count.get) == 3
 
 
-def test_a_body_commits_once_a_queues_consumer_waits_for_more(t):
+def test_a_body_commits_once_a_queues_consumer_has_let_go(t):
     jobs, seen = queue.Queue(), []
 
     def consume():
         for picker in iter(jobs.get, None):
-            seen.append(picker)
+            seen.append(repr(picker))
 
     with ThreadPoolExecutor() as pool:
         pool.submit(consume)
         try:
-            t.atomically(lambda tx: [jobs.put(Picker(tx)) for _ in range(2)])
-            assert len(seen) == 2
+            t.atomically(lambda tx: [jobs.put(Picker(it)) for it in (tx, None)])
+            assert seen
         finally:
             jobs.put(None)
 
@@ -799,70 +695,100 @@ def test_a_consumer_that_takes_a_batch_is_waited_for(t):
         t.atomically(lambda tx: (jobs.put((tx, late)), jobs.put(None), is_full.set()))
 
 
-def test_to_log_through_a_queue_leaves_a_bodys_variables_alone(t):
-    logger = logging.Logger("queued")
-    logger.addHandler(logging.handlers.QueueHandler(queue.Queue()))
+@pytest.mark.parametrize("keep", [lambda tx: tx, lambda tx: (it.read(tx) for it in ())])
+def test_a_body_that_returns_its_tx_applies_nothing(t, keep):
+    count = t.counter(0)
+    with pytest.raises(tessel.Misuse, match=r"still held `tx`.*unchecked\(\)"):
+        t.atomically(lambda tx: count.add(tx) or keep(tx))
+    assert t.atomically(count.get) == 0
+
+
+def test_an_unchecked_tx_is_part_of_the_attempt_and_ends_with_it(t):
+    count, mock = t.counter(0), MagicMock()
 
     def body(tx):
-        for name in locals():
-            logger.info("%s", name)
-        service = Service()
-        weak = weakref.ref(service)
-        logger.info("made")
-        del service
-        return weak()
+        mock(kept := tx.unchecked())
+        count.add(kept)
 
-    assert t.atomically(body) is None
+    t.atomically(body)
+    with pytest.raises(tessel.Misuse):
+        count.add(*mock.call_args.args)
+    assert t.atomically(count.get) == 1
 
 
-@asynchronous
-async def test_no_finalizer_runs_while_the_collector_is_off(t, cluster):
-    source = await t.counter(10)
-
+@pytest.mark.parametrize("collections", [0, 3])
+def test_a_body_commits_beside_a_kept_exception_and_leaves_its_frames_alone(t, collections):
     def body(tx):
-        STORED.append(take_later(tx, source))
-        STORED.extend([] for _ in range(20_000))
+        note = "kept"
+        try:
+            (lambda: {}[tx.attempt])()
+        except KeyError as error:
+            STORED.append(error)
+        for _ in range(collections):
+            gc.collect()
+        return note
 
+    assert t.atomically(body) == STORED[0].__traceback__.tb_frame.f_locals["note"]
+
+
+def test_a_kept_exception_does_not_hide_another_holder(t):
+    def body(tx):
+        STORED.append(job := lambda: {}[tx.attempt])
+        try:
+            job()
+        except KeyError as error:
+            return error
+
+    with pytest.raises(tessel.Misuse, match="still held"):
+        t.atomically(body)
+
+
+def test_a_body_that_leaves_its_tx_in_garbage_commits_with_the_collector_off(t):
     gc.disable()
     try:
-        garbage = Service()
-        garbage.cycle, weak = garbage, weakref.ref(garbage)
-        del garbage
-        with pytest.raises(tessel.Misuse):
-            await t.atomically(body)
-        assert weak() and gc.get_count()[0] < 10_000
+        test_a_body_commits_once_it_has_emptied_a_queue_of_its_own(t)
     finally:
         gc.enable()
 
 
 @asynchronous
-async def test_a_branch_does_not_search_the_young_objects(t, monkeypatch, cluster):
-    """There are very many in a program that has raised the collector's threshold."""
-    searches = []
-    monkeypatch.setattr(tessel._native, "young_awaitables", lambda: searches.append(1) or [])
-    await t.atomically(lambda tx: tx.or_else(lambda tx: tx.retry(), lambda tx: None))
-    assert not searches
+async def test_an_abandoned_branchs_task_does_not_fail_an_attempt_that_waits(t, cluster):
+    source = await t.counter(10)
+
+    async def body(tx):
+        def branch(_):
+            STORED.append(asyncio.create_task(take_later(tx, source)))
+            tx.retry()
+
+        await tx.or_else(branch, source.add)
+
+    await t.atomically(body)
+    assert type(STORED[0].exception()) is tessel.Retry
+    assert await t.atomically(source.get) == 11
 
 
 @asynchronous
-async def test_a_body_commits_though_its_search_frees_anothers_coroutine(t, monkeypatch, cluster):
-    """It is as if another thread dropped each of these while the search had it."""
-    monkeypatch.setattr(tessel._native, "young_awaitables", lambda: [Service().flush()])
-    await t.atomically(STORED.append)
+async def test_the_librarys_own_operations_leave_nothing_to_wait_for(t, monkeypatch, cluster):
+    empty, var = await t.counter(0), await t.var(1)
+
+    async def body(tx):
+        await tx.or_else(empty.take, empty.take, lambda tx: var.modify(tx, abs))
+        await tx.catch(lambda tx: empty.take(tx, -1), lambda tx, error: var.read(tx))
+        await asyncio.gather(var.read(tx), tx.or_else(empty.take, var.read))
+        tx.after_commit(int)
+
+    monkeypatch.setattr(tessel.aio, "pauses", lambda tx: pytest.fail("`tx` was held"))
+    await t.atomically(body)
 
 
-@pytest.mark.parametrize("lines", range(8))
-def test_another_thread_may_end_a_coroutine_at_any_line_of_a_search(lines):
-    coroutine, before, left = Service().flush(), sys.gettrace(), iter(range(lines))
-
-    def trace(frame, event, _):
-        if event == "line" and next(left, None) is None:
-            coroutine.close()
-        return trace
-
-    sys.settrace(trace)
-    try:
-        tessel._forgotten.is_unstarted(coroutine)
-    finally:
-        sys.settrace(before)
-        coroutine.close()
+def test_the_package_patches_no_thread_pool_queue_or_future():
+    program = """if True:
+        import concurrent.futures as futures, gc, multiprocessing.pool, queue, threading
+        kinds = threading.Thread, queue.Queue, futures.Future, futures.ThreadPoolExecutor
+        kinds += (multiprocessing.pool.ThreadPool,)
+        def state():
+            return [dict(vars(it)) for it in kinds], list(gc.callbacks)
+        before = state()
+        import tessel.aio
+        print(state() == before)"""
+    assert output_of(program) == "True\n"

@@ -186,7 +186,7 @@ def test_names(t):
 
 
 def test_mistakes_are_clear_errors(t, tmp_path):
-    a, counter, leaked = t.var(0), t.counter(), t.atomically(lambda tx: tx)
+    a, counter, leaked = t.var(0), t.counter(), t.atomically(tessel.Tx.unchecked)
     with tessel.open(tmp_path) as elsewhere:
         foreign = elsewhere.var(0)
 
@@ -202,7 +202,7 @@ def test_mistakes_are_clear_errors(t, tmp_path):
         (lambda tx: tx.after_commit(None), tessel.Misuse, "needs a function"),
         (lambda tx: a.read(t), tessel.Misuse, "needs a transaction"),
         (lambda tx: a.write(t, 1), tessel.Misuse, "needs a transaction"),
-        (lambda tx: leaked.read(a), tessel.Misuse, "after its attempt"),
+        (lambda tx: leaked.read(a), tessel.Misuse, "after its body"),
         (lambda tx: tx.add(counter, -1), tessel.Misuse, "negative"),
         (lambda tx: tx.add(counter, "1"), tessel.Misuse, "whole number"),
         (lambda tx: tx.read(foreign), tessel.Misuse, "cluster"),
@@ -242,3 +242,8 @@ def test_the_first_address_that_answers_is_used(cluster):
         assert t.address == cluster.addresses[1]
     with pytest.raises(tessel.Unreachable):
         tessel.connect("127.0.0.1:1")
+
+
+def test_or_else_takes_thousands_of_branches(t):
+    empty = t.counter(0)
+    assert t.atomically(lambda tx: tx.or_else(*[empty.take] * 5000, lambda tx: 7)) == 7
