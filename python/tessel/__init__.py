@@ -23,7 +23,6 @@ from __future__ import annotations
 
 from ._blocking import Tessel, Tx, connect, open, use_identity
 from ._client import transactional
-from ._codecs import register_codec
 from ._errors import (
     BadValue,
     Closed,
@@ -58,6 +57,7 @@ from ._kinds import (
     TVar,
 )
 from ._tracing import use_tracer
+from ._values.codecs import register_codec
 
 __all__ = [
     "BadValue",

@@ -13,7 +13,9 @@ from . import _native
 from ._errors import Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
-from ._values import check_unions
+from ._values import check_unions, revive, unchanged
+from ._values.overwriting import Loss
+from ._values.parts import copied
 from ._variables import Variables
 
 A = TypeVar("A", bound="Attempt")
@@ -48,6 +50,7 @@ class Attempt(Variables):
         "__weakref__",
         "_actions",
         "_ended",
+        "_inexact",
         "_is_lent",
         "_lent",
         "_native",
@@ -71,9 +74,10 @@ class Attempt(Variables):
         self._lent: list[Callable[[], Attempt | None]] = twin._lent if twin else []
         self._is_lent = False
         self._thread: int = twin._thread if twin else threading.get_ident()
-        #: The variables whose record was read with unknown fields, and the class it was read as.
-        #: A pydantic model that was read without some is its own key.
-        self._read_with_unknown: dict[Handle | type, type] = twin._read_with_unknown if twin else {}
+        #: The classes of pydantic records that were read without some stored fields, and those.
+        self._read_with_unknown: dict[type, list[Any]] = twin._read_with_unknown if twin else {}
+        #: The stored value of each variable or entry whose reading was inexact.
+        self._inexact: dict[object, Any] = twin._inexact if twin else {}
 
     def unchecked(self: A) -> A:
         """The same `tx`, for an object that outlives the body, such as a service or a mock.
@@ -154,6 +158,25 @@ class Attempt(Variables):
             self._native.read_many(list(map(reference_of, cells))), "read_many", revive_all
         )
 
+    def _revive_at(self, place: object, stored: Any, hint: Any) -> Any:
+        """Reads the value of a variable or an entry, which the attempt may go on to replace."""
+        before = unchanged.inexact_readings
+        value = revive(stored, hint)
+        if unchanged.inexact_readings != before:
+            self._inexact[place] = copied(stored)
+        return value
+
+    def _prepare(self, place: object, value: Any, hint: Any) -> Any:
+        """What to store for `value` in a variable or an entry."""
+        check_unions(value, hint)
+        if hint is None or not self._inexact or place not in self._inexact:
+            return value
+        return unchanged.merged(self._inexact[place], value, lambda it: revive(it, hint))
+
+    @abstractmethod
+    def _replace(self, cell: Handle, stored: Any, may_be_empty: bool, loss: Loss) -> Any:
+        """Writes a variable, after a read to see that the write would drop no stored field."""
+
     def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
         """An operation that sends no message."""
         self._admit()
@@ -202,8 +225,9 @@ class Attempt(Variables):
         with suppress(Error, Retry):
             self._native.refuse(f"`{coroutine.__qualname__}` is async, and so needs `tessel.aio`")
 
-    def _is_late(self) -> bool:
-        return self._root is not None and self._root._ended
+    def _is_wanted(self) -> bool:
+        """Whether the caller's work is part of the attempt, and not of an abandoned branch."""
+        return True
 
     def _admit(self) -> None:
         """Fails the attempt if the caller may not use it just now."""
@@ -212,7 +236,7 @@ class Attempt(Variables):
     def _admit_thread(self) -> None:
         if threading.get_ident() != self._thread:
             self._native.refuse("a `tx` may be used only by the thread that runs its body")
-        if self._is_late():
+        if self._root and self._root._ended and self._is_wanted():
             self._native.refuse("`tx` was used after its body had returned; await each task")
 
     @abstractmethod

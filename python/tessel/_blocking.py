@@ -10,12 +10,14 @@ from . import _dropped, _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
+from ._handle import Handle
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
+from ._values.overwriting import Loss
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -157,6 +159,12 @@ class Tx(Attempt):
                 raise
             del self._actions[kept:]
             return handler(self, error)
+
+    def _replace(self, cell: Handle, stored: Any, may_be_empty: bool, loss: Loss) -> Any:
+        if not (may_be_empty and self._ask(cell, "is_empty")):
+            if why := loss.if_written_over(self._ask(cell, "read")):
+                self._native.refuse(why)
+        return self._do(cell, "write", stored)
 
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
         self._admit()

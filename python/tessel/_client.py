@@ -126,6 +126,9 @@ class Client(Variables):
 
     _do = _make = _ask
 
+    def _prepare(self, place: object, value: Any, hint: Any) -> Any:
+        raise Misuse("a write needs a transaction's `tx`; run it with `atomically`")
+
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         """Readies a new connection for use."""
         return connection

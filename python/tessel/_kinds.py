@@ -14,8 +14,9 @@ from ._native import Key
 from ._running import in_body
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._unknown import class_of, layout_of
 from ._values import check_unions, frozen, revive
+from ._values.overwriting import Loss, may_drop
+from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
     from ._attempt import Attempt
@@ -40,7 +41,25 @@ class _Holder(Handle):
         return check_unions(value, self._type())
 
 
-class TVar(_Holder, Generic[T]):
+class _Cell(_Holder):
+    """A variable whose write replaces its value."""
+
+    __slots__ = ()
+
+    def _revive(self, tx: Attempt, value: Any) -> Any:
+        return tx._revive_at(self, value, self._type()) if self._types else value
+
+    def _write(self, tx: Attempt, value: Any, may_be_empty: bool) -> Any:
+        if not self._types and _native.is_plain(value, DEPTH):
+            return tx._do(self, "write", value)
+        hint = self._type()
+        stored = tx._prepare(self, value, hint)
+        if hint is None or not may_drop(value):
+            return tx._do(self, "write", stored)
+        return tx._replace(self, stored, may_be_empty, Loss(value, hint))
+
+
+class TVar(_Cell, Generic[T]):
     """A variable that holds any value of up to 1 MiB. A write conflicts with a read."""
 
     __slots__ = ()
@@ -60,12 +79,7 @@ class TVar(_Holder, Generic[T]):
 
     def write(self, tx: Attempt, value: T) -> Any:
         """Sets it, if the transaction commits."""
-        if self._types and getattr(tx, "_read_with_unknown", {}).get(self) is type(value):
-            raise Misuse(
-                f"this would drop the stored fields that {type(value).__qualname__} does not have; "
-                "keep them with `dataclasses.replace`, or drop them by writing to `var.of()`"
-            )
-        return tx._do(self, "write", self._checked(value))
+        return self._write(tx, value, False)
 
     @operation
     def modify(self, tx: Attempt, change: Callable[[T], T]) -> T:
@@ -76,12 +90,6 @@ class TVar(_Holder, Generic[T]):
             return value
 
         return tx._ask(self, "read", then=write)
-
-    def _revive(self, tx: Attempt, value: Any) -> Any:
-        record = super()._revive(tx, value)
-        if self._types and layout_of(record):
-            tx._read_with_unknown[self] = class_of(record)
-        return record
 
 
 class TCounter(Handle):
@@ -268,7 +276,7 @@ class TMap(Handle, Generic[K, T]):
     @operation_with_default
     def get(self, tx: Attempt, key: K, default: Any = None) -> T:
         """The value for `key`, or else `default`."""
-        return tx._ask(self, "get", Key(key), then=self._or(default))
+        return tx._ask(self, "get", Key(key), then=self._or(tx, key, default))
 
     @operation
     def contains(self, tx: Attempt, key: K) -> bool:
@@ -278,19 +286,27 @@ class TMap(Handle, Generic[K, T]):
     @operation
     def wait_for(self, tx: Attempt, key: K) -> T:
         """The value for `key`, or retries if there is none."""
-        return tx._ask(self, "wait_for", Key(key), then=lambda value: revive(value, self._type(1)))
+        return tx._ask(self, "wait_for", Key(key), then=partial(self._revive_at, tx, key))
 
     @operation
     def insert(self, tx: Attempt, key: K, value: T) -> T | None:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
         check_unions(key, self._type(0))
-        check_unions(value, self._type(1))
-        return tx._ask(self, "insert", Key(key), value, then=self._or(None))
+        hint = self._type(1)
+        stored = tx._prepare((self, repr(key)) if hint else None, value, hint)
+
+        def replaced(found: list[Any]) -> Any:
+            old = revive(found[0], hint) if found else None
+            if hint and may_drop(value) and (why := Loss(value, hint).if_it_replaces(old)):
+                tx._native.refuse(why)
+            return old
+
+        return tx._ask(self, "insert", Key(key), stored, then=replaced)
 
     @operation_with_default
     def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
-        return tx._ask(self, "remove", Key(key), then=self._or(default))
+        return tx._ask(self, "remove", Key(key), then=self._or(tx, key, default))
 
     @operation
     def len(self, tx: Attempt) -> int:
@@ -314,15 +330,19 @@ class TMap(Handle, Generic[K, T]):
         """
         return tx._ask(self, "page", cursor, then=lambda page: (self._pairs(page[0]), page[1]))
 
-    def _or(self, default: Any) -> Callable[[list[Any]], Any]:
-        return lambda found: revive(found[0], self._type(1)) if found else default
+    def _or(self, tx: Attempt, key: K, default: Any) -> Callable[[list[Any]], Any]:
+        return lambda found: self._revive_at(tx, key, found[0]) if found else default
+
+    def _revive_at(self, tx: Attempt, key: K, value: Any) -> Any:
+        hint = self._type(1)
+        return value if hint is None else tx._revive_at((self, repr(key)), value, hint)
 
     def _pairs(self, pairs: list[Any]) -> list[tuple[K, T]]:
         keys, values = self._type(0), self._type(1)
         return [(frozen(revive(key, keys)), revive(value, values)) for key, value in pairs]
 
 
-class TMVar(_Holder, Generic[T]):
+class TMVar(_Cell, Generic[T]):
     """A box that holds one value or none: a reply slot, a mailbox, or a token to pass around."""
 
     __slots__ = ()
@@ -352,7 +372,7 @@ class TMVar(_Holder, Generic[T]):
 
     def write(self, tx: Attempt, value: T) -> Any:
         """Fills it, in place of whatever it holds."""
-        return tx._do(self, "write", self._checked(value))
+        return self._write(tx, value, True)
 
     @operation
     def is_empty(self, tx: Attempt) -> bool:

@@ -73,6 +73,10 @@ class Scopes:
         """Whether the caller's writes are still part of the attempt."""
         return self._own().is_kept()
 
+    def is_wanted(self, token: object) -> bool:
+        """Whether an unfinished operation is still part of the attempt."""
+        return self._unfinished[token][0].is_kept()
+
     def finish(self, token: object) -> None:
         del self._unfinished[token]
 

@@ -31,7 +31,9 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
+from ._deferred import Deferred
 from ._errors import InDoubt
+from ._handle import Handle
 from ._jobs import Target
 from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import pauses
@@ -39,6 +41,7 @@ from ._running import is_from_signal, running
 from ._scope import Scopes
 from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
+from ._values.overwriting import Loss
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
 
@@ -106,7 +109,7 @@ def _has_retried(branch: _native.Branch, error: Exception | None) -> bool:
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("_scopes",)
+    __slots__ = ("_deferred", "_scopes")
 
     _DONE = _Done()
     _IS_ASYNC = True
@@ -114,6 +117,7 @@ class Tx(Attempt):
     def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native, twin)
         self._scopes: Scopes = twin._scopes if twin else Scopes(native)
+        self._deferred: Deferred = twin._deferred if twin else Deferred(self._scopes)
 
     if TYPE_CHECKING:
 
@@ -178,6 +182,25 @@ class Tx(Attempt):
         """See `tessel.Tx.catch`."""
         return self._finish(self._scopes.start("`catch`"), self._catch, body, handler, errors)
 
+    def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
+        if not self._deferred.writes or handle not in self._deferred.targets:
+            return super()._do(handle, verb, *args)
+        self._admit()
+        self._deferred.add(handle, None, self._native.apply(handle._reference, verb, args))
+        return self._DONE
+
+    def _replace(self, cell: Handle, stored: Any, may_be_empty: bool, loss: Loss) -> Any:
+        self._admit()
+        native, reference = self._native, cell._reference  # The check must not hold `tx`.
+
+        async def check() -> None:
+            if not (may_be_empty and await complete(native.apply(reference, "is_empty", ()))):
+                if why := loss.if_written_over(await complete(native.apply(reference, "read", ()))):
+                    native.refuse(why)
+
+        self._deferred.add(cell, check, native.apply(reference, "write", [stored]))
+        return self._DONE
+
     def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
         return self._finish(self._scopes.start(f"`{verb}`"), self._complete, task, then)
 
@@ -216,6 +239,8 @@ class Tx(Attempt):
         error = None
         try:
             async with self._scopes.branch() as scope:
+                if self._deferred.writes:
+                    await self._deferred.finish()
                 branch, kept, lent = self._native.branch(), len(self._actions), len(self._lent)
                 try:
                     result = await _settle(body(self._lend()))
@@ -226,9 +251,7 @@ class Tx(Attempt):
                     raise error
                 return True, result
             del self._actions[kept:]
-            while (
-                len(self._lent) > lent
-            ):  # Nothing waits for an abandoned branch's work.
+            while len(self._lent) > lent:  # Nothing waits for an abandoned branch's work.
                 if twin := self._lent.pop()():
                     twin._is_lent = False
             scope.abandon(error)
@@ -240,8 +263,8 @@ class Tx(Attempt):
         self._admit_thread()
         self._scopes.admit()
 
-    def _is_late(self) -> bool:
-        return super()._is_late() and self._scopes.is_kept()
+    def _is_wanted(self) -> bool:
+        return self._scopes.is_kept()
 
     def _drop(self, coroutine: Any) -> None:
         if coroutine.cr_code is not Tx._finish.__code__:  # Those were counted when they were made.
@@ -250,6 +273,8 @@ class Tx(Attempt):
     async def _complete(self, task: _native.Task, then: Then) -> Any:
         scope = await self._scopes.enter()
         try:
+            if self._deferred.writes:
+                await self._deferred.finish()
             result = await complete(task)
             return then(result) if then else result
         finally:
@@ -362,6 +387,8 @@ async def _run(
         token = running.set(tx)  # A signal's handler may raise as soon as this is done.
         result = await _settle(body(tx._lend(), *args, **kwargs))
         tx._ended = True
+        if tx._deferred.writes:
+            await tx._deferred.finish()
         tx._scopes.require_finished()
         if tx._is_held():
             for seconds in pauses(tx):

@@ -17,6 +17,7 @@ from pydantic.alias_generators import to_camel
 from pydantic_core.core_schema import custom_error_schema
 
 import tessel
+from tessel._native import as_stored
 
 NOON = datetime(2031, 2, 3, 12, 4, 5, 60, timezone(timedelta(hours=1)))
 ID = UUID("00112233-4455-6677-8899-aabbccddeeff")
@@ -27,7 +28,7 @@ def stored(t, var):
 
 
 def read_as(t, value, kind):
-    return t.atomically(t.var(value).of(kind).read)
+    return t.atomically(t.var(as_stored(value)).of(kind).read)
 
 
 @pytest.mark.parametrize(
@@ -249,7 +250,9 @@ def test_a_pydantic_model_cannot_drop_those_fields_in_a_later_transaction(t):
         with pytest.raises(tessel.Misuse, match="would drop"):
             t.atomically(var.of().write, it)
     assert t.atomically(var.of().read)["note"] == "new"
-    t.atomically(var.of(old).write, old(count=0))
+    with pytest.raises(tessel.Misuse, match="`note`"):
+        t.atomically(var.of(old).write, old(count=0))
+    t.atomically(t.var({"count": 1}).of(old).write, old(count=0))
 
 
 def test_a_computed_field_is_not_an_unknown_one(t):
@@ -462,7 +465,7 @@ def test_a_field_that_its_own_code_ignores_is_not_read_as_the_default(t, by_name
         def __init__(self, **fields):
             super().__init__(**fields)
 
-    var = t.var(Logged(Balance=5))
+    var = t.var(as_stored(Logged(Balance=5))).of(Logged)
     if by_name:
         assert t.atomically(var.read).balance == 5
     else:
@@ -573,8 +576,8 @@ def test_nor_is_one_that_an_older_pydantic_ignores_in_a_wrap_validator(t, monkey
         def as_in_2_12(cls, given, handler):
             return handler({name: it for name, it in given.items() if name == "Balance"})
 
-    assert not tessel._aliases._wrapping_forgets_names()
-    monkeypatch.setattr(tessel._aliases, "_wrapping_forgets_names", lambda: True)
+    assert not tessel._values.aliases._wrapping_forgets_names()
+    monkeypatch.setattr(tessel._values.aliases, "_wrapping_forgets_names", lambda: True)
     with pytest.raises(tessel.WrongType, match="populate_by_name"):
         read_as(t, Account(Balance=5), Account)
 
@@ -680,7 +683,9 @@ def test_the_aliases_of_parts_that_pydantic_leaves_alone_are_not_searched(t, mon
     part = pydantic.create_model("Part", __base__=Camel, part_id=int)
     kit = pydantic.create_model("Kit", __base__=Camel, all_parts=list[part])
     asked = []
-    monkeypatch.setattr(tessel._aliases.Aliased, "clashes", lambda it, _: asked.append(it.name))
+    monkeypatch.setattr(
+        tessel._values.aliases.Aliased, "clashes", lambda it, _: asked.append(it.name)
+    )
     read_as(t, {"all_parts": [{"part_id": 1}]}, kit)
     assert asked == ["part_id", "all_parts"]
 

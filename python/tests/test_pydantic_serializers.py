@@ -20,6 +20,7 @@ from pydantic import BeforeValidator, PlainSerializer, WrapSerializer, create_mo
 from typing_extensions import TypeAliasType, TypedDict
 
 import tessel
+from tessel._native import as_stored
 
 T = TypeVar("T")
 
@@ -63,7 +64,8 @@ class Masked:
 
 
 def read_as(t, value, kind):
-    return t.atomically(t.var(value).of(kind).read)
+    """The value is stored as plain data, as by a program that does not check its writes."""
+    return t.atomically(t.var(as_stored(value)).of(kind).read)
 
 
 @pytest.mark.parametrize(
@@ -457,21 +459,6 @@ def test_a_value_that_no_form_gives_back_is_refused_as_it_is_written(t, place):
             t.var(it)
 
 
-def test_a_write_runs_no_validator_if_the_serializers_give_plain_values(t):
-    made = []
-
-    class Order(pydantic.BaseModel):
-        price: Cents
-        speed: Speed
-
-        def model_post_init(self, _):
-            made.append(self)
-
-    order = Order(price=Decimal("1.50"), speed=Speed.RUSH)
-    t.atomically(t.var(order).write, order)
-    assert len(made) == 1
-
-
 @pytest.mark.parametrize("value", [{"sizes": [1, None]}, [{}], "text", 1, 1.5, True])
 def test_a_dataclass_may_hold_a_json_value(t, value):
     line = Line[pydantic.JsonValue]
@@ -527,8 +514,10 @@ def test_the_parts_of_a_json_value_are_checked_too(t, value):
     [pydantic.JsonValue, TypeAliasType("Json", "list[Json] | str | int")],  # noqa: F821
 )
 def test_the_work_on_a_json_value_grows_only_as_its_size_does(t, hint, monkeypatch):
-    box, split, steps = create_model("Box", part=hint), tessel._values._split, []
-    monkeypatch.setattr(tessel._values, "_split", lambda it: steps.append(it) or split(it))
+    box, split, steps = create_model("Box", part=hint), tessel._values.hints._split_once, []
+    monkeypatch.setattr(
+        tessel._values.hints, "_split_once", lambda it: steps.append(it) or split(it)
+    )
 
     def steps_for(depth):
         steps.clear()
@@ -567,14 +556,17 @@ def test_a_json_value_that_holds_a_date_is_refused_as_it_is_written(t):
         t.var(Line({"days": [date.min]}), of=Line[pydantic.JsonValue])
 
 
-def test_a_serializer_that_is_not_meant_to_be_undone_is_no_obstacle_to_a_write(t):
+def test_a_serializer_may_add_a_nonce_but_must_be_undone(t):
     nonces = itertools.count()
     sealed = converted(str, lambda it: [next(nonces), it], list, lambda it: it[1])
     login = create_model("Login", token=sealed, anything=Any)
     cents = Annotated[Decimal, PlainSerializer(lambda it: int(it * 100))]
     box = create_model("Box", price=cents, login=login)
-    var = t.var(box(price=Decimal("1.50"), login=login(token="secret", anything=(1, 2))))
-    assert t.atomically(var.of().read)["price"] == 150
+    written = box(price=Decimal("1.50"), login=login(token="secret", anything=(1, 2)))
+    assert t.atomically(t.var(written.login).read).token == "secret"
+    with pytest.raises(tessel.BadValue, match="`Box.price`"):
+        t.var(written)
+    assert t.atomically(t.var(written.model_dump()).read)["price"] == 150
 
 
 BY_VALUE = pydantic.ConfigDict(use_enum_values=True)
@@ -746,7 +738,6 @@ def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
     assert t.atomically(t.var(box(it=b"\xff")).read).it == b"\xff"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     "written",
     [
@@ -756,7 +747,7 @@ def test_a_union_with_a_serializer_is_written_if_it_would_be_read_back(t):
         create_model("Box", it=Fare, __config__=BY_VALUE)(it=Fare(Speed.RUSH, Decimal(1))),
     ],
 )
-def test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one(t, written):
+def test_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one(t, written):
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
         var = t.var(None)
         t.atomically(var.of().write, written)
@@ -768,7 +759,6 @@ class Turn:
     side: Side
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     "written",
     [
@@ -776,15 +766,12 @@ class Turn:
         create_model("Box", it=Literal[Side.LEFT, Side.RIGHT], __config__=BY_VALUE)(it=Side.LEFT),
     ],
 )
-def test_known_issue_the_value_of_an_enum_is_not_read_as_a_name_in_a_dataclass_or_literal(
-    t, written
-):
+def test_the_value_of_an_enum_is_not_read_as_a_name_in_a_dataclass_or_literal(t, written):
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
         assert t.atomically(t.var(written).read) == written
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_number_that_is_stored_as_text_is_undone_beside_an_unreplaced_enum(t):
+def test_a_number_that_is_stored_as_text_is_undone_beside_an_unreplaced_enum(t):
     @dataclass
     class Ticket:
         speed: Speed
@@ -795,8 +782,7 @@ def test_known_issue_a_number_that_is_stored_as_text_is_undone_beside_an_unrepla
         assert t.atomically(t.var(written).read).it.number == 16
 
 
-@pytest.mark.xfail(strict=True, raises=tessel.BadValue)
-def test_known_issue_a_model_that_a_dataclass_holds_twice_is_not_refused(t):
+def test_a_model_that_a_dataclass_holds_twice_is_not_refused(t):
     rank = enum.IntEnum("Rank", ["LOW", "HIGH"])
     leg = create_model("Leg", speed=(Speed, Speed.RUSH), __config__=BY_VALUE)
 
@@ -810,8 +796,7 @@ def test_known_issue_a_model_that_a_dataclass_holds_twice_is_not_refused(t):
     assert [it.speed for it in t.atomically(var.read).route.legs] == [Speed.RUSH.value] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
+def test_a_value_that_no_form_gives_back_is_not_misread_after_an_untyped_write(t):
     box, var = create_model("Box", line=Line[Crossed]), t.var(None)
     written = box(line=Line(Side.LEFT))
     with contextlib.suppress(tessel.BadValue, tessel.WrongType):  # To refuse would be right too.
@@ -819,8 +804,7 @@ def test_known_issue_a_value_that_no_form_gives_back_is_not_misread_after_an_unt
         assert t.atomically(var.of(box).read) == written
 
 
-@pytest.mark.xfail(strict=True, raises=tessel.WrongType)
-def test_known_issue_a_serialized_field_may_stand_beside_a_strict_one(t):
+def test_a_serialized_field_may_stand_beside_a_strict_one(t):
     @dataclass
     class Filed:
         path: Annotated[Path, PlainSerializer(str)]
@@ -831,8 +815,7 @@ def test_known_issue_a_serialized_field_may_stand_beside_a_strict_one(t):
     assert t.atomically(t.var(written).read) == written
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_serializer_that_drops_a_time_zone_is_undone_in_a_dataclass(t):
+def test_a_serializer_that_drops_a_time_zone_is_undone_in_a_dataclass(t):
     def naive(time):
         return time.replace(tzinfo=None).isoformat()
 

@@ -7,6 +7,8 @@ They live in the class because that is all that `dataclasses.replace` carries ov
 A pydantic model has no such place. One that was read without some of its fields is marked, and
 neither it nor a copy can be written. Nor can the attempt that read it write another of its class.
 Pydantic leaves out the unknown fields of a dataclass, so no model may be written with one.
+
+Either way the class is remembered, so that `overwriting` can check its later writes.
 """
 
 from __future__ import annotations
@@ -14,16 +16,21 @@ from __future__ import annotations
 import operator
 from collections import abc
 
-from ._errors import Misuse
-from ._running import running
-from ._serializers import serialized_fields
-from ._typing import Any
+from .._errors import Misuse
+from .._running import running
+from .._typing import Any
+from .serializers import serialized_fields
+
+#: The dataclasses that this process has read with unknown fields.
+outdated_kinds: set[type] = set()
+#: The classes of the pydantic records that it has marked.
+marked_kinds: set[type] = set()
 
 
 def with_unknown(record: Any, layout: dict[Any, Any]) -> Any:
     """Makes `record` carry unknown fields. `layout` has every stored field, in the stored order."""
     kind: Any = type(record)
-    _Partial.is_in_use = True
+    outdated_kinds.add(kind)
     namespace = {
         "__slots__": (),
         "__module__": kind.__module__,
@@ -53,37 +60,42 @@ def class_of(value: Any) -> Any:
 class _Partial:
     """The mark, which is kept among a model's attributes so that its copies have it too."""
 
-    is_in_use = False
-
-    def __init__(self) -> None:
-        _Partial.is_in_use = True
+    def __init__(self, kind: type, names: list[Any]) -> None:
+        self.kind, self.names = kind, names
+        marked_kinds.add(kind)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Partial, ()
+        return _Partial, (self.kind, self.names)
 
 
-def note_model(model: Any, stored: dict[Any, Any]) -> None:
-    """Notes if a field of `stored` was skipped in making this pydantic model of it."""
-    kind = type(model)
-    if kind.model_config.get("extra") == "allow":
-        return
-    # A validator or serializer of the whole model sees every field, and may give them other names.
-    hooks = kind.__pydantic_decorators__
-    sees_all = any(it.info.mode != "after" for it in hooks.model_validators.values())
-    skipped = stored.keys() - kind.model_fields.keys() - kind.model_computed_fields.keys()
-    if skipped and not sees_all and not hooks.model_serializers:
-        mark_model(model)
-
-
-def mark_model(model: Any) -> None:
-    """Keeps a pydantic model from being written, since it lacks some of what is stored."""
-    vars(model)["_tessel_partial"] = _Partial()
+def mark_model(model: Any, names: list[Any]) -> None:
+    """Keeps a pydantic record from being written, since it lacks these stored fields."""
+    mark = _Partial(type(model), [*lacking(model), *names])
+    getattr(model, "__dict__", {})["_tessel_partial"] = mark
     if tx := running.get():
-        tx._read_with_unknown[type(model)] = type(model)
+        tx._read_with_unknown[type(model)] = mark.names
 
 
-def _is_marked(value: Any) -> bool:
-    return "_tessel_partial" in getattr(value, "__dict__", ())
+def lacking(value: Any) -> list[Any]:
+    """The stored fields that a marked record lacks."""
+    mark = getattr(value, "__dict__", {}).get("_tessel_partial")
+    return mark.names if mark else []
+
+
+def refusal(kind: type, names: abc.Iterable[Any]) -> str:
+    """Why a record of this class is not written."""
+    listed = ", ".join(f"`{it}`" for it in list(dict.fromkeys(names))[:5])
+    advice = "keep them with `dataclasses.replace`, or drop them by writing to `.of()`"
+    if kind in marked_kinds:
+        advice = 'keep them with `extra="allow"`, or drop them by writing it as a dict to `.of()`'
+    return f"this would drop the stored fields that {kind.__qualname__} lacks ({listed}); {advice}"
+
+
+def check_unmarked(value: Any) -> None:
+    """Fails if `value` is marked, or is of a class that the attempt has marked."""
+    if marked_kinds and (kind := class_of(value)) in marked_kinds and (tx := running.get()):
+        if names := lacking(value) or tx._read_with_unknown.get(kind):
+            raise Misuse(refusal(kind, names))
 
 
 class Trial:
@@ -98,7 +110,7 @@ class Trial:
         """`but` has the values that the program does get."""
         while len(self._notes) > self._count:
             self._notes.popitem()
-        self._notes.update({type(it): type(it) for it in but if _is_marked(it)})
+        self._notes.update({class_of(it): lacking(it) for it in but if lacking(it)})
 
 
 def check_models(value: Any, *, is_serialized: bool = False, seen: Any = None) -> None:
@@ -107,14 +119,9 @@ def check_models(value: Any, *, is_serialized: bool = False, seen: Any = None) -
     It also fails for a dataclass with unknown fields, unless the program's own serializer stores
     that. The serializer may have added them itself, and reading has marked the model if not.
     """
-    tx = running.get() if _Partial.is_in_use else None
-    if tx is None:
+    if not (marked_kinds or outdated_kinds) or running.get() is None:
         return
-    if type(value) in tx._read_with_unknown or _is_marked(value):
-        raise Misuse(
-            f"this would drop the stored fields that {type(value).__qualname__} does not have; "
-            'keep them with `extra="allow"`, or drop them by writing its `model_dump()` to `.of()`'
-        )
+    check_unmarked(value)
     if layout_of(value) and not is_serialized:
         raise Misuse(
             f"a pydantic model would drop the stored fields that {type(value).__qualname__} does "

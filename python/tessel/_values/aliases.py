@@ -9,7 +9,7 @@ from __future__ import annotations
 import functools
 from collections import abc
 
-from ._typing import Any
+from .._typing import Any
 
 #: These keys of a schema hold nothing that is used to validate.
 _SKIPPED = (

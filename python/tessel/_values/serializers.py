@@ -10,9 +10,9 @@ from __future__ import annotations
 import functools
 from collections import abc, namedtuple
 
-from . import _native
-from ._aliases import fields_of, parts_of
-from ._typing import Any
+from .. import _native
+from .._typing import Any
+from .aliases import fields_of, parts_of
 
 #: How many flaws of each kind a reading has, from the worst kind to the mildest. A mistyped part is
 #: not of its declared type. The others are ways in which the value differs if it is stored again.

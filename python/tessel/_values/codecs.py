@@ -8,8 +8,9 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
-from ._errors import Misuse
-from ._typing import Any, TypeVar
+from .._errors import Misuse
+from .._typing import Any, TypeVar
+from .caches import forget_types, per_type
 
 T = TypeVar("T")
 
@@ -20,12 +21,13 @@ _STORED_AS_THEY_ARE = (int, float, str, bytes, list, tuple, dict, type(None))
 class Codec:
     """`encode` is given a value. `decode` is given the class to make, and what was stored."""
 
-    __slots__ = ("decode", "encode", "stored_as")
+    __slots__ = ("decode", "encode", "is_standard", "stored_as")
 
     def __init__(
         self, encode: Callable[[Any], Any], decode: Callable[[Any, Any], Any], stored_as: Any = None
     ) -> None:
         self.encode, self.decode, self.stored_as = encode, decode, stored_as
+        self.is_standard = True
 
 
 def register_codec(
@@ -44,23 +46,28 @@ def register_codec(
     """
     if not isinstance(kind, type) or kind is object or issubclass(kind, _STORED_AS_THEY_ARE):
         raise Misuse(f"{kind!r} cannot have a codec: it is not a class, or it is stored as it is")
-    _registered[kind] = Codec(encode, lambda _, stored: decode(stored), stored_as)
-    _found.clear()
+    codec = Codec(encode, lambda _, stored: decode(stored), stored_as)
+    codec.is_standard = False
+    _registered[kind] = codec
+    forget_types()
 
 
+@per_type
 def codec_for(kind: type) -> Codec | None:
     """The codec of this class, or of its nearest base that has one."""
-    try:
-        return _found[kind]
-    except KeyError:
-        codecs = (
-            _registered.get(base) or _STANDARD.get((base.__module__, base.__name__))
-            for base in kind.__mro__
-        )
-        if len(_found) >= 1024:
-            _found.clear()
-        codec = _found[kind] = next(filter(None, codecs), None)
-        return codec
+    codecs = (
+        _registered.get(base) or _STANDARD.get((base.__module__, base.__name__))
+        for base in kind.__mro__
+    )
+    return next(filter(None, codecs), None)
+
+
+def has_nanoseconds(codec: Codec, stored: Any) -> bool:
+    """Whether a stored time or duration has digits that Python's types leave out."""
+    if codec is _ISO:
+        fraction = stored.partition(".")[2]
+        return bool(fraction[6 : len(fraction) - len(fraction.lstrip("0123456789"))].strip("0"))
+    return codec is _DURATION and stored["nanos"] % 1000 != 0
 
 
 def mark_of_codec(kind: type) -> str | None:
@@ -70,6 +77,8 @@ def mark_of_codec(kind: type) -> str | None:
 
 def _from_iso(kind: Any, text: str) -> Any:
     """Other languages write `Z`, and any number of decimals. Python 3.10 reads neither."""
+    if "." not in text and text[-1:] not in "Zz":
+        return kind.fromisoformat(text)
     import re
 
     text = re.sub(r"\.(\d+)", lambda fraction: f".{fraction[1]:0<6.6}", text)
@@ -95,13 +104,13 @@ def _from_uuid(kind: Any, stored: bytes | str) -> Any:
 
 
 _ISO = Codec(lambda value: value.isoformat(), _from_iso)
+_DURATION = Codec(_to_duration, _from_duration)
 _DECIMAL = Codec(str, _from_decimal)
 _STANDARD = {
     ("datetime", "date"): _ISO,
     ("datetime", "time"): _ISO,
-    ("datetime", "timedelta"): Codec(_to_duration, _from_duration),
+    ("datetime", "timedelta"): _DURATION,
     ("decimal", "Decimal"): _DECIMAL,
     ("uuid", "UUID"): Codec(lambda value: value.bytes, _from_uuid),
 }
 _registered: dict[type, Codec] = {}
-_found: dict[type, Codec | None] = {}

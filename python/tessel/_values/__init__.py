@@ -1,0 +1,18 @@
+"""Python's richer types, as the plain ones that MessagePack has, and back.
+
+A stored value does not say what class it came from, so reading one never runs code of the writer's
+choosing, and Rust sees an ordinary struct. The reader gives the type, as an annotation.
+
+Three rules keep a value from changing by accident:
+
+- A write is accepted only if it reads back equal (`checking`).
+- A write drops no stored field that its type lacks (`unknown`).
+- A field that the body did not change is stored as it was (`unchanged`).
+"""
+
+from .checking import check_unions
+from .parts import frozen
+from .reading import revive
+from .storing import mark_of, simplify, type_of
+
+__all__ = ["check_unions", "frozen", "mark_of", "revive", "simplify", "type_of"]

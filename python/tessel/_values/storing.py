@@ -1,0 +1,96 @@
+"""Turning the program's values into the plain ones that MessagePack has."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from .. import _native
+from .._errors import BadValue
+from .._handle import Handle
+from .._typing import Any
+from .caches import per_type
+from .codecs import codec_for, mark_of_codec
+from .hints import fields_of, is_dataclass, is_enum, is_model
+from .parts import holds_iterator
+from .simple import is_simple
+from .unchanged import precise_form
+from .unknown import check_models, check_unmarked, class_of, layout_of
+
+
+def simplify(value: Any, is_key: bool = False) -> Any:
+    """Converts a value that cannot be stored as it is, by one step towards one that can."""
+    return _simplifier(type(value))(value, is_key)
+
+
+@per_type
+def _simplifier(kind: Any) -> Callable[[Any, bool], Any]:
+    if issubclass(kind, Handle):
+        return lambda handle, _: handle._reference
+    if codec := codec_for(kind):
+        # Times that are equal in Python must be one key.
+        return lambda value, is_key: (not is_key and precise_form(value)) or codec.encode(value)
+    if is_model(kind):
+        return _simplify_model
+    if is_dataclass(kind):
+        return _simplify_dataclass
+    return _simplify_enum if is_enum(kind) else _simplify_other
+
+
+def _simplify_model(model: Any, _: bool) -> Any:
+    check_models(model)
+    if not is_simple(model, type(model)) and holds_iterator(model):
+        raise BadValue(
+            f"{type(model).__qualname__} holds an iterator or an `Iterable`, which can be used "
+            "only once, but a transaction may run again; declare it as a `list`"
+        )
+    return model.model_dump(by_alias=False, round_trip=True)
+
+
+def _simplify_dataclass(record: Any, _: bool) -> Any:
+    check_unmarked(record)
+    return layout_of(record) | {name: getattr(record, name) for name in fields_of(class_of(record))}
+
+
+def _simplify_enum(member: Any, _: bool) -> Any:
+    if member._name_ not in type(member)._member_map_:
+        raise BadValue(f"{member!r} has no name to be stored by; use an `IntFlag`")
+    return member._name_
+
+
+def _simplify_other(value: Any, _: bool) -> Any:
+    if isinstance(value, (set, frozenset)):
+        # In order, so that the same set is always the same bytes. A map finds the entries of
+        # earlier versions by this order, so it must not change.
+        return sorted(value, key=lambda item: repr(_in_order(item)))
+    if isinstance(value, (bytearray, memoryview)):
+        return bytes(value)
+    kind = type(value)
+    raise BadValue(
+        f"type {kind.__qualname__} cannot be stored; use None, bool, int, float, str, bytes, "
+        "list, tuple, set, dict, an enum, a dataclass, a pydantic model, a handle, a datetime, "
+        "Decimal or UUID, or see `tessel.register_codec`"
+    )
+
+
+def mark_of(value: Any) -> str | None:
+    """What a map must be told of this part of a key, to find it by any key that is equal."""
+    is_set = isinstance(value, (set, frozenset)) and not codec_for(type(value))
+    return "set" if is_set else mark_of_codec(type(value))
+
+
+def type_of(value: Any) -> Any:
+    """The type that reading `value` back would otherwise lose, if any."""
+    kind = class_of(value)
+    is_lost = is_dataclass(kind) or is_enum(kind) or issubclass(kind, (tuple, set, frozenset))
+    return kind if is_lost or is_model(kind) or codec_for(kind) else None
+
+
+def _in_order(item: Any) -> Any:
+    """A stand-in for sorting a set's item. Equal items have stand-ins with the same `repr`."""
+    if isinstance(item, (set, frozenset)):
+        return tuple(sorted(map(_in_order, item), key=repr))
+    if codec_for(type(item)) or is_model(type(item)):
+        return _native.as_stored(item)
+    if is_dataclass(type(item)):
+        item = tuple(simplify(item).values())
+    return tuple(map(_in_order, item)) if isinstance(item, tuple) else item
