@@ -7,6 +7,8 @@ connection can be made, the handle is refused.
 
 A round trip for each of many handles would be slow, so they share a wait if their pickle's end can
 be seen. The only sign is that the unpickler is dropped, as `pickle.loads` does with its own.
+
+While a pickle of `multiprocessing` is on its way, `_transit` keeps its variables.
 """
 
 from __future__ import annotations
@@ -32,6 +34,8 @@ PATIENCE_SECONDS = 5.0
 clients: weakref.WeakSet[Any] = weakref.WeakSet()
 #: The addresses of each cluster. A pickled handle has them, for a receiver that has no connection.
 addresses: dict[int, list[str]] = {}
+#: The folder that the program gave to `use_identity`, if any.
+identity: str | None = None
 #: The connections that were made for such handles.
 _own: list[Any] = []
 
@@ -46,11 +50,21 @@ class Departure:
 DEPARTURE = Departure()
 
 
+def departure_for(reference: Reference, routes: list[str], caller: FrameType | None) -> object:
+    """What goes into a pickle with this handle, and is unpickled as an `Arrival`."""
+    if routes and caller and caller.f_globals.get("__name__") == "multiprocessing.reduction":
+        from ._transit import parcel_for
+
+        return parcel_for(reference, routes, caller)
+    return DEPARTURE
+
+
 class Batch:
     """The handles of one unpickler."""
 
     def __init__(self) -> None:
         self._hosts: set[tuple[int, int]] = set()
+        self.has_failed = False
         self.later: list[tuple[Reference, list[str]]] = []
 
     def add(self, reference: Reference, routes: list[str], caller: FrameType | None) -> None:
@@ -63,6 +77,7 @@ class Batch:
             _enrol(reference, routes, may_fail=not _is_pool(caller))
         except BaseException:
             self.later.clear()  # The program will not get them.
+            self.has_failed = True
             raise
         self._hosts.add(host)
 
@@ -74,17 +89,19 @@ class Arrival:
     or a profiler can keep a frame.
     """
 
-    def __init__(self) -> None:
-        self.batch = Batch()
+    def __init__(self, receipt: tuple[str, str] | None = None) -> None:
+        self.batch, self._receipt = Batch(), receipt
 
     def __del__(self) -> object:
         try:
             for reference, routes in self.batch.later:
                 _enrol(reference, routes, may_fail=False)
+            if self._receipt and not self.batch.has_failed:
+                from ._transit import acknowledge
+
+                acknowledge(*self._receipt)
         except BaseException as stop:
-            if threading.current_thread() is not threading.main_thread():
-                raise
-            return _raising_when_dropped(stop)
+            return raising_when_dropped(stop)
         return None
 
 
@@ -122,12 +139,14 @@ def _drops_unpickler(code: CodeType, offset: int) -> bool:
     return names[-1:] == ["loads"] or names[-2:] == ["pickle", "load"]
 
 
-def _raising_when_dropped(stop: BaseException) -> object:
+def raising_when_dropped(stop: BaseException) -> object:
     """Python discards what a `__del__` raises, and that may be a signal's, such as Ctrl-C.
 
     So a spare signal raises it again. The result's finalizer simulates that signal, and runs no
     Python code, so the first to see it is the code that the `__del__` interrupted.
     """
+    if threading.current_thread() is not threading.main_thread():
+        raise stop
     import signal
 
     def again(number: int, frame: object) -> None:
@@ -166,7 +185,7 @@ def _enrol(reference: Reference, routes: list[str], may_fail: bool) -> None:
                 raise EOFError from error  # A pool is waiting for this thread to end.
             if not has_warned:
                 has_warned = True
-                _warn(why)
+                warn(why)
             time.sleep(0.1)
     if routes:
         addresses.setdefault(reference.cluster, routes)
@@ -197,7 +216,7 @@ def _connect(cluster: int, routes: list[str]) -> Any:
     return client
 
 
-def _warn(message: str) -> None:
+def warn(message: str) -> None:
     import logging  # Few programs get here, and the others should not pay for it.
 
     logging.getLogger("tessel").warning(message)

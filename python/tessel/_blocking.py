@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import os
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
 
-from . import _dropped, _native
+from . import _arrival, _dropped, _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
@@ -30,6 +31,7 @@ def use_identity(folder: Folder) -> None:
     Call it before the first connection. It raises `OSError` if the folder cannot be used.
     """
     _native.Connection.use_identity(folder)
+    _arrival.identity = os.path.abspath(folder)
 
 
 def connect(address: Addresses | None = None) -> Tessel:

@@ -61,8 +61,10 @@ class Handle:
         return f"<{type(self).__name__} {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        routes = _arrival.routes_for(self._reference, caller=sys._getframe().f_back)
-        return type(self), (self._reference, self._types), (_arrival.DEPARTURE, routes)
+        caller = sys._getframe().f_back
+        routes = _arrival.routes_for(self._reference, caller)
+        departure = _arrival.departure_for(self._reference, routes, caller)
+        return type(self), (self._reference, self._types), (departure, routes)
 
     def __setstate__(self, state: tuple[_arrival.Arrival, list[str]]) -> None:
         batch, routes = state[0].batch, state[1]

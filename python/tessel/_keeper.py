@@ -1,0 +1,92 @@
+"""The process that holds the variables in a program's pickles. `_transit` has the protocol."""
+
+from __future__ import annotations
+
+import json
+import os
+import socket
+import struct
+import threading
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from . import _arrival
+from ._errors import Error
+from ._family import Family
+from ._native import Reference
+
+#: How often it looks for programs that have gone.
+_CHECK_SECONDS = 1.0
+#: It ends when it has held nothing for this long, since the next sender can start another.
+_IDLE_SECONDS = 30.0
+
+
+@dataclass
+class _Parcel:
+    family: Family
+    references: list[Reference] = field(default_factory=list)
+
+
+class _Keeper:
+    def __init__(self) -> None:
+        self._parcels: dict[str, _Parcel] = {}
+        self._last_family: Family | None = None
+        self._last_used = time.monotonic()
+        self._is_ending = False
+        self._lock = threading.Lock()
+
+    def answer(self, line: socket.socket) -> None:
+        """Answers a deposit with one byte as it takes it, and another once the hosts have heard."""
+        with suppress(OSError, ValueError, KeyError, Error), line, line.makefile("rb") as file:
+            request = json.loads(file.readline())
+            ticket = request["ticket"]
+            if "handles" not in request:
+                self._parcels.pop(ticket, None)
+                return
+            if _user_of(line) != os.geteuid():
+                return
+            parcel = _Parcel(Family(*request["family"]))
+            with self._lock:
+                if self._is_ending:
+                    return
+                self._parcels[ticket], self._last_family = parcel, parcel.family
+                self._last_used = time.monotonic()
+            parcel.references += (Reference(bytes.fromhex(it)) for it, _ in request["handles"])
+            line.sendall(b"t")
+            for reference, (_, routes) in zip(parcel.references, request["handles"], strict=True):
+                _arrival._enrol(reference, routes, may_fail=False)
+            line.sendall(b"h")
+
+    def is_needed(self) -> bool:
+        """Drops the parcels that no one is left to receive."""
+        is_alive: dict[str, bool] = {}
+        for ticket, parcel in self._parcels.copy().items():
+            if (key := repr(parcel.family)) not in is_alive:
+                is_alive[key] = parcel.family.is_alive()
+            if not is_alive[key]:
+                self._parcels.pop(ticket, None)
+        has_gone = bool(self._last_family and not self._last_family.is_alive())
+        with self._lock:
+            is_idle = has_gone or time.monotonic() - self._last_used > _IDLE_SECONDS
+            self._is_ending = is_idle and not self._parcels
+        return not self._is_ending
+
+
+def _user_of(line: socket.socket) -> int:
+    credentials = line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, struct.calcsize("iII"))
+    return struct.unpack("iII", credentials)[1]
+
+
+def serve(descriptor: int) -> None:
+    keeper, due = _Keeper(), time.monotonic() + _CHECK_SECONDS
+    with socket.socket(fileno=descriptor) as listener:
+        listener.settimeout(_CHECK_SECONDS)
+        while True:
+            with suppress(TimeoutError):
+                line = listener.accept()[0]
+                threading.Thread(target=keeper.answer, args=[line], daemon=True).start()
+            if time.monotonic() >= due:
+                if not keeper.is_needed():
+                    return
+                due = time.monotonic() + _CHECK_SECONDS
