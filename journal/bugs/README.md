@@ -55,6 +55,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An unpickled handle was never reported if a parked call had read the same reference](pickle-behind-a-parked-call.md).
 - [A handle that came in a pickle kept nothing at first](unpickled-handle-keeps-nothing.md)
 - [A daemon could not connect, in a build that is never shipped](daemon-closes-tokios-pipe.md).
+- [A pool's result was reclaimed on its way](pickle-in-transit.md).
 - [Python said goodbye before its other exit hooks had run](exit-hook-before-join.md).
 - [A forked child released its parent's connection to another cluster](fork-releases-another-cluster.md).
 - [An operation that was awaited late had lost its handle's variable](pending-export.md).
@@ -77,15 +78,15 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [One Python thread's abandoned branch undid another's writes](threads-in-a-python-body.md).
 - [An operation was refused, and the rest of the body committed](swallowed-refusals.md).
 - [A forgotten `await` committed half a transfer](forgotten-await.md).
-- [A coroutine that is stored out of sight and never awaited goes unnoticed](stored-coroutine.md). Fixed in part. **Open.**
+- [A coroutine that is stored out of sight and never awaited goes unnoticed](stored-coroutine.md). Ended by [one rule](../python-holders.md).
 - [A signal raised a plain exception, though the commit had applied](signal-hides-commit.md).
 - [A worker's loop swallowed the signal that should have stopped it](swallowed-exit.md).
 - [Cancelling an after-commit action hid the commit](cancelled-action.md).
 - [asyncio's timeouts hid a commit](asyncio-timeouts.md).
 - [A cancelled `gather` hides the doubt of a call in it](gather-hides-doubt.md).
-- [anyio hid the doubt of a call that it had cancelled](anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused, unless it is first used during the commit. **Open.**
+- [anyio hid the doubt of a call that it had cancelled](anyio-hides-doubt.md). Fixed for anyio 4. Version 3 is refused.
 - [Another package could undo the hiding of a stopped helper's rejection](emit-replaced.md).
-- [A body commits without the work of a thread that it did not wait for](late-thread.md). Fixed in part, except in Go. **Open.**
+- [A body commits without the work of a thread that it did not wait for](late-thread.md). Fixed [in Python](../python-holders.md), and in part in Java and TypeScript. **Open.**
 - [The wait for late work slowed, cancelled and hung correct bodies](wait-harms-correct-bodies.md).
 - [Go refused a change that wrote a variable which another goroutine was modifying](go-refuses-a-nested-write.md).
 - [Many goroutines that modified one variable took quadratic time](go-writers-wake-each-other.md).
@@ -96,9 +97,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A part of a pydantic model skips the validator that undoes its serializer](part-skips-its-validator.md). **Partly open.**
 - [A pydantic `Iterable` was stored as empty](iterable-stored-as-empty.md).
 - [A dataclass with pydantic's `JsonValue` was refused](json-value-refused.md).
-- [A serializer made a value another member of its union](serializer-changes-the-member.md). Fixed for typed writes. **Open.**
-- [With `use_enum_values`, a dataclass's serializer is not undone beside an enum](serializer-beside-an-unreplaced-enum.md). Fixed for some typed writes. **Open.**
-- [Pydantic's `use_enum_values` stored an enum as the name of another member](enum-value-read-as-a-name.md). Fixed for most typed writes. **Open.**
+- [A serializer made a value another member of its union](serializer-changes-the-member.md). Ended by [reading each write back](../python-values.md).
+- [With `use_enum_values`, a dataclass's serializer is not undone beside an enum](serializer-beside-an-unreplaced-enum.md). Ended by [reading each write back](../python-values.md).
+- [Pydantic's `use_enum_values` stored an enum as the name of another member](enum-value-read-as-a-name.md). Ended by [reading each write back](../python-values.md).
 - [A pydantic model with a link to its parent could not be written](excluded-parent-recursion.md).
 - [A pydantic model dropped the unknown fields of a dataclass](model-drops-fields-of-a-dataclass.md).
 - [TypeScript's `modify` wiped a large value](modify-of-a-large-value.md).
@@ -106,8 +107,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A Node.js program could hang at its end](node-js-never-exits.md).
 - [Java's `as` could let go of a variable before it held it again](java-as-lets-go-early.md).
 - [Go and Java did not read some values as they were written](go-and-java-change-values.md).
-- [Python missed threads and callbacks that were plainly given a `tx`](loans-missed.md). Fixed except for older futures. **Open.**
-- [Python missed work that a callback, a consumer or a `ThreadPool`'s job started with `tx`](loans-handed-on.md). Fixed except for queues and `imap`. **Open.**
+- [Python missed threads and callbacks that were plainly given a `tx`](loans-missed.md). Ended by [one rule](../python-holders.md).
+- [Python missed work that a callback, a consumer or a `ThreadPool`'s job started with `tx`](loans-handed-on.md). Ended by [one rule](../python-holders.md).
 - [A blocking body committed without its async helper](async-helper-in-blocking-body.md).
 - [Ctrl-C was lost during a garbage collection](signal-lost-in-collection.md).
 - [After a signal, every call on a thread was refused as nested](signal-before-body.md).

@@ -24,14 +24,14 @@ context, if no one else had cancelled the task. They ask their `_uncancel` metho
 
 The cancel scopes of anyio 3 swallow any `CancelledError` in `__exit__` itself. A `with` statement looks
 that up before the call begins, so it is too late to wrap it. `tessel.aio` therefore refuses a
-transaction once anyio 3 has been used. It looks as the call begins, and again before each commit, since a
-call may have been parked since before that first use.
+transaction once anyio 3 has been used. It looks as the call begins.
 
-**Open.** A call whose commit was sent before that first use cannot be refused. With anyio 3.6 and 3.7, `fail_after` around
-an `await` of its task raised a plain `TimeoutError`, though the call committed. Raising a plain `InDoubt`
-was tried and does not help: the scope cancels the waiting task again, which replaces the error. To refuse
-as soon as anyio 3 is imported would close most of the gap, but would stop programs that never use it.
-`test_known_issue_a_late_first_use_of_anyio_3_hides_no_doubt` shows it with a stand-in.
+That left a call whose commit was sent before the first use. With anyio 3.6 and 3.7, `fail_after` around an `await` of
+its task raised a plain `TimeoutError`, though the call committed. Nothing that the call raises can help: the scope cancels
+the waiting task again, which replaces the error. To refuse as soon as anyio 3 is imported, or installed, would stop programs
+that never use it. But its first use imports its backend. So a finder in `sys.meta_path` fails that one import while any call is
+running, and no scope of anyio 3 can exist beside a call. The error is a `RuntimeError`, because a `tessel.Error` would tell
+a handler around the `await` that nothing was applied. This also replaced a second look before each commit.
 
 **Cost.** A cancel scope that cuts a commit short now raises `Cancelled`, which stops the task unless
 it is caught. A task group that does so raises an `InDoubt`. This relies on private parts of anyio, and

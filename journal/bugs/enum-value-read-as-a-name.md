@@ -19,3 +19,5 @@ pydantic dataclass with the setting, since only models are read back.
 **Tests.** `test_an_enum_whose_value_would_be_read_as_the_name_of_another_member_is_refused` and the two after it, in
 `python/tests/test_pydantic_serializers.py`. `test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one` and the
 test after it show what is open.
+
+**Since then,** [one rule](../python-values.md) has ended the cases that this entry calls open.

@@ -41,3 +41,5 @@ A terminated pool never makes their results ready. Now the wait also ends once s
 **Tests.** In `python/tests/test_lending.py`, `test_a_tx_that_a_consumer_a_callback_or_such_a_job_hands_on_applies_nothing` and
 `test_those_may_leave_a_finished_job_in_a_queue`. `test_the_jobs_that_a_terminated_pool_has_dropped_are_not_waited_for` and the test
 after it cover terminated pools. Each dropped case is an expected failure there, and so is a consumer that holds the items of two calls.
+
+**Since then,** [one rule](../python-holders.md) has ended the cases that this entry calls open.

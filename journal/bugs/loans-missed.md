@@ -31,3 +31,5 @@ Such a search took 25 ms for a million objects, and would be needed in every att
 `test_what_a_futures_callback_does_is_part_of_the_attempt`,
 `test_to_log_through_a_queue_leaves_a_bodys_variables_alone` and
 `test_a_pool_that_the_body_itself_imports_is_watched`. The open case is an expected failure there.
+
+**Since then,** [one rule](../python-holders.md) has ended the cases that this entry calls open.

@@ -97,3 +97,5 @@ would convert the stored form of any other field.
 
 **Tests.** `python/tests/test_pydantic_serializers.py`. Those for what is open are expected to fail.
 `test_an_extra_does_not_replace_a_field_of_a_dataclass` fails without its fix only under pydantic 2.11.
+
+**Since then,** [one rule](../python-values.md) has ended the cases that this entry calls open.

@@ -29,3 +29,5 @@ random models, with unions or with serializers on their enums, are also still ac
 **Tests.** `test_a_serializer_that_is_not_undone_beside_an_unreplaced_enum_is_refused` and the test after it, in
 `python/tests/test_pydantic_serializers.py`. There, `test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one` and
 `test_known_issue_a_number_that_is_stored_as_text_is_undone_beside_an_unreplaced_enum` show what is open.
+
+**Since then,** [one rule](../python-values.md) has ended the cases that this entry calls open.

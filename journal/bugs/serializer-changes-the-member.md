@@ -32,3 +32,5 @@ A value is not refused if it comes back as an equal one of another member, as 16
 
 **Tests.** `test_a_value_that_a_serializer_makes_another_member_of_its_union_is_refused` and the two after it, in
 `python/tests/test_pydantic_serializers.py`. `test_known_issue_what_a_typed_write_refuses_is_not_misread_after_an_untyped_one` shows what is open.
+
+**Since then,** [one rule](../python-values.md) has ended the cases that this entry calls open.

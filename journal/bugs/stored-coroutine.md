@@ -42,3 +42,5 @@ frozen are unfrozen.
 
 **Tests.** `test_a_forgotten_method_in_a_global_applies_nothing`, and `python/tests/test_lending.py`,
 which has an expected failure for each of the two open cases.
+
+**Since then,** [one rule](../python-holders.md) has ended the cases that this entry calls open.

@@ -67,7 +67,7 @@ def has_nanoseconds(codec: Codec, stored: Any) -> bool:
     if codec is _ISO:
         fraction = stored.partition(".")[2]
         return bool(fraction[6 : len(fraction) - len(fraction.lstrip("0123456789"))].strip("0"))
-    return codec is _DURATION and stored["nanos"] % 1000 != 0
+    return codec is _DURATION and type(stored) is dict and stored["nanos"] % 1000 != 0
 
 
 def mark_of_codec(kind: type) -> str | None:
@@ -85,7 +85,8 @@ def _from_iso(kind: Any, text: str) -> Any:
     return kind.fromisoformat(re.sub("[Zz]$", "+00:00", text))
 
 
-def _from_duration(kind: Any, stored: dict[str, int]) -> Any:
+def _from_duration(kind: Any, stored: Any) -> Any:
+    stored = dict(stored)  # As the key of a dict, it comes as a tuple of pairs.
     return kind(seconds=stored["secs"], microseconds=stored["nanos"] // 1000)
 
 

@@ -9,7 +9,7 @@ from .. import _native
 from .._typing import Any
 from .parts import holds_iterator
 
-#: With more missing keys than this, none is tested for an effect.
+#: Each test reads the record again, so no more keys than this are tested for an effect.
 _MOST_TESTED = 20
 
 
@@ -22,7 +22,11 @@ def lost_keys(stored: Any, record: Any, read: Callable[[Any], Any]) -> list[Any]
     if (again := _dumped(record)) is None:
         return []
     computed = getattr(type(record), "model_computed_fields", ())
-    keys = [it for it in dict.fromkeys(_missing(stored, again)) if it not in computed]
+    missing = dict(sorted(_missing(stored, again), key=lambda it: it[1]))
+    keys = [it for it in missing if it not in computed]
+    if len(keys) > _MOST_TESTED:
+        # The keys of a large dict, such as times, may only have been spelled in another way.
+        keys = [it for it in keys if missing[it]]
     if len(keys) > _MOST_TESTED:
         return keys
 
@@ -47,10 +51,14 @@ def _dumped(record: Any) -> Any:
     return None
 
 
-def _missing(stored: Any, again: Any) -> Iterator[Any]:
+def _missing(stored: Any, again: Any) -> Iterator[tuple[Any, bool]]:
+    """Each key that `again` lacks, and whether its dict has fewer keys there."""
     if type(stored) is type(again) is dict:
         for key, it in stored.items():
-            yield from _missing(it, again[key]) if key in again else [key]
+            if key in again:
+                yield from _missing(it, again[key])
+            elif key == key:  # NaN is never found.
+                yield key, len(again) < len(stored)
     elif type(stored) is type(again) is list:
         for pair in zip(stored, again, strict=False):
             yield from _missing(*pair)

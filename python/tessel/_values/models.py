@@ -38,7 +38,7 @@ from .serializers import Flaws, differences, serialized_fields
 from .simple import is_simple_model
 from .storing import type_of
 from .unions import AMBIGUOUS, best_fits
-from .unknown import Trial, class_of, layout_of, mark_model
+from .unknown import Trial, class_of, mark_model
 from .validating import mistyped, validate_model, validated
 
 _NOT_UNDONE = "as a serializer stored it"
@@ -112,7 +112,6 @@ def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
     model, chosen = readings.first()
     if not isinstance(model, kind):
         return model
-    partial = []
     revived = [it for it in readings.stored if it in chosen or readings.is_revived(it)]
     for name, found in readings.flaws(model, _testable(model, revived)).items():
         held, fewest = vars(model).get(name), found.changed
@@ -131,12 +130,8 @@ def _revive_serialized(kind: Any, value: Any, given: Any, trial: Trial) -> Any:
                     model, found, chosen = other, closer, chosen | {name: form}
         if fewest < found.changed:
             raise _not_undone(kind, name)
-        if found.lost and (name in chosen or any(map(layout_of, walk(held)))):
-            partial.append(name)
     if chosen:
         trial.discard(but=walk(model))
-    if partial:
-        mark_model(model, partial)
     return model
 
 

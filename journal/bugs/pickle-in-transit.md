@@ -1,0 +1,31 @@
+# A pool's result was reclaimed on its way
+
+**How it showed.** A function in a `multiprocessing.Pool` made a variable and returned its handle. The
+caller got the handle, and then `NotFound`. That happened once with default settings, and every time
+if the caller was paused for a few rounds of reclaiming.
+
+**Cause.** A pickle kept nothing, and the guide told the sender to keep its handle. But here the pool
+is the sender, and it drops a result once it has sent it.
+
+**The options.** Only the last was built.
+
+| who keeps the variable meanwhile | why not |
+| --- | --- |
+| the sender, until it gets a receipt | It may exit first, as with `maxtasksperchild`, or be killed. It cannot wait for the receipt, since its parent may `join` it before it reads the queue. |
+| an export | Any lifetime is too short for a paused receiver, or too long for a pickle that is never read. It also takes two commits. |
+| a map that the program's processes share | The receiver may not have imported the package yet, and so holds nothing. |
+| a process that only keeps the sender's liveness lock | That keeps all that the sender held, and on a machine with no node it keeps that for good. |
+| a keeper process, which is an ordinary client | **Chosen.** |
+
+**Fix.** `_transit.py` has the protocol. The keeper's address is derived from the program's `authkey`,
+so its processes share one keeper without having agreed on anything. Whoever binds that address starts
+the keeper. It takes only references and addresses, never pickles, and only from its own user. It takes the
+program to have gone when the sender's process group has no process as young as the program's first.
+
+**Cost.** One more Python process, which ends 30 s after its last pickle, or with the program. A send
+waits for the keeper and for the hosts, once for all the handles in a pickle. In an outage it waits 5 s,
+and the sender then holds the handles until the keeper does. So it does for the rest of its life if no
+keeper can start, as in a frozen program. A receiver on another machine cannot reach the keeper, and
+nor can a pickle that failed half way be received, so those variables last until the program ends.
+
+**Tests.** `python/tests/test_transit.py`.

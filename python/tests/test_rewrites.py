@@ -1,0 +1,267 @@
+"""A write reads back equal, drops no stored field, and leaves unchanged fields as they were."""
+
+import asyncio
+import copy
+from dataclasses import dataclass, make_dataclass, replace
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Annotated
+from uuid import UUID
+
+import pydantic
+import pytest
+from pydantic import create_model
+from test_aio import asynchronous
+from typing_extensions import TypedDict
+
+import tessel
+
+NANOS = "2031-02-03T12:04:05.123456789Z"
+NEWER = {"count": 1, "note": "new"}
+
+
+@dataclass
+class Taxed:
+    cents: int
+
+    def __post_init__(self):
+        self.cents += self.cents // 5
+
+
+@dataclass
+class Order:
+    weight: float = 0.0
+    day: date = date.min
+    lines: dict[str, list[Taxed]] | None = None
+
+
+def overdrawn():
+    account = create_model("Account", funds=pydantic.NonNegativeInt)(funds=5)
+    account.funds -= 10
+    return account
+
+
+@pytest.mark.parametrize(
+    ("value", "words"),
+    [
+        (Order(lines={"a": [Taxed(0), Taxed(100)]}), r"Order.lines\['a'\]\[1\].cents`.*120.*144"),
+        (Order(weight=Decimal(1)), "Order.weight`.*declare its type"),
+        (Order(day=datetime.min), "Order.day`"),
+        (Order(weight=[1j]), r"Order.weight\[0\]`.*register_codec"),
+        (overdrawn(), "funds"),
+    ],
+)
+def test_a_refusal_names_the_field_and_a_remedy(t, value, words):
+    with pytest.raises(tessel.BadValue, match=words) as raised:
+        t.atomically(t.bag(of=type(value)).put, value)
+    assert "tessel.register_codec" in str(raised.value)
+
+
+def test_a_simple_record_is_not_read_back(t, monkeypatch):
+    model = create_model("Model", count=pydantic.PositiveInt, order=Order | None, days=list[date])
+    simple = create_model("Simple", count=pydantic.PositiveInt, days=list[date])
+    monkeypatch.setattr(tessel._values.checking, "revive", lambda *_: 1 / 0)
+    for value in (make_dataclass("Plain", [("day", date)])(date.min), simple(count=1, days=[])):
+        t.var(value)
+    with pytest.raises(tessel.BadValue, match="division"):
+        t.var(model(count=1, order=None, days=[]))
+
+
+def record(style, **hints):
+    return (
+        make_dataclass("Old", hints.items())
+        if style == "dataclass"
+        else create_model("Old", **hints)
+    )
+
+
+def with_count(old, count):
+    return (
+        replace(old, count=count)
+        if hasattr(old, "__dataclass_fields__")
+        else old.model_copy(update={"count": count})
+    )
+
+
+STYLES = ["dataclass", "model"]
+
+
+@pytest.mark.parametrize("style", STYLES)
+@pytest.mark.parametrize(
+    ("hint", "stored"),
+    [
+        (datetime, NANOS),
+        (datetime, "2031-02-03T12:04:05.5Z"),
+        (list[time], ["12:04:05.000000001", "12:04:05.000000002"]),
+        (timedelta, {"secs": 1, "nanos": 5}),
+        (UUID, str(UUID(int=7))),
+        (Decimal, 5),
+        (float, 2),
+        (set[int], [3, 1, 2]),
+        (Annotated[str, pydantic.AfterValidator(str.strip)], " padded "),
+    ],
+)
+def test_a_field_that_the_body_did_not_change_is_stored_as_it_was(t, style, hint, stored):
+    kind, first = record(style, count=int, other=hint), {"count": 1, "other": stored}
+    var, table = t.var(first), t.map()
+    t.atomically(table.insert, "key", first)
+
+    def body(tx):
+        var.of(kind).modify(tx, lambda it: with_count(copy.deepcopy(it), 2))
+        typed = table.of(str, kind)
+        typed.insert(tx, "key", with_count(typed.get(tx, "key"), 2))
+
+    t.atomically(body)
+    after = [t.atomically(var.read), t.atomically(table.get, "key")]
+    assert repr(after) == repr([first | {"count": 2}] * 2)
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_nanoseconds_follow_their_time_anywhere_but_into_a_key(t, style):
+    kind = record(style, at=datetime)
+    event, bag = t.atomically(t.var({"at": NANOS}).of(kind).read), t.bag(of=kind)
+    t.atomically(t.var([NANOS] * 5000).of(list[datetime]).read)  # Others come and go meanwhile.
+    t.atomically(bag.put, event)
+    assert t.atomically(bag.of().take) == {"at": NANOS}
+
+    table = t.map()
+    t.atomically(table.insert, event.at, "found")
+    assert t.atomically(table.get, copy.deepcopy(event.at)) == "found"
+
+
+def test_a_time_that_is_no_longer_in_use_is_forgotten(t):
+    var = t.var([NANOS] * 1000).of(list[datetime])
+    for _ in range(50):
+        t.atomically(var.read)
+    assert len(tessel._values.unchanged._precise) < 15_000
+
+
+def test_a_field_that_the_body_changed_is_stored_anew(t):
+    kind, var = record("dataclass", at=datetime), t.var({"at": NANOS})
+    t.atomically(var.of(kind).modify, lambda it: replace(it, at=it.at + timedelta(days=1)))
+    assert t.atomically(var.read) == {"at": "2031-02-04T12:04:05.123456+00:00"}
+
+
+def test_an_old_form_is_not_kept_if_it_would_change_another_fields_meaning(t):
+    class Price(pydantic.BaseModel):
+        version: int
+        amount: int
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def to_cents(cls, given):
+            return {"version": 2, "amount": given["amount"] * (1, 100)[given["version"] == 1]}
+
+    var = t.var({"version": 1, "amount": 3}).of(Price)
+    t.atomically(var.modify, lambda it: it.model_copy(update={"amount": 250}))
+    assert t.atomically(var.read).amount == 250
+
+
+def test_a_set_is_not_read_if_that_would_merge_its_items(t):
+    with pytest.raises(tessel.WrongType, match="equal once they are read"):
+        t.atomically(t.var([NANOS, NANOS.replace("9Z", "8Z")]).of(set[datetime]).read)
+
+
+class Counted(TypedDict):
+    count: int
+
+
+class Renaming(pydantic.BaseModel):
+    count: int = 0
+
+    @pydantic.model_validator(mode="before")
+    @classmethod
+    def rename(cls, given):
+        return {"count": given.pop("total")} | given if "total" in given else given
+
+
+@pydantic.dataclasses.dataclass
+class Holder:
+    it: Counted
+
+
+@pytest.mark.parametrize(
+    ("kind", "stored"),
+    [
+        (Renaming, NEWER),
+        (Renaming, {"total": 1, "note": "new"}),
+        (create_model("Box", it=list[Counted]), {"it": [{"count": 0}, NEWER]}),
+        (pydantic.RootModel[Counted], NEWER),
+        (Holder, {"it": NEWER}),
+    ],
+)
+def test_a_field_that_pydantic_ignores_anywhere_is_not_dropped(t, kind, stored):
+    var = t.var(stored)
+    with pytest.raises(tessel.Misuse, match=r"lacks \(`note`\)"):
+        t.atomically(var.of(kind).modify, lambda it: it)
+    assert t.atomically(var.read) == stored
+
+
+def test_a_field_that_a_validator_renames_is_not_lost(t):
+    var = t.var({"total": 1})
+    t.atomically(var.of(Renaming).modify, lambda it: it)
+    assert t.atomically(var.read) == {"count": 1}
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_a_type_that_has_lacked_a_field_does_not_replace_a_newer_record_later(t, style):
+    kind = record(style, count=int)
+    var, mvar, table = t.var(NEWER).of(kind), t.mvar(NEWER).of(kind), t.map(of=(int, kind))
+    t.atomically(table.of().insert, 0, NEWER)
+    fresh = kind(count=t.atomically(var.read).count + 1)
+    for write in (var.write, mvar.write, lambda tx, it: table.insert(tx, 0, it)):
+        with pytest.raises(tessel.Misuse, match=r"Old lacks \(`note`\).*`.of\(\)`"):
+            t.atomically(write, fresh)
+    for read in (var.of().read, mvar.of().read, lambda tx: table.of().get(tx, 0)):
+        assert t.atomically(read) == NEWER
+
+    for cell in (t.var({"count": 1}), t.var("of another type"), t.mvar()):
+        t.atomically(cell.of(kind).write, fresh)
+        assert t.atomically(cell.read) == {"count": 2}
+
+
+@pytest.mark.parametrize("style", STYLES)
+@asynchronous
+async def test_nor_in_asyncio_where_a_write_is_not_awaited(t, style, cluster):
+    kind, newer = record(style, count=int), await t.var(NEWER)
+    await t.atomically(newer.of(kind).read)
+
+    async def swallow(tx):
+        newer.of(kind).write(tx, kind(count=2))
+        await asyncio.gather(newer.read(tx), return_exceptions=True)
+
+    for body in (lambda tx: newer.of(kind).write(tx, kind(count=2)), swallow):
+        with pytest.raises(tessel.Misuse, match="`note`"):
+            await t.atomically(body)
+    assert await t.atomically(newer.read) == NEWER
+
+
+@asynchronous
+async def test_such_writes_keep_their_order_and_their_branch(t, cluster):
+    kind, newer = record("dataclass", count=int), await t.var(NEWER)
+    a, b, c = await t.var(None), await t.var(None), await t.mvar()
+    await t.atomically(newer.of(kind).read)
+
+    def abandoned(tx):
+        for cell in (a, newer):
+            cell.of(kind).write(tx, kind(9))
+        tx.retry()
+
+    async def body(tx):
+        a.of(kind).write(tx, value := kind(1))
+        value.count = 2
+        await tx.or_else(abandoned, lambda tx: None)
+        b.of(kind).write(tx, value)
+        b.write(tx, "last")
+        seen = await asyncio.gather(a.read(tx), b.read(tx))
+        c.of(kind).write(tx, value)
+        return seen
+
+    assert await t.atomically(body) == [{"count": 1}, "last"]
+    assert await t.atomically(c.read) == {"count": 2}
+
+
+def test_keys_in_another_spelling_are_not_taken_for_lost_fields(t):
+    kind = create_model("Log", seen=dict[datetime, int] | str)
+    var = t.var({"seen": {f"2031-02-03T12:04:{it:02}Z": it for it in range(50)}}).of(kind)
+    assert t.atomically(var.modify, lambda it: it) == t.atomically(var.read)
