@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
 
-from . import _arrival, _dropped, _native
+from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
@@ -68,6 +68,8 @@ def open(
 
 
 def _block(task: _native.Task) -> Any:
+    if _greenlets.is_patched():
+        return _greenlets.complete(task)
     # Only the main thread receives signals, so other threads need not wake to check for them.
     return task.wait(threading.get_ident() == threading.main_thread().ident)
 
@@ -177,6 +179,9 @@ class Tx(Attempt):
 class Tessel(Client):
     """A connection to a cluster, which any number of threads may use at once."""
 
+    #: The connection whose I/O a background thread does, for greenlets.
+    _served: _native.Connection | None = None
+
     @overload
     def atomically(self, body: Callable[[Tx], T], /, *, timeout: float | None = None) -> T: ...
     @overload
@@ -235,6 +240,13 @@ class Tessel(Client):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _connection(self) -> _native.Connection:
+        connection = super()._connection()
+        if _greenlets.is_patched() and self._served is not connection:
+            self._served = connection
+            connection.serve_in_background()
+        return connection
 
     def _wait(self, task: _native.Task) -> Any:
         return _block(task)

@@ -130,3 +130,29 @@ def test_the_warning_of_a_dropped_coroutine_names_the_programs_own_line():
     with pytest.warns(RuntimeWarning, match="forgotten' was never awaited") as caught:
         forgotten()
     assert [it.filename for it in caught] == [__file__]
+
+
+UNDER_GEVENT = """
+from gevent import monkey
+monkey.patch_all()
+import gevent, os, sys, tessel
+t = tessel.connect(sys.argv[1])
+bag = t.bag()
+def hand_over():
+    takers = [gevent.spawn(t.atomically, bag.take) for _ in range(50)]
+    gevent.sleep(0.1)
+    for item in range(50):
+        t.atomically(bag.put, item)
+    return sorted(it.get() for it in takers) == list(range(50))
+with gevent.Timeout(0.1, False):
+    t.atomically(bag.take)
+print(hand_over(), flush=True)
+if not (child := os.fork()):
+    print(hand_over(), flush=True)
+    os._exit(0)
+os.waitpid(child, 0)
+"""
+
+
+def test_under_gevent_a_parked_call_lets_other_greenlets_run(cluster):
+    assert output_of(UNDER_GEVENT, cluster.address) == "True\n" * 2
