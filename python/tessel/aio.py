@@ -220,6 +220,7 @@ class Tx(Attempt):
             is_kept, result = await self._in_branch(body, _has_retried)
             if is_kept:
                 return result
+            del result  # It is an error, whose traceback may lead to this frame.
         return await _settle(branches[-1](self))
 
     async def _catch(self, body: Branch[T], handler: Callable[..., Any], errors: Any) -> T:

@@ -350,6 +350,5 @@ async def test_the_first_use_of_anyio_3_is_refused_while_a_call_runs(
             del sys.modules[name]
         with pytest.raises(RuntimeError, match="upgrade to anyio 4"):
             importlib.import_module("anyio._backends._asyncio")
-    task.cancel()
     with pytest.raises(tessel.InDoubt):
-        await task
+        await asyncio.wait_for(task, 0.01)
