@@ -14,7 +14,7 @@ to itself: on another of the same size, with a lower claim on its host, two runs
 p99 of 430 and 503 ms. [On 80 machines](#on-real-machines) it keeps up with 200,000 a second, and
 misses the 20 ms there too.
 
-[The benchmarks](../docs/benchmarks.md) describes the workloads. A figure is the median of three
+[The benchmarks](../lab/bench/README.md) describes the workloads. A figure is the median of three
 runs, with the range in brackets. They are of commit `31999dd`, built with `--profile production`,
 and every such run is here. Those marked ◦ are of `ea039de`, on another machine. It differs only in
 waking the last wave of parks 100 ms later, and in that its benchmark pinned `dispatch` by default.
@@ -130,7 +130,7 @@ with TLS, and 8 and 13% in the slowest of the other two pinned rows. With TLS, w
 shared memory.
 
 Not all of the gain is Tessel's own. The benchmark
-[forks its workers from one parent](../docs/benchmarks.md#rules-for-every-run), unless it is told
+[forks its workers from one parent](../lab/bench/README.md#rules-for-every-run), unless it is told
 `--unrelated`. **What forking and pinning gain is the benchmark's, or that of a deployment that does
 the same, and not the library's.** With neither, it does 153,000, and has a p99 of 21 ms and more at
 100,000, though on a machine that lost more to its host. `f9f24f2`, which did neither, had 158,000
@@ -256,7 +256,7 @@ were already 70% busy. [The journal](scale.md#a-thousand-nodes) says what keeps 
 as far as that is known.
 
 ```sh
-# On every machine, with its own $PLACE. See benchmarks.md.
+# On every machine, with its own $PLACE. See lab/bench/README.md.
 TESSEL=target/production/tessel scripts/fleet --tls certs/node $MACHINES $PLACE /data/tessel \
     dispatch --workers 24000 --bins 30000000 --rate 200000 --seconds 180
 ```
