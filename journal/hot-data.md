@@ -1,0 +1,84 @@
+# Hot data: dispatch as a real warehouse runs it
+
+**The problem.** Plain `dispatch` uses bags and counters, which seldom conflict. A real warehouse
+also has ordered queues, a rush queue, a setting that every transaction reads, bins that are
+records, and jobs that refer to their orders. Each of those puts a key under many calls at once, and
+a worker holds that key while its body runs. This entry starts with what that costs in release 0.2.
+
+## The figures of 0.2
+
+The product was `0be3218e`, with `lab/bench` replaced by that of `361f30f3`, built with
+`--profile production`. The machine had 32 AMD EPYC virtual cores and ran nothing else. A flush took
+0.11 to 0.16 ms, and a round trip to a node 0.14 ms. Every run had these flags:
+
+```sh
+tessel bench dispatch --nodes 8 --workers 2400 --bins 3000000 --unrelated --seconds 5 --drain-limit 4 ...
+tessel bench hot      --nodes 8 --workers 5000                --unrelated --seconds 5 --drain-limit 4 ...
+```
+
+A cell has one figure for each run. Times are in milliseconds, and "other p99" is that of the worst
+kind apart from claims.
+
+| `dispatch` with | commits a second | other p99 | claims' p99 | `rush_p99_ms` | `setting_write_max_ms` |
+| --- | --- | --- | --- | --- | --- |
+| no more flags | 94,388; 111,764 | 167; 112 | 1,268; 212 | | |
+| `--plain` | 13,191; 12,078 | 2,529; 2,634 | 676; 856 | | |
+| `--ordered --rush` | 6,054; 9,428† | 5,517; 9,126 | 6,431; 9,249 | 4,923; 2,499 | |
+| `--rush --rate 50000` | 45,162‡; 41,941‡ | 193; 308 | 4,833; 5,276 | 498; 651 | |
+| `--rush --rate 100000` | 73,361‡; 65,087†‡ | 400; 800 | 6,349; 9,232 | 577; 1,459 | |
+| `--setting var --rate 20000` | 1,644†‡; 1,814†‡ | 9,290; 9,232 | 9,519; 9,462 | | 6,001; 8,668 |
+| `--setting var` | 132†; 458† | 9,167; 9,191 | 9,167; 9,200 | | 10,001; 6,291 |
+| `--setting copied` | 8,327; 3,413 | 5,083; 3,035 | 5,964; 2,937 | | 4,875; 3,965 |
+| `--real` | 844†; 1,042† | 9,118; 9,142 | 6,443; 9,191 | 2,372; 2,413 | 9,962; 7,923 |
+| `--real --rate 1000` | 1,035 | 9.5 | 9.2 | 9.1 | 3.5 |
+
+† Calls and jobs were still open 4 s after the load, and were given up. That fails the checks that
+every call ends and every job is picked. Times of 9 to 10 s are therefore lower bounds.
+‡ The backlog kept growing, which fails its check. No run failed any other check.
+
+| `hot` with | commits a second | takes a second | p99 | most attempts in a row |
+| --- | --- | --- | --- | --- |
+| `--kind var` | 5,855 | | 948 | 2 |
+| `--kind queue` | 21,783 | 5,284 | 573 | 1 |
+| `--kind queue --remote-hand` | 20,484 | 4,095 | 720 | 1 |
+| `--kind queue --rate 4000`, so that it is often empty | 3,994 | 2,000 | 22.9 | 7 |
+
+No worker starved in the three closed loops.
+
+**These are few, short runs.** Three of each were planned, but the build took 7 of the 19 minutes
+allowed. During each pass of the `dispatch` rows other than `--real`, the virtual cores together
+waited about 280 s for real ones, which is 4% of their time. Plain `dispatch` and `--plain` have done
+about 125,000 and 26,000 to 30,000 a second on other machines of this size. So judge a change only
+against 0.2 on the same machine. `--records` alone, and the highest rate at which `--real` keeps
+within 20 ms, were not measured.
+
+**A copy of the setting on each host does not help 0.2.** It was expected to stay near plain
+`dispatch`, since no call goes to another host for it. It kept 3 to 9% of the rate. The likely cause
+is that a change makes every open call rerun, and a rerun locks exclusively what it only reads. Each
+host's calls would then take turns at its copy. That was not traced.
+
+**Records** took 6.5 and 7.5 s to load, for three million, and 417 bytes each in a replica's memory.
+Each host is loaded through its own node, by four transactions at once of 1,000 inserts each.
+
+## How the benchmark checks the variants
+
+**Rush jobs go first.** A routine claim is a fault only if one rush job was queued throughout the
+time in which that claim could have taken effect. There were three choices for the start of that time.
+
+| the claim takes effect after | verdict |
+| --- | --- |
+| its own call began | Sound, but blind to a claim that was parked before the rush job came, as most are at a steady rate. |
+| its last body ended | Stricter than strict serializability, which only bounds a commit by its call. |
+| its call began, and so did its job's submit | Chosen. It follows from the promise alone, and covers parked claims. |
+
+A rush job counts as queued from its submit's acknowledgement until the commit that claimed it was
+sent. No acknowledged claim can have depended on a commit that was not yet sent.
+
+**The setting is fresh.** Its value counts its changes. The controller keeps only the latest start of
+a call that committed with each value, and compares it with the acknowledgement of the next change.
+
+**Orders are completed.** Every pick reports the order that it found. Only a sample is read again at
+the end, because holding every order would spare the cluster the work of reclaiming them.
+
+**No lot expires.** A move reads and compares each expiry, but an expired lot in one of the busiest
+bins would turn a share of the moves into cheap refusals, and that share would depend on the seed.
