@@ -59,4 +59,9 @@ The old files are in `0be3218e`. `git diff -M 0be3218e -- lab/checkers` shows th
 - The nodes' disks are loop devices in memory, so flushes are quicker.
 - Faults are 0.3 to 2.5 s apart, where they were 1 to 2 s, and `--seconds` defaults to 90, not 60.
   Old seeds deal other faults.
-- The record of a run with `--address` cannot be judged again by `judge.py`.
+
+## How the fold was tried
+
+On the release build of `0be3218e`, with `--untimed` on a busy machine, these found no violation:
+all 17 faults on four grown nodes (481,025 calls), the short run, `--address`, and `isolate` with
+`power_one`, which this load had never met. A kept record with one balance changed failed `bank`.

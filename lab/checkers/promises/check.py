@@ -35,7 +35,6 @@ import stops
 import twins
 from cluster import TESSEL, Cluster, Machine, SetupFailed, private_scratch, try_machine
 from contention import run as contention
-from contention import verdict
 
 import tessel
 
@@ -688,9 +687,13 @@ def main():
 
 def visit(options):
     """Loads a cluster that is not the check's own. Returns whether the promises held."""
-    if stuck := contention.conduct(options, TESSEL):
-        print(stuck)
-    return not stuck and verdict.report(options.folder / "contention", [], [], options.untimed)
+    stuck = contention.conduct(options, TESSEL)
+    events = [
+        dict(event="run", at=0, seed=options.seed, untimed=options.untimed, contention=True),
+        dict(event="expected", at=0, promise="G2", complaint=stuck),
+    ]
+    (options.folder / "check.jsonl").write_text("".join(json.dumps(it) + "\n" for it in events))
+    return judge.report(options.folder)
 
 
 def host(options):
