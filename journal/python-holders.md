@@ -38,8 +38,9 @@ The prototype's hook looked only for a `tx` among a dropped coroutine's argument
 that reads a context variable. Any coroutine that an asyncio body drops fails it, as before.
 
 **What it costs.** A harmless holder is refused too, such as `service.tx = tx`, a mock, or an action
-that is given `tx`. `tx.unchecked()` is the way out. In the prototype an empty call took 24 µs and
-not 29, and 37 and not 42 in asyncio. A blocking call that left `tx` in a cycle took 56 µs and not 25.
+that is given `tx`. `tx.unchecked()` is the way out. On a busy machine, an empty call took 12 µs of CPU and
+not 17, and 23 and not 29 in asyncio. A blocking call that left `tx` in a cycle took 63 µs and not 10, and one
+whose exception a log kept took 364 and not 127. Importing the package takes 5.0 MB and not 6.3.
 A cycle that has grown old takes a full collection, after 20 ms.
 
 **What no design can catch.** Work that holds no `tx` at the commit, and has asked for nothing, leaves

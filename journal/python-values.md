@@ -13,9 +13,9 @@ and any rewrite cut another language's nanoseconds.
 | go on guessing | 582 | |
 | store pydantic's own JSON | 848 | changes the stored format |
 | one pydantic reading of today's format, and read back | 0 | 21 stored shapes are no longer read rightly |
-| today's reading, and read back (**chosen**) | 0 | refuses 1,220 shapes and not 453 |
+| today's reading, and read back (**chosen**) | 0 | refuses 1,206 shapes and not 453 |
 
-About 450 of the refused shapes would survive pydantic's own JSON, so a better reader could accept
+435 of the refused shapes would survive pydantic's own JSON, so a better reader could accept
 them. With no type, a record that its own class cannot read at all is still stored, since its reader
 gets an error and another type may do.
 
@@ -42,7 +42,9 @@ for each core. Each is the better of two alternating runs, and the worse was up 
 The row with `__post_init__` shows what caching gains by itself, and the row above it what skipping adds.
 
 **Wrong guesses.** I let a union's value become whichever member equals it, and the generator found an
-integer that came back as a float. The project's own generated tests then found that a `timedelta`
+integer that came back as a float. I also had a strict model that could not be read try again without
+strictness. Eight stored shapes that had been errors were then misread, so only a strict part is tried in that way.
+The project's own generated tests then found that a `timedelta`
 could not be read as a dict's key, and that a NaN key was taken for a lost field.
 
 ## Unknown fields

@@ -28,4 +28,9 @@ and the sender then holds the handles until the keeper does. So it does for the 
 keeper can start, as in a frozen program. A receiver on another machine cannot reach the keeper, and
 nor can a pickle that failed half way be received, so those variables last until the program ends.
 
+On a machine with three busy processes for each core, a pool's echo of a handle took 6 to 7 ms and not 3.7, and a new
+variable's return took 12 ms and not 8. A result with 5,000 handles took 230 ms and not 155, and a program's first send takes
+0.2 s. The echo took 24 ms at first. To hold a received variable for another second made that 17 ms, and to keep threads
+waiting for requests made it 7.
+
 **Tests.** `python/tests/test_transit.py`.

@@ -20,6 +20,7 @@ from ._native import Reference
 _CHECK_SECONDS = 1.0
 #: It ends when it has held nothing for this long, since the next sender can start another.
 _IDLE_SECONDS = 30.0
+_SPARE_THREADS = 8
 
 
 @dataclass
@@ -29,20 +30,46 @@ class _Parcel:
 
 
 class _Keeper:
-    def __init__(self) -> None:
+    def __init__(self, listener: socket.socket) -> None:
+        self._listener, self._idle_threads = listener, 0
         self._parcels: dict[str, _Parcel] = {}
+        #: These are held until the next check, so that a handle sent again needs no round trip.
+        self._received: list[_Parcel | None] = []
         self._last_family: Family | None = None
         self._last_used = time.monotonic()
         self._is_ending = False
         self._lock = threading.Lock()
 
-    def answer(self, line: socket.socket) -> None:
+    def add_thread(self) -> None:
+        threading.Thread(target=self._work, daemon=True).start()
+
+    def _work(self) -> None:
+        """One thread is always waiting for a request, since an answer may wait out an outage."""
+        while True:
+            with self._lock:
+                if self._idle_threads >= _SPARE_THREADS:
+                    return
+                self._idle_threads += 1
+            try:
+                line = self._listener.accept()[0]
+            except OSError:
+                time.sleep(0.1)  # It is out of descriptors, or is ending.
+                continue
+            finally:
+                with self._lock:
+                    self._idle_threads -= 1
+                    is_last = not self._idle_threads
+            if is_last:
+                self.add_thread()
+            self._answer(line)
+
+    def _answer(self, line: socket.socket) -> None:
         """Answers a deposit with one byte as it takes it, and another once the hosts have heard."""
         with suppress(OSError, ValueError, KeyError, Error), line, line.makefile("rb") as file:
             request = json.loads(file.readline())
             ticket = request["ticket"]
             if "handles" not in request:
-                self._parcels.pop(ticket, None)
+                self._received.append(self._parcels.pop(ticket, None))
                 return
             if _user_of(line) != os.geteuid():
                 return
@@ -60,6 +87,7 @@ class _Keeper:
 
     def is_needed(self) -> bool:
         """Drops the parcels that no one is left to receive."""
+        self._received.clear()
         is_alive: dict[str, bool] = {}
         for ticket, parcel in self._parcels.copy().items():
             if (key := repr(parcel.family)) not in is_alive:
@@ -79,14 +107,10 @@ def _user_of(line: socket.socket) -> int:
 
 
 def serve(descriptor: int) -> None:
-    keeper, due = _Keeper(), time.monotonic() + _CHECK_SECONDS
     with socket.socket(fileno=descriptor) as listener:
-        listener.settimeout(_CHECK_SECONDS)
-        while True:
-            with suppress(TimeoutError):
-                line = listener.accept()[0]
-                threading.Thread(target=keeper.answer, args=[line], daemon=True).start()
-            if time.monotonic() >= due:
-                if not keeper.is_needed():
-                    return
-                due = time.monotonic() + _CHECK_SECONDS
+        keeper = _Keeper(listener)
+        keeper.add_thread()
+        time.sleep(_CHECK_SECONDS)
+        while keeper.is_needed():
+            time.sleep(_CHECK_SECONDS)
+        listener.shutdown(socket.SHUT_RDWR)  # The address is in use while a thread is in `accept`.

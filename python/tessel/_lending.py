@@ -60,13 +60,14 @@ def twins_near(root: object) -> list[Attempt]:
 
 
 def _holders(tx: Attempt) -> str:
+    """Names what refers to `tx`, unless that is only a built-in container."""
+    twins = filter(None, (weak() for weak in tx._lent))
     names = {
         f"`{it.__qualname__}`" if type(it) is CoroutineType else f"a {type(it).__qualname__}"
-        for weak in tx._lent
-        if weak() is not None
-        for it in gc.get_referrers(weak())
+        for it in gc.get_referrers(*twins)
+        if type(it) is CoroutineType or type(it).__module__ != "builtins"
     }
-    return " and ".join(sorted(names - {"a cell"})) or "a closure or a thread"
+    return " and ".join(sorted(names)) or "something"
 
 
 def _is_only_in_tracebacks(tx: Attempt, generation: int) -> bool:
@@ -77,9 +78,11 @@ def _is_only_in_tracebacks(tx: Attempt, generation: int) -> bool:
     which the body must not leave unawaited.
     """
     found, edges = _search(_native.tracebacks(generation))
-    found[0], edges[0] = object(), []  # Its count shows how many references are the search's own.
+    found[0] = object()  # Its count shows how many references are the search's own.
     outside = {key: sys.getrefcount(found[key]) for key in found}
     own = outside[0]
+    if any(list(map(id, _parts_of(found[key]))) != edges[key] for key in edges):
+        return False  # Another thread has moved a reference meanwhile, so the counts are wrong.
     for key in chain.from_iterable(edges.values()):
         outside[key] -= 1
     pending = [key for key in found if outside[key] != own or type(found[key]) is CoroutineType]

@@ -163,7 +163,7 @@ def _start_keeper(address: str) -> None:
         listener.listen(socket.SOMAXCONN)
         python, paths = multiprocessing.spawn.get_executable(), map(os.path.abspath, sys.path)
         subprocess.call(
-            [python, "-I", "-c", _START_KEEPER, str(listener.fileno()), *paths],
+            [python, "-c", _START_KEEPER, str(listener.fileno()), *paths],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,

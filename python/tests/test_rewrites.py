@@ -12,6 +12,7 @@ import pydantic
 import pytest
 from pydantic import create_model
 from test_aio import asynchronous
+from test_pydantic_serializers import Speed
 from typing_extensions import TypedDict
 
 import tessel
@@ -265,3 +266,10 @@ def test_keys_in_another_spelling_are_not_taken_for_lost_fields(t):
     kind = create_model("Log", seen=dict[datetime, int] | str)
     var = t.var({"seen": {f"2031-02-03T12:04:{it:02}Z": it for it in range(50)}}).of(kind)
     assert t.atomically(var.modify, lambda it: it) == t.atomically(var.read)
+
+
+def test_the_value_of_an_enum_does_not_become_another_member_of_its_union(t):
+    config = pydantic.ConfigDict(use_enum_values=True)
+    for other in (float, Decimal):
+        with pytest.raises(tessel.BadValue, match="`Box.it`"):
+            t.var(create_model("Box", it=Speed | other, __config__=config)(it=Speed.RUSH))

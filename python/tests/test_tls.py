@@ -7,11 +7,15 @@ import sys
 from conftest import BUILD, cluster_of
 
 PROGRAM = """
-import sys, tessel
+import multiprocessing, sys, tessel
 if sys.argv[2:]:
     tessel.use_identity(sys.argv[2])
 with tessel.connect(sys.argv[1]) as t:
-    print(t.atomically(t.var(7).read))
+    ours, theirs = multiprocessing.Pipe()
+    tessel._arrival.PATIENCE_SECONDS = 90
+    ours.send(t.var(7))
+    assert not tessel._transit._unconfirmed, "the keeper could not connect"
+    print(t.atomically(theirs.recv().read))
 """
 
 

@@ -138,10 +138,10 @@ def _require_same(written: Any, read: Any, hint: Any, by_value: bool) -> None:
 
 
 def _member(members: tuple[Any, ...], actual: type, made: type) -> Any:
-    """The member of a union that a value was written as, or else the one that it became."""
+    """The member of a union that a value was written as. A list or dict may become another."""
     if len(members := tuple(it for it in members if it is not type(None))) == 1:
         return members[0]
-    for kind in (actual,) if made in SCALARS else (actual, made):
+    for kind in (actual, made) if actual in _CONTAINERS else (actual,):
         if found := [it for it in members if origin_of(split(it)[0]) is origin_of(kind)]:
             return found[0] if len(found) == 1 else _EXACT
     return _EXACT

@@ -160,7 +160,9 @@ class _Readings:
             return validated(self._kind, self._value, copied(self._given), validate_model), {}
         except WrongType:
             names = list(self.stored)
-            for strict, form in itertools.product((None, False), _FORMS):
+            # A strict part takes neither form. In a model that is all strict, that stays an error.
+            modes = (None,) if self._kind.model_config.get("strict") else (None, False)
+            for strict, form in itertools.product(modes, _FORMS):
                 with contextlib.suppress(Exception):  # A validator need not expect this form.
                     model = self.make(chosen := dict.fromkeys(names, form), strict)
                     found = self.flaws(model, _testable(model, names))
