@@ -32,11 +32,12 @@ figures are of the commit and the machine that it names. Older entries use older
 | [elapsed-time](elapsed-time.md) | the clocks that delays and leases go by | current |
 | [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |
 | [upgrades](upgrades.md) | one format that only grows, finalising in two steps, a second build to test with, and dumps | current |
+| [edited files](edited-files.md) | deriving or checking all that is in a dump, a settings file or a path | current |
 | [security](security.md) | TLS, and forged ids and timestamps | current |
 
 | around them | about | status |
 | --- | --- | --- |
-| [log](log.md) | a quick flush, and telling a torn write from damage | current |
+| [log](log.md) | a quick flush, telling a torn write from damage, and blocks that are never rewritten | current |
 | [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding | partly: timed repeats were replaced by [overload](overload.md) |
 | [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned | current |
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
