@@ -73,4 +73,5 @@ figures are of the commit and the machine that it names. Older entries use older
 | [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC | current |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines | current |
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |
+| [figures-of-0.2](figures-of-0.2.md) | the runs made while 0.2 was built, against their targets, and the claims that did not last | history |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |

@@ -65,7 +65,7 @@ that it is old.
 **Under overload, light callers can wait.** P6 says that overload makes callers wait, and sets no time for that. Twice a
 light caller was passed over, [behind a flood](bugs/light-worker-behind-a-flood.md) and
 [in the budget's queue](bugs/light-worker-behind-the-budgets-queue.md), and both are fixed. What remains is
-[a missed target](../docs/performance.md#targets-that-were-missed), and [a known issue](bugs/standstills-on-starved-cores.md)
+[a missed target](figures-of-0.2.md#targets-that-were-missed), and [a known issue](bugs/standstills-on-starved-cores.md)
 on starved cores.
 
 **What a diverged replica served may have been wrong.** That takes a bug or faulty hardware, and none of the faults in

@@ -11,7 +11,7 @@ have a file of their own could do such harm too, though few of them are marked.
 
 Each file says how its bug showed, what caused it, how it was fixed, what the fix cost, and which test shows it.
 
-Together the fixes cost 3 to 5% of the rate of commits. These are the medians and ranges of three alternating runs of
+Together the fixes cost 3 to 5% of the rate of commits with 256 workers, and [11% with 2,400](../figures-of-0.2.md). These are the medians and ranges of three alternating runs of
 `tessel bench dispatch --nodes 8 --workers 256 --bins 3000000 --seconds 20`, in release builds on one idle machine of 32 cores:
 
 | commit | commits a second | p99, ms |
