@@ -30,6 +30,8 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 - [A replica was ignored after a crash before its map was saved](replica-ignored-after-a-crash.md).
 - [Two processes counted as one node](two-processes-as-one-node.md).
+- [An override let two majorities serve](override-makes-two-majorities.md).
+- [Old machines evicted their replacements](old-machines-evict-replacements.md).
 - [A paused original answered for its copy](original-answers-for-its-copy.md).
 - [A paused original handed back a stop note that was out of date](spent-stop-note.md). Its fix costs a restart beside a dead node, which is **open**.
 - [A copy of a host's only replica served beside its original](copy-of-an-only-replica.md).

@@ -17,5 +17,5 @@ reads exactly as if a replacement had started meanwhile. The node then exits, wi
 **The tests.** `a_node_whose_clock_is_a_little_behind_is_not_superseded_by_its_dead_run` in `lab/sim/tests/twins.rs`, and for the other side,
 `an_original_that_is_still_waiting_gives_way_to_its_replacement` in `node/fencing.rs`.
 
-**A gap in the simulator.** It restarts any node that exits as superseded, and counts that as a fault, without checking that the exit had a
-reason (`stop_superseded`). So a needless exit would pass a random seed, and only a story in `lab/sim/tests/twins.rs` guards against one.
+**The simulator.** A seed fails if a node exits as superseded although no greater run of it had started (`stop_superseded`).
+`an_exit_as_superseded_for_no_reason_is_noticed` shows that check failing. An exit for a dead run that really is greater passes, so only the story above guards against that.

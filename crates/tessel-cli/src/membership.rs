@@ -380,7 +380,11 @@ mod tests {
             (node, Ok(NodeStatus { node, copies, ..NodeStatus::default() }))
         };
         let answering = map.members.keys().filter(|node| !silent.contains(&node.0));
-        Survey { nodes: answering.map(report).collect(), map: map.clone().into() }
+        Survey {
+            nodes: answering.map(report).collect(),
+            map: map.clone().into(),
+            served_unseen: [].into(),
+        }
     }
 
     /// Whether a command has ended at once, after 89 seconds, and after 91.

@@ -3,17 +3,24 @@
 //! A restarted replica cannot tell whether its disk is old, so it takes no part until every other replica
 //! has answered it. Skipping one is safe only if the disks that remain have lost nothing. No program
 //! can know that, so this command explains the risk and acts only when told that it is accepted.
+//!
+//! A node that was started on another folder also refuses the order while its earlier process may be
+//! running. This command names that process, and passes on the operator's word that it has stopped.
 
 use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId};
+use tessel_wire::{Format, HostId, NodeId, Predecessor, PredecessorId};
 
 use crate::client::Client;
-use crate::output::{listed, note, say};
+use crate::output::{listed, note, one_line, say};
+
+const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Override {
@@ -28,6 +35,10 @@ pub struct Override {
     /// transactions may be lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// Your word that this earlier process of a waiting node has stopped for good, and that no other
+    /// is running. Without it, the command says which processes need that
+    #[arg(long, value_name = "PROCESS", value_delimiter = ',')]
+    stopped: Vec<PredecessorId>,
     #[command(flatten)]
     client: Client,
 }
@@ -45,22 +56,28 @@ impl Override {
         }
         let waiting = self.waiting_replicas(&survey, member);
         ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
-        if !self.accept_data_loss {
-            bail!(
-                "nothing was changed: if the disk of {} is old or was emptied, transactions that \
-                 only node {gone} still has would be lost for good, so start node {gone} if you \
-                 can, or else repeat this with --accept-data-loss",
-                listed("node", waiting.iter().map(|(node, _)| node).collect::<BTreeSet<_>>())
-            );
+        let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
+        let predecessors = self.predecessors(&survey, &nodes)?;
+        self.check_consent(&survey, &nodes, &predecessors)?;
+        for &node in &nodes {
+            if predecessors.iter().any(|(of, _)| *of == node) {
+                self.give_word(self.probe(&survey, node))?;
+            }
         }
+        // One host's refusal must not keep the others waiting.
+        let mut outcome = Ok(());
         for (node, host) in waiting {
-            let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
-            let probe = Probe { address, cluster, node, timeout: self.client.timeout };
-            match member {
+            let probe = self.probe(&survey, node);
+            let order = match member {
                 Some(gone) => probe.stop_waiting(host, gone),
                 None => probe.stop_waiting_for_seed(gone),
+            };
+            if let Err(why) = order {
+                outcome = Err(anyhow!(
+                    "node {node} did not take the order for host {host} ({why}); try again"
+                ));
+                continue;
             }
-            .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))?;
             if self.client.json {
                 let gone = member.map_or(json!(gone), |node| json!(node));
                 say(json!({ "node": node, "host": host, "gone": gone }))?;
@@ -70,13 +87,91 @@ impl Override {
                 ))?;
             }
         }
+        outcome?;
         note(match member {
+            Some(_) if !predecessors.is_empty() => format!(
+                "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
+            ),
             Some(_) => format!(
                 "Node {gone} may come back if every waiting node had its own folder, just as it left \
                  it. Otherwise run `tessel remove {gone} --gone`, so that its disk never counts again."
             ),
             None => format!("Now take {gone} out of --peers, or the next start will wait again."),
         });
+        Ok(())
+    }
+
+    fn probe<'a>(&self, survey: &'a Survey, node: NodeId) -> Probe<'a> {
+        let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
+        Probe { address, cluster, node, timeout: self.client.timeout }
+    }
+
+    /// A node takes the word for a host once another replica has answered it, which one that has only
+    /// just started may still be waiting for.
+    fn give_word(&self, probe: Probe) -> Result<()> {
+        let (node, deadline) = (probe.node, Instant::now() + self.client.timeout);
+        let fail = |why| anyhow!("node {node} did not take the order ({why}); try again");
+        while !probe.predecessors(&self.stopped).map_err(fail)?.is_empty()
+            && Instant::now() < deadline
+        {
+            sleep(REPEAT_EVERY);
+        }
+        Ok(())
+    }
+
+    /// The earlier processes of `nodes` that may still be running.
+    fn predecessors(
+        &self,
+        survey: &Survey,
+        nodes: &BTreeSet<NodeId>,
+    ) -> Result<Vec<(NodeId, Predecessor)>> {
+        let mut all = Vec::new();
+        for &node in nodes.iter().filter(|&&node| keeps_predecessors(survey, node)) {
+            let processes = self.probe(survey, node).predecessors(&[]);
+            let processes = processes
+                .map_err(|why| anyhow!("node {node} did not answer ({why}); try again"))?;
+            all.extend(processes.into_iter().map(|process| (node, process)));
+        }
+        Ok(all)
+    }
+
+    /// Fails unless the operator has accepted each risk, and says which are left.
+    fn check_consent(
+        &self,
+        survey: &Survey,
+        nodes: &BTreeSet<NodeId>,
+        predecessors: &[(NodeId, Predecessor)],
+    ) -> Result<()> {
+        let (gone, mut risks) = (&self.gone, Vec::new());
+        if predecessors.iter().any(|(_, process)| !self.stopped.contains(&process.id)) {
+            let processes: Vec<_> =
+                predecessors.iter().map(|(node, it)| describe(*node, it)).collect();
+            let ids: Vec<_> = predecessors.iter().map(|(_, it)| it.id.to_string()).collect();
+            risks.push(format!(
+                "an earlier process may still be running, and with node {gone} it would be a second \
+                 majority that loses confirmed writes: {}. Being silent, frozen or cut off is not \
+                 enough, so kill it or power its machine off, make sure that no other process runs \
+                 as that node, and only then repeat this with --stopped {}",
+                processes.join("; "),
+                ids.join(",")
+            ));
+        }
+        if !self.accept_data_loss {
+            risks.push(format!(
+                "if the disk of {} is old or was emptied, transactions that only node {gone} still \
+                 has would be lost for good, so start node {gone} if you can, or else repeat this \
+                 with --accept-data-loss",
+                listed("node", nodes)
+            ));
+            let unchecked = nodes.iter().filter(|&&node| !keeps_predecessors(survey, node));
+            risks.extend(unchecked.map(|node| {
+                format!(
+                    "node {node} runs release 0.2, which cannot tell whether an earlier process of \
+                     it is still running, so make sure of that yourself"
+                )
+            }));
+        }
+        ensure!(risks.is_empty(), "nothing was changed: {}", risks.join(". Also, "));
         Ok(())
     }
 
@@ -94,4 +189,25 @@ impl Override {
             .map(|(node, hosted)| (node, hosted.host))
             .collect()
     }
+}
+
+fn keeps_predecessors(survey: &Survey, node: NodeId) -> bool {
+    survey.report(node).is_some_and(|report| report.release.newest >= Format::V0_3)
+}
+
+/// All that is known of a process, for an operator who has to find it.
+fn describe(node: NodeId, process: &Predecessor) -> String {
+    let Predecessor { id, address, machine, pid, started_us } = process;
+    let mut words = format!("process {id} was node {node} at {}", one_line(address));
+    words += &match machine {
+        Some(machine) => format!(", on machine {}", one_line(machine)),
+        None => ", on whichever machine had that address before".into(),
+    };
+    words.extend(pid.map(|pid| format!(", with pid {pid}")));
+    let seconds = started_us.map(|us| (us / 1_000_000) as i64);
+    if let Some(Ok(time)) = seconds.map(time::UtcDateTime::from_unix_timestamp) {
+        let (date, (hour, minute, second)) = (time.date(), time.as_hms());
+        words += &format!(", started {date} {hour:02}:{minute:02}:{second:02} UTC");
+    }
+    words
 }

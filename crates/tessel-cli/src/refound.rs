@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tessel_launch::Survey;
 use tessel_placement::{self as placement, enrolment};
-use tessel_store::{Folder, Identity};
+use tessel_store::{Folder, Identity, Mark, Replacing};
 use tessel_wire::status::ReplicaStatus;
 use tessel_wire::{HostId, NodeId, Term};
 
@@ -58,6 +58,7 @@ impl Refound {
         }
         let mut folder = Folder::open(&self.dir)?;
         ensure!(folder.membership().is_none(), "{dir} is a node's folder; name an empty one");
+        Mark::Replacing.write(folder.path(), &Replacing::Empty)?;
         folder.enrol(Identity { node, token: map.members[&node].token }, map, &[host])?;
         let address = &map.members[&node].address;
         Ok(match self.client.json {

@@ -301,7 +301,11 @@ mod tests {
         };
         let reports = newest.map(|newest| newest.map(report).ok_or_else(String::new));
         let nodes = (1..).map(NodeId).zip(reports).collect();
-        Survey { map: ClusterMap { formats: OLD.into(), ..map }.into(), nodes }
+        Survey {
+            map: ClusterMap { formats: OLD.into(), ..map }.into(),
+            nodes,
+            served_unseen: [].into(),
+        }
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub struct Survey {
     pub map: Arc<ClusterMap>,
     /// Each member's report, or why it gave none.
     pub nodes: BTreeMap<NodeId, Result<NodeStatus, String>>,
+    /// The hosts that answered a read though no leader reported. See [`Survey::look_further`].
+    pub served_unseen: BTreeSet<HostId>,
 }
 
 impl Survey {
@@ -39,7 +41,22 @@ impl Survey {
             let address = shortcuts.get(&node).copied().unwrap_or(&member.address);
             (node, Probe { address, cluster: map.cluster, node, timeout }.status())
         });
-        Self { nodes: reports.into_iter().collect(), map }
+        Self { nodes: reports.into_iter().collect(), map, served_unseen: BTreeSet::new() }
+    }
+
+    /// Tries a read of each host for which the reports show no leader, though some replica knows of
+    /// one. The silent replicas may be serving while their addresses lead elsewhere, as when the
+    /// machines that they replaced have taken their names back.
+    pub fn look_further(&mut self, timeout: Duration) {
+        let map = &self.map;
+        let hosts = map.hosts.keys().copied().filter(|&host| self.leader(host).is_none());
+        let is_led = |it: &CopyStatus| takes_part(&it.replica.role) && it.replica.leader.is_some();
+        let through = |host| Some((host, self.replicas(host).find(|(_, it)| is_led(it))?.0));
+        let served = in_parallel(hosts.filter_map(through), |(host, node)| {
+            let address = &map.members[&node].address;
+            Probe { address, cluster: map.cluster, node, timeout }.reaches(host).then_some(host)
+        });
+        self.served_unseen = served.into_iter().flatten().collect();
     }
 
     /// What `node` said of its replica of `host`.
@@ -76,7 +93,10 @@ impl Survey {
 
     /// Whether every host has a leader.
     pub fn is_served(&self) -> bool {
-        self.map.hosts.keys().all(|&host| self.leader(host).is_some())
+        self.map
+            .hosts
+            .keys()
+            .all(|host| self.leader(*host).is_some() || self.served_unseen.contains(host))
     }
 
     /// Whether every replica of every host takes part, so that a host with three can lose any one.

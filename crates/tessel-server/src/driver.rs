@@ -58,7 +58,7 @@ impl Driver {
         let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
         let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
         let tenure = Tenure::begin(&folder, &address)?;
-        let runs = folder.runs()?;
+        let (runs, predecessors) = (folder.runs()?, folder.predecessors()?.unwrap_or_default());
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
                 Ok(event) => Mail::Input(Input::Disk(event)),
@@ -66,7 +66,7 @@ impl Driver {
             });
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
-        let fence = Fence::new(id, runs, began, system::random());
+        let fence = Fence::new(id, runs, began, system::random()).after(predecessors);
         let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
@@ -82,6 +82,13 @@ impl Driver {
     }
 
     pub fn run(mut self) -> Result<Infallible, NodeError> {
+        self.take_turns().map_err(|why| match why {
+            NodeError::Superseded(rival) => self.tenure.give_way(self.id, &self.address, &rival),
+            why => why,
+        })
+    }
+
+    fn take_turns(&mut self) -> Result<Infallible, NodeError> {
         let started = self.started;
         let time = |now: Instant| Time(0) + (now - started);
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
@@ -98,9 +105,8 @@ impl Driver {
             }
             self.core.set_machine_time(system::machine_time(time(now)));
             self.core.poll(time(now), &mut self.effects);
-            self.check_address()?;
-            if self.core.is_superseded() {
-                return Err(self.tenure.give_way(self.id));
+            if let Some(rival) = self.core.superseded_by() {
+                return Err(NodeError::Superseded(rival.clone()));
             }
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
@@ -112,15 +118,6 @@ impl Driver {
             }
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
-        }
-    }
-
-    /// This comes before the map is saved. A folder that had the other's address would take the
-    /// node back at its next start, which a supervisor may make by itself.
-    fn check_address(&self) -> Result<(), NodeError> {
-        match self.core.map().members.get(&self.id).filter(|me| me.address != self.address) {
-            Some(me) => Err(NodeError::Superseded { node: self.id, address: me.address.clone() }),
-            None => Ok(()),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tessel_store::StoreError;
 use tessel_wire::format::Unsupported;
-use tessel_wire::{ClusterId, HostId, NodeId};
+use tessel_wire::{AddressClaim, ClusterId, HostId, NodeId};
 
 /// Why a node did not start, or stopped.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -56,26 +56,23 @@ pub enum NodeError {
         /// Where it answered.
         address: String,
     },
-    /// The same node has since been started at another address.
-    #[error(
-        "node {node} has since been started at {address}, from another copy of this folder; \
-         use that copy, and delete this one"
-    )]
-    Superseded {
-        /// The folder's node.
-        node: NodeId,
-        /// Where the cluster now has it.
-        address: String,
-    },
+    /// The node has heard of this later claim of its own. It reports that as [`Self::Replaced`], once it
+    /// has marked its folder.
+    #[error("another process has taken this node's place")]
+    Superseded(AddressClaim),
     /// Another process has since been started as the same node, and has taken its place.
     #[error(
-        "node {node} has since been started elsewhere, on another folder, and only one process can \
-         be that node; to go back to this folder, stop the other process and delete {}",
+        "node {node} has since been started {}, on another folder, so this folder is retired and \
+         may lack later commits; leave it stopped. To run the node here again, wait until every \
+         other node is healthy, stop the other process, and then empty this folder or delete {}",
+        address.as_ref().map_or("elsewhere".into(), |address| format!("at {address}")),
         mark.display()
     )]
     Replaced {
         /// The folder's node.
         node: NodeId,
+        /// Where the other process is, if that is known to be another address.
+        address: Option<String>,
         /// The file that keeps the folder from starting.
         mark: PathBuf,
     },

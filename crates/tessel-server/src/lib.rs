@@ -25,6 +25,7 @@ mod network;
 mod node;
 mod probe;
 mod process;
+mod provenance;
 mod reactor;
 mod relocation;
 mod restoring;

@@ -18,7 +18,7 @@ use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
 use crate::succession::Tenure;
 use crate::unjoined::UnjoinedNode;
-use crate::{Listener, NodeError, Pace, Retention, relocation, seeds, system};
+use crate::{Listener, NodeError, Pace, Retention, seeds, system};
 
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
@@ -164,8 +164,7 @@ fn run(
         // A folder that was empty cannot be an old disk, so there is no need to wait for the seeds.
         witnesses.unheard.clear();
     }
-    Tenure::check(&folder, &address, !witnesses.siblings.is_empty())?;
-    relocation::claim(&mut folder, &address, &seeds)?;
+    Tenure::prepare(&mut folder, &address, &seeds, !witnesses.siblings.is_empty())?;
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;

@@ -14,7 +14,9 @@ use tessel_wire::limits::FRAME_BYTES;
 use tessel_wire::reclaim::{Residence, Why};
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterId, HostId, NodeId, RequestId, Role, VarId};
+use tessel_wire::{
+    ClusterId, HostId, NodeId, Predecessor, PredecessorId, Priority, Query, RequestId, Role, VarId,
+};
 
 /// How many variables one request asks about. The node commits nothing while it looks them up.
 const RESIDENCES: usize = 64;
@@ -51,6 +53,22 @@ impl Probe<'_> {
     /// Orders the node to stop waiting for an address that it was started with.
     pub fn stop_waiting_for_seed(self, address: &str) -> Result<(), String> {
         self.ask(Request::OverrideSeed(address.into())).map(drop).map_err(in_plain_words)
+    }
+
+    /// Tells the node that these of its predecessors, if any, have stopped. Returns those that still
+    /// keep it from taking an override. The node must know format 0.3.
+    pub fn predecessors(self, stopped: &[PredecessorId]) -> Result<Vec<Predecessor>, String> {
+        match self.ask(Request::Stopped(stopped.into())).map_err(in_plain_words)? {
+            Response::Predecessors(processes) => Ok(processes),
+            other => Err(format!("it answered {other:?}")),
+        }
+    }
+
+    /// Whether the node can get a read from `host`, which only a leader with a majority answers.
+    pub fn reaches(self, host: HostId) -> bool {
+        let (priority, queries) = (Priority::default(), vec![(host, Query::ConfirmedRead(vec![]))]);
+        let response = self.ask(Request::Query { priority, attempt: 1, queries });
+        matches!(response, Ok(Response::Answers(_)))
     }
 
     /// Orders the node to found its replica of a joiner's `host`, and returns its report.

@@ -115,6 +115,11 @@ impl Machine {
         self.me.boot
     }
 
+    /// The boots of this hardware that the node's folder has run under, or none if it shows no id.
+    pub fn boots(&self) -> &[u64] {
+        &self.boots
+    }
+
     /// Whether it is certain that no process is left of `holder`'s session.
     pub fn has_lost(&self, holder: &Holder) -> bool {
         let (me, other) = (&self.me, &*holder.process);

@@ -1,33 +1,29 @@
 //! Deciding whether a folder may start, when another process may be running as the same node.
 //!
-//! The peers of a replica keep two such processes apart (`protocols/node/src/fencing.rs`). That
-//! leaves two cases, and each has a file in the folder that an operator can delete to overrule it.
+//! The peers of a replica keep two such processes apart (`fencing.rs` in `tessel-node`). This module
+//! gives them what they need from the folder. If [`provenance`](crate::provenance) cannot prove that
+//! the folder is in place, the folder begins a new lineage, and records the process that it takes
+//! over from as a predecessor. That leaves two cases, and each has a file in the folder that an
+//! operator can delete to overrule it.
 //!
-//! - A process that was superseded leaves the file `superseded`. Otherwise its supervisor would
-//!   restart it, and the two processes would take the node from each other for ever.
+//! - A process that was superseded leaves the file `superseded`, so that it is refused at once when
+//!   its supervisor restarts it. Without that file the folder starts as a replacement.
 //! - A host's only replica has no peer to refuse an earlier process. So a running node describes
 //!   itself in the file `running`, which a copy of its folder has too. A folder with such a replica
 //!   starts only if the process in that file is shown to be dead. The same goes for a host with a
 //!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use serde::{Deserialize, Serialize};
-use tessel_store::{Folder, LockIdentity, Mark};
+use tessel_node::{Origin, add_predecessors};
+use tessel_store::{Folder, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{NodeId, SessionId};
+use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
 
 use crate::process::Machine;
-use crate::{LivenessLock, NodeError, system, worker_process};
-
-/// The process that is using a folder.
-#[derive(Serialize, Deserialize)]
-struct Occupant {
-    /// It can be proven gone in the same ways as a worker.
-    holder: Holder,
-    address: String,
-    lock: LockIdentity,
-}
+use crate::provenance::{LastStart, Occupant, Site};
+use crate::{LivenessLock, NodeError, relocation, system, worker_process};
 
 /// This process's use of a folder.
 pub struct Tenure {
@@ -36,36 +32,56 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    /// Fails if the member's folder must not start at `address`.
-    pub fn check(folder: &Folder, address: &str, has_siblings: bool) -> Result<(), NodeError> {
+    /// Makes a member's folder ready to start at `address`, or fails if it must not.
+    pub fn prepare(
+        folder: &mut Folder,
+        address: &str,
+        seeds: &[String],
+        has_siblings: bool,
+    ) -> Result<(), NodeError> {
         let (identity, map) = folder.membership().expect("only a member can have a rival");
-        let node = identity.node;
-        if Mark::Superseded.path(folder.path()).exists() {
-            return Err(NodeError::Replaced { node, mark: Mark::Superseded.path(folder.path()) });
-        }
-        let machine_of = |node| map.members.get(&node).map(|member| &member.machine);
-        let is_here = |it| it == node || (has_siblings && machine_of(it) == machine_of(node));
-        let needs_no_peer = |replicas: &[NodeId]| {
-            let here = replicas.iter().filter(|&&it| is_here(it)).count();
-            replicas.contains(&node) && 2 * here > replicas.len()
+        let (node, path) = (identity.node, folder.path().to_owned());
+        let (origin, rival) = match Mark::Replacing.read(&path)? {
+            None => (None, AddressClaim::default()),
+            Some(Replacing::Empty) => (Some(Origin::Empty), AddressClaim::default()),
+            Some(Replacing::Retired(rival)) => (Some(Origin::TakenBack), rival),
         };
-        let host = map.hosts.iter().find(|(_, replicas)| needs_no_peer(replicas));
-        let Some((&host, _)) = host else { return Ok(()) };
-        let Some(last) = Mark::Running.read::<Occupant>(folder.path())? else { return Ok(()) };
-        let machine = Machine::of(folder)?;
-        // This process holds the lock that the last one held. But a snapshot or a clone of a whole disk
-        // has the same file. So the disk must be the same device in the same boot, or else the node must
-        // be where it was.
-        let lock = folder.lock_identity()?;
-        let is_same_disk =
-            last.lock.device == lock.device && last.holder.process.boot == machine.boot();
-        let has_its_lock = last.lock.file == lock.file && (is_same_disk || last.address == address);
-        // No one can have reached a program that did not listen, so its copy is just another one.
-        if has_its_lock || last.address.is_empty() || machine.has_lost(&last.holder) {
-            return Ok(());
+        if Mark::Superseded.path(&path).exists() {
+            return Err(replaced(&path, node, address, &rival));
         }
-        let mark = Mark::Running.path(folder.path());
-        Err(NodeError::MayBeRunning { node, host, address: last.address, mark })
+        let (machine, last) = (Machine::of(folder)?, LastStart::read(&path)?);
+        if let Some(occupant) = last.as_ref().and_then(|last| last.occupant.as_ref()) {
+            check_lone_replicas(folder, &machine, occupant, address, has_siblings)?;
+        }
+        let found = last.as_ref().map_or(Ok(Origin::InPlace), |it| it.origin(folder, &machine))?;
+        let (is_marked, origin) = (origin.is_some(), origin.unwrap_or(found));
+        let own = map.claim(node).unwrap_or_default();
+        let (mut latest, mut claim) = (own.clone(), None);
+        if origin.must_claim(&map, node, address) {
+            latest = relocation::latest_claim(&map, node, seeds)?;
+            latest.generation = latest.generation.max(rival.generation);
+            let (clock, nonce) = (SystemTime::now().into(), system::random());
+            let next = origin.next_claim(address, &own, &latest, clock, nonce);
+            claim = Some(next.ok_or_else(|| retire(&path, node, address, &latest))?);
+            relocation::check_vacated([&own, &latest], address, map.cluster, node)?;
+        }
+
+        // Each step is saved before the next, so a crash only makes the next start repeat some.
+        let original = last.filter(|_| found != Origin::InPlace);
+        let original = original.map(|it| describe(folder, node, it, &own.address)).transpose()?;
+        let other = (is_marked || latest > own).then(|| unseen(latest.address));
+        record(folder, original.into_iter().chain(other))?;
+        if let Some(claim) = claim {
+            tracing::info!(?origin, address, "this node takes over from its earlier processes");
+            let mut map = (*map).clone();
+            map.accept(node, claim);
+            folder.enrol(identity, &map, &[])?;
+        }
+        Site::record(folder, &machine)?;
+        if is_marked {
+            Mark::Replacing.remove_durably(&path)?;
+        }
+        Ok(())
     }
 
     /// Records in the folder that this process is using it.
@@ -79,12 +95,10 @@ impl Tenure {
         Ok(Self { path: folder.path().into(), _alive })
     }
 
-    /// Records that the node has been superseded, and returns the error that says so.
-    pub fn give_way(&self, node: NodeId) -> NodeError {
-        if let Err(error) = Mark::Superseded.write(&self.path, &()) {
-            tracing::error!(%error, "could not mark the folder; do not start a node on it again");
-        }
-        NodeError::Replaced { node, mark: Mark::Superseded.path(&self.path) }
+    /// Records that the node, which is at `address`, has been superseded by a process with the claim
+    /// `rival`. Returns the error that says so.
+    pub fn give_way(&self, node: NodeId, address: &str, rival: &AddressClaim) -> NodeError {
+        retire(&self.path, node, address, rival)
     }
 }
 
@@ -93,6 +107,90 @@ impl Drop for Tenure {
         // A file that stays only makes the next start look for proof.
         _ = Mark::Running.remove(&self.path);
     }
+}
+
+/// Fails if the folder could serve a host without any other machine, and `last` may be running.
+fn check_lone_replicas(
+    folder: &Folder,
+    machine: &Machine,
+    last: &Occupant,
+    address: &str,
+    has_siblings: bool,
+) -> Result<(), NodeError> {
+    let (identity, map) = folder.membership().expect("only a member has replicas");
+    let node = identity.node;
+    let machine_of = |node| map.members.get(&node).map(|member| &member.machine);
+    let is_here = |it| it == node || (has_siblings && machine_of(it) == machine_of(node));
+    let needs_no_peer = |replicas: &[NodeId]| {
+        let here = replicas.iter().filter(|&&it| is_here(it)).count();
+        replicas.contains(&node) && 2 * here > replicas.len()
+    };
+    let host = map.hosts.iter().find(|(_, replicas)| needs_no_peer(replicas));
+    let Some((&host, _)) = host else { return Ok(()) };
+    // This is weaker than being in place, or a lone node in a container could not start by itself after
+    // a power cut. The disk must be the same device in the same boot, or else the node must be where it
+    // was.
+    let lock = folder.lock_identity()?;
+    let is_same_disk =
+        last.lock.device == lock.device && last.holder.process.boot == machine.boot();
+    let has_its_lock = last.lock.file == lock.file && (is_same_disk || last.address == address);
+    // No one can have reached a program that did not listen, so its copy is just another one.
+    if has_its_lock || last.address.is_empty() || machine.has_lost(&last.holder) {
+        return Ok(());
+    }
+    let mark = Mark::Running.path(folder.path());
+    Err(NodeError::MayBeRunning { node, host, address: last.address.clone(), mark })
+}
+
+/// The process on the folder that this one was copied or moved from.
+fn describe(
+    folder: &Folder,
+    node: NodeId,
+    last: LastStart,
+    address: &str,
+) -> Result<Predecessor, NodeError> {
+    let pid = last.occupant.map(|occupant| occupant.holder.process.pid);
+    let run = folder.runs()?.remove(&node).filter(|_| pid.is_some());
+    let started_us = run.map(|run| run.generation);
+    Ok(Predecessor { machine: Some(last.site.machine), pid, started_us, ..unseen(address.into()) })
+}
+
+/// A process on a folder of which this one knows only the address.
+fn unseen(address: String) -> Predecessor {
+    let id = PredecessorId(system::random() as u32);
+    Predecessor { id, address, machine: None, pid: None, started_us: None }
+}
+
+fn record(folder: &Folder, new: impl Iterator<Item = Predecessor>) -> Result<(), NodeError> {
+    let (identity, map) = folder.membership().expect("only a member has predecessors");
+    let saved = folder.predecessors()?;
+    // A file that cannot be read may have named anyone.
+    let address = || map.claim(identity.node).unwrap_or_default().address;
+    let new = saved.is_none().then(|| unseen(address())).into_iter().chain(new);
+    let mut all = saved.clone().unwrap_or_default();
+    // No one can have reached a program that did not listen.
+    add_predecessors(&mut all, new.filter(|it| !it.address.is_empty()), &map, identity.node);
+    if saved.as_ref() != Some(&all) {
+        folder.save_predecessors(&all)?;
+    }
+    Ok(())
+}
+
+fn retire(folder: &Path, node: NodeId, address: &str, rival: &AddressClaim) -> NodeError {
+    // In this order, since the second file without the first would let the folder take the node back.
+    let replacing = Replacing::Retired(rival.clone());
+    let marked = Mark::Superseded
+        .write(folder, &())
+        .and_then(|()| Mark::Replacing.write(folder, &replacing));
+    if let Err(error) = marked {
+        tracing::error!(%error, "could not mark the folder; do not start a node on it again");
+    }
+    replaced(folder, node, address, rival)
+}
+
+fn replaced(folder: &Path, node: NodeId, address: &str, rival: &AddressClaim) -> NodeError {
+    let address = Some(rival.address.clone()).filter(|it| it != address && !it.is_empty());
+    NodeError::Replaced { node, address, mark: Mark::Superseded.path(folder) }
 }
 
 /// A snapshot's lock has the inode of the original's, which is still locked on another device.
@@ -107,11 +205,11 @@ fn a_mounted_snapshot_of_a_running_nodes_disk_is_a_copy() {
     let map = tessel_placement::found(ClusterId(1), vec![member]);
     folder.enrol(Identity { node: NodeId(1), token: 1 }, &map, &[]).unwrap();
     let _original = Tenure::begin(&folder, "old:1").unwrap();
-    Tenure::check(&folder, "new:1", false).unwrap();
+    Tenure::prepare(&mut folder, "new:1", &[], false).unwrap();
 
     let mut original: Occupant = Mark::Running.read(folder.path()).unwrap().unwrap();
     original.lock.device += 1;
     Mark::Running.write(folder.path(), &original).unwrap();
-    let refusal = Tenure::check(&folder, "new:1", false);
+    let refusal = Tenure::prepare(&mut folder, "new:1", &[], false);
     assert!(matches!(refusal, Err(NodeError::MayBeRunning { .. })), "{refusal:?}");
 }

@@ -9,15 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessel_io::disk::{DiskEvent, Snapshot, Stored};
-use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
+use tessel_wire::{ClusterMap, HostId, NodeId, Predecessors, Runs};
 
 use crate::error::{Doing, Result, StoreError, survivable};
 use crate::file::{self, OwnedDir, Owner, Reader};
 use crate::log::{self, Limit};
-use crate::{Store, recovery, snapshot};
+use crate::{Mark, Replacing, Store, recovery, snapshot};
 
 const LOCK: &str = "lock";
 const TOKEN: &str = "token";
@@ -26,6 +25,7 @@ const STORE: &str = "store";
 const IDENTITY: &str = "identity";
 const MAP: &str = "map";
 pub(crate) const RUNS: &str = "runs";
+pub(crate) const PREDECESSORS: &str = "predecessors";
 /// How many of its machine's boots a folder remembers.
 const MAX_BOOTS: usize = 64;
 
@@ -39,7 +39,7 @@ pub struct Identity {
 }
 
 /// Which file a process has locked in order to use a folder.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockIdentity {
     /// Its inode and its time of birth. A copy of the folder's files has others, but a snapshot of
     /// the file system has the same.
@@ -130,6 +130,23 @@ impl Folder {
         Ok(survivable(self.dir(*identity, map).load(RUNS))?.unwrap_or_default())
     }
 
+    /// The node's earlier processes that may still be running, or `None` if their file is damaged.
+    pub fn predecessors(&self) -> Result<Option<Predecessors>> {
+        let dir = self.membership.as_ref().map(|(identity, map)| self.dir(*identity, map));
+        match dir.filter(|dir| dir.path.join(PREDECESSORS).exists()) {
+            Some(dir) => Ok(survivable(dir.load(PREDECESSORS))?.ok()),
+            None => Ok(Some(Predecessors::default())),
+        }
+    }
+
+    /// Replaces a member's predecessors, durably.
+    pub fn save_predecessors(&self, predecessors: &Predecessors) -> Result<()> {
+        let Some((identity, map)) = &self.membership else {
+            return Err(StoreError::NotEnrolled { path: self.path.clone() });
+        };
+        self.dir(*identity, map).save(PREDECESSORS, predecessors)
+    }
+
     /// Identifies the file that this process has locked.
     pub fn lock_identity(&self) -> Result<LockIdentity> {
         let file = self.lock.0.metadata().doing("examine", &self.path.join(LOCK))?;
@@ -161,7 +178,11 @@ impl Folder {
     ) -> Result<()> {
         map.formats.check().map_err(StoreError::ClusterFormat)?;
         let dir = self.dir(identity, map);
-        if is_occupied(&dir, !founded.is_empty())? {
+        let is_occupied = is_occupied(&dir, !founded.is_empty())?;
+        if self.membership.is_none() && founded.is_empty() {
+            Mark::Replacing.write(&self.path, &Replacing::Empty)?;
+        }
+        if is_occupied {
             write_membership(&dir, identity, map)?;
         } else {
             let mut temporary = dir.clone();
@@ -214,44 +235,6 @@ impl Folder {
         let dir = OwnedDir::new(self.path.join(STORE), owner);
         dir.set_format(map.formats.required);
         dir
-    }
-}
-
-/// A file beside a folder's data that may keep a node from starting, until an operator deletes it.
-#[derive(Clone, Copy, Debug)]
-pub enum Mark {
-    /// Describes the process that is using the folder.
-    Running,
-    /// Says that another process has taken the node's place.
-    Superseded,
-}
-
-impl Mark {
-    fn name(self) -> &'static str {
-        match self {
-            Self::Running => "running",
-            Self::Superseded => "superseded",
-        }
-    }
-
-    /// Where the file is, in the data folder at `folder`.
-    pub fn path(self, folder: &Path) -> PathBuf {
-        folder.join(self.name())
-    }
-
-    /// What the file says, unless it is missing or damaged.
-    pub fn read<T: DeserializeOwned>(self, folder: &Path) -> Result<Option<T>> {
-        Ok(survivable(OwnedDir::new(folder, Owner::default()).load(self.name()))?.ok())
-    }
-
-    /// Creates or replaces the file, durably.
-    pub fn write(self, folder: &Path, value: &impl Serialize) -> Result<()> {
-        OwnedDir::new(folder, Owner::default()).save(self.name(), value)
-    }
-
-    /// Deletes the file.
-    pub fn remove(self, folder: &Path) -> Result<()> {
-        fs::remove_file(self.path(folder)).doing("remove", &self.path(folder))
     }
 }
 

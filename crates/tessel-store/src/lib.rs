@@ -23,6 +23,7 @@ mod error;
 mod file;
 mod folder;
 mod log;
+mod mark;
 mod recovery;
 mod snapshot;
 mod store;
@@ -30,5 +31,6 @@ mod store;
 mod tests;
 
 pub use error::StoreError;
-pub use folder::{Folder, Identity, LockIdentity, Mark};
+pub use folder::{Folder, Identity, LockIdentity};
+pub use mark::{Mark, Replacing};
 pub use store::Store;

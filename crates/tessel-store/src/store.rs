@@ -19,12 +19,12 @@ use tessel_io::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_state::{Bundle, Fetch, State};
 use tessel_wire::activity::Histogram;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{ClusterMap, HostId, Runs};
+use tessel_wire::{ClusterMap, HostId, Predecessors, Runs};
 
 use crate::dormant::SpillWriter;
 use crate::error::{Doing, Result, StoreError};
 use crate::file::OwnedDir;
-use crate::folder::{Lock, RUNS, save_map};
+use crate::folder::{Lock, PREDECESSORS, RUNS, save_map};
 use crate::log::{Appender, Limit, Maintainer, SharedLedger};
 use crate::snapshot;
 
@@ -69,6 +69,7 @@ enum Chore {
     /// The ledger has changed in a way that may make work.
     Look,
     Map(Arc<ClusterMap>),
+    Predecessors(Predecessors),
     /// The first step of discarding a replica, and the last.
     Discard(HostId),
     Delete(HostId),
@@ -156,6 +157,7 @@ impl Store {
                     _ = self.snapshots.send(Bulk::Digest(host, check, state))
                 }
                 DiskJob::Dispose(litter) => _ = self.snapshots.send(Bulk::Litter(litter)),
+                DiskJob::Predecessors(all) => _ = self.chores.send(Chore::Predecessors(all)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
         }
@@ -318,6 +320,7 @@ impl Shared {
             for chore in [first].into_iter().chain(queue.try_iter()) {
                 match chore {
                     Chore::Look => {}
+                    Chore::Predecessors(all) => self.dir.save(PREDECESSORS, &all)?,
                     Chore::Map(map) => newest = Some(map),
                     Chore::Discard(host) => discards.push(Append::Discard(host)),
                     Chore::Delete(host) => {

@@ -37,6 +37,7 @@ mod map;
 #[cfg(next_format)]
 pub mod next;
 pub mod peer;
+mod predecessor;
 pub mod reclaim;
 pub mod replica;
 mod role;
@@ -51,6 +52,7 @@ pub use block::Block;
 pub use format::{Format, Formats};
 pub use ids::*;
 pub use map::*;
+pub use predecessor::{Predecessor, PredecessorId, Predecessors};
 pub use role::Role;
 pub use seal::Secret;
 pub use timer::*;

@@ -52,6 +52,7 @@ impl Request {
         match self {
             Self::Override { .. }
             | Self::OverrideSeed(_)
+            | Self::Stopped(_)
             | Self::Found(_)
             | Self::Condemn(_)
             | Self::Backup(..) => Role::Operator,
@@ -134,6 +135,7 @@ impl Request {
             | Self::Residences(_)
             | Self::Override { .. }
             | Self::OverrideSeed(_)
+            | Self::Stopped(_)
             | Self::Found(_)
             | Self::Condemn(_)
             | Self::Backup(..) => true,

@@ -58,7 +58,7 @@ pub enum Request {
     /// Asks for the node's status. The response is `Status`.
     Status,
     /// An operator's order that this node's replica of `host` stop waiting to hear from `gone`. The
-    /// response is `Status`.
+    /// response is `Status`, or `Invalid` while the node has a [`Predecessor`] that could count.
     Override { host: HostId, gone: NodeId },
     /// An operator's backup order to this node's replica of a host. The response is `Backup`.
     Backup(HostId, backup::Order),
@@ -90,6 +90,9 @@ pub enum Request {
     /// A joining node's order that this node give its blank replica of the joiner's new host the
     /// first, empty state. The response is `Status`.
     Found(HostId),
+    /// An operator's word that these predecessors of this node, if any, have stopped. The response
+    /// is `Predecessors`. Since format 0.3.
+    Stopped(Vec<PredecessorId>),
 }
 
 /// An attempt whose body called `retry`, and so waits for something that it read to change.
@@ -189,6 +192,9 @@ pub enum Response {
     /// had no effect. The worker should send a query or a `Resolve` again after a pause. After a
     /// commit, it should wait for the commit's hosts and then rerun the call.
     Stuck,
+    /// The node's earlier processes that may still be running, and so keep it from taking an
+    /// override. Since format 0.3.
+    Predecessors(Vec<Predecessor>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -61,6 +61,11 @@ pub enum Hazard {
     Twins,
     /// The original wakes beside peers that lack the latest commits, or have restarted.
     OriginalWakes,
+    /// A node is replaced or restarted while a peer is away, and is told not to wait for that peer. The
+    /// original then wakes beside the peer.
+    Override,
+    /// Two of a host's nodes are replaced in turn, and then both their old machines boot.
+    OldMachinesBoot,
     /// Nodes are slow to save their maps, often as one joins, and may lose power meanwhile.
     SlowMaps,
     /// The link between two nodes is cut, one way or both, for long enough that they go round it.
@@ -189,6 +194,8 @@ impl Strike<'_> {
             Hazard::Absence => self.replace(Order::Miss(node)),
             Hazard::Twins => self.twins(),
             Hazard::OriginalWakes => self.original_wakes(),
+            Hazard::Override => self.override_wait(),
+            Hazard::OldMachinesBoot => self.old_machines_boot(),
             Hazard::SlowMaps => self.slow_maps(),
             Hazard::CleanRestart => {
                 self.lasts += ms(400);
@@ -320,9 +327,14 @@ impl Strike<'_> {
         self.dice.pick(&[Comeback::Intact, Comeback::Old, Comeback::Empty])
     }
 
+    fn start_twin(&mut self, node: NodeId, comeback: Comeback) {
+        let fault = self.dice.pick(&[Fault::Replace, Fault::Replace, Fault::ReplaceFolder]);
+        self.world.inflict(fault(node, comeback));
+    }
+
     fn twins(&mut self) {
         let (node, comeback, mut wait) = (self.node, self.any_disk(), us(0));
-        self.world.inflict(Fault::Replace(node, comeback));
+        self.start_twin(node, comeback);
         for _ in 0..2 * self.dice.within(1..=4) {
             wait += self.dice.span(us(100), ms(600));
             self.world.inflict_after(wait, Fault::Swap(node));
@@ -336,7 +348,7 @@ impl Strike<'_> {
         cast.rotate_left(self.dice.pick(&[0, 0, 1]));
         let [twin, peer, lagging] = cast;
         let comeback = self.any_disk();
-        self.world.inflict(Fault::Replace(twin, comeback));
+        self.start_twin(twin, comeback);
         let lags = self.dice.span(ms(200), ms(600));
         let wakes = lags + self.dice.span(ms(20), ms(400));
         self.world.inflict_after(lags, Fault::Isolate(lagging));
@@ -353,6 +365,54 @@ impl Strike<'_> {
         faults.into_iter().for_each(|fault| self.world.inflict_after(wakes, fault));
         self.world.inflict_after(wakes + ms(500) + self.lasts, Fault::Heal);
         self.world.inflict_after(wakes + ms(500) + self.lasts, Fault::Swap(twin));
+    }
+
+    fn override_wait(&mut self) {
+        let Some(mut cast) = self.cast() else { return };
+        cast.rotate_left(self.dice.below(3));
+        let [twin, _, skipped] = cast;
+        if self.dice.chance(0.85) {
+            self.world.inflict(Fault::ReplaceFolder(twin, Comeback::Intact));
+        }
+        self.world.inflict(Fault::Isolate(skipped));
+        let ordered = self.dice.span(ms(10), ms(300));
+        // A restart in place must not make the replacement forget its original.
+        if self.dice.chance(0.4) {
+            self.world.inflict_after(ordered / 2, Fault::Kill(twin));
+            self.world.inflict_after(ordered / 2, Fault::Restart(twin, Comeback::Intact));
+        }
+        let order = self.dice.pick(&[Fault::Override, Fault::Override, Fault::StopAndOverride]);
+        self.world.inflict_after(ordered, order(twin, skipped));
+        let wakes = ordered + self.dice.span(ms(400), ms(900));
+        let (pair, mut rest) = (vec![twin, skipped], self.world.nodes());
+        rest.retain(|node| !pair.contains(node));
+        let wake = self.dice.pick(&[Fault::Swap, Fault::Swap, Fault::BootOriginal]);
+        let cuts = [Fault::Cut(pair.clone(), rest.clone()), Fault::Cut(rest, pair)];
+        for fault in [wake(twin), Fault::Heal].into_iter().chain(cuts) {
+            self.world.inflict_after(wakes, fault);
+        }
+        self.world.inflict_after(wakes + ms(700) + self.lasts, Fault::Heal);
+        self.world.inflict_after(wakes + ms(700) + self.lasts, Fault::Swap(twin));
+    }
+
+    /// The replacements have the latest commits, and the third replica lacks them.
+    fn old_machines_boot(&mut self) {
+        let Some(mut cast) = self.cast() else { return };
+        cast.rotate_left(self.dice.below(3));
+        let [first, second, lagging] = cast;
+        let mut wait = us(0);
+        for node in [first, second] {
+            let comeback = self.any_disk();
+            self.world.inflict_after(wait, Fault::ReplaceFolder(node, comeback));
+            wait += self.dice.span(ms(300), ms(800));
+        }
+        self.world.inflict_after(wait, Fault::Isolate(lagging));
+        wait += self.dice.span(ms(20), ms(500));
+        for node in [first, second] {
+            self.world.inflict_after(wait, Fault::BootOriginal(node));
+            self.world.inflict_after(wait + ms(700) + self.lasts, Fault::Swap(node));
+        }
+        self.world.inflict_after(wait + self.dice.span(us(1), ms(200)), Fault::Heal);
     }
 
     fn slow_maps(&mut self) {

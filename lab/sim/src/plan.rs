@@ -128,6 +128,8 @@ impl Plan {
         self.hazards.extend(dice.some_of(&[CleanStop, DiskLoss, Twins]));
         self.hazards.extend([Twins, OriginalWakes, OriginalWakes]);
         self.hazards.extend(self.reshapes.then_some(SlowMaps));
+        let more: &[_] = dice.pick(&[&[][..], &[], &[Override; 3], &[OldMachinesBoot; 3]]);
+        self.hazards.extend(more);
         Self { lull: dice.span(ms(200), ms(2500)), length: self.length + ms(1000), ..self }
     }
 

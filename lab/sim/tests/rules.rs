@@ -551,6 +551,18 @@ fn runs_are_saved_first() {
 }
 
 #[test]
+fn replaced_folders_are_retired() {
+    let options = Options { twins: true, ..Options::default() };
+    seeds_with_options_need(rules::ReplacedFoldersAreRetired, options);
+}
+
+#[test]
+fn override_needs_ended_runs() {
+    let options = Options { twins: true, ..Options::default() };
+    seeds_with_options_need(rules::OverrideNeedsEndedRuns, options);
+}
+
+#[test]
 fn answers_carry_all_runs() {
     let options = Options { twins: true, ..Options::default() };
     seeds_with_options_need(rules::AnswersCarryAllRuns, options);

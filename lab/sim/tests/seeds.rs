@@ -89,7 +89,13 @@ fn so_do_they_when_most_faults_are_clean_stops() {
 
 #[test]
 fn so_do_they_when_two_processes_run_as_one_node() {
-    let paths = ["node replaced while it lived", "superseded process exited"];
+    let paths = [
+        "node replaced while it lived",
+        "superseded process exited",
+        "replaced folder booted",
+        "override refused beside a live original",
+        "override given once the original was stopped",
+    ];
     check_seeds(Options { twins: true, ..Options::default() }, &paths);
 }
 

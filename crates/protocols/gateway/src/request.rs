@@ -77,6 +77,7 @@ impl Gateway {
             | Request::Backup(..)
             | Request::Override { .. }
             | Request::OverrideSeed(_)
+            | Request::Stopped(_)
             | Request::Found(_)
             | Request::Why(_)
             | Request::Residences(_)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_state::{Bundle, Fetch, Fetched, State};
 use tessel_wire::consistency::Digest;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
-use tessel_wire::{ClusterMap, Estimate, HostId, Runs, Term, WallTime};
+use tessel_wire::{ClusterMap, Estimate, HostId, Predecessors, Runs, Term, WallTime};
 
 /// One consistency check: its leader's term, and that leader's number for it.
 pub type CheckId = (Term, u64);
@@ -33,6 +33,9 @@ pub enum DiskJob {
     Map(Arc<ClusterMap>),
     /// Replaces the saved runs atomically, without waiting for the map or for snapshots.
     Runs(Runs),
+    /// Replaces the saved predecessors atomically. Nothing waits for it, since an older file only
+    /// holds up more overrides.
+    Predecessors(Predecessors),
     /// Moves dormant variables out of memory, with [`Bundle::spill`]. It need not be durable.
     Spill(Arc<Bundle>),
     /// Calls [`Fetch::read`], without waiting for appends or snapshots.

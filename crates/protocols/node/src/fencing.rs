@@ -47,24 +47,64 @@
 //!
 //! So each briefing passes A2 on to the next voter, and every later voter refuses A1.
 //!
-//! Nothing else depends on which of two runs is the greater. A run starts above the last one on its
-//! disk and above the wall clock's reading, so the later start is nearly always the greater. If its
-//! disk is old and its clock is behind, it hears of a greater run before it has taken part. It then
-//! **outbids** that run, and asks its questions afresh, exactly as if it had restarted. A run that
-//! has already taken part has been **superseded**, and must stop. So has one whose rival
-//! started while this run was waiting for its peers. The rival's generation suggests that, but so
-//! would a dead run's if this node's clock is behind. A peer therefore says how old the rival is, and
-//! a rival that is older than this run is outbid.
+//! # Which run is the greater
 //!
-//! Before all that, runs are ordered by their address claims. Otherwise a moved node's original
-//! could restart, supersede the moved process, and then exit because of its address.
+//! The rules above hold whichever it is. But a run that wins with an old disk has the effect of a lost
+//! disk, and a host can spare only one of those at a time. So runs are ordered first by their folders'
+//! lineages (`lineage.rs`), which are the generations of their address claims:
+//!
+//! 6. A folder that is not proven to be in place claims more than its node's earlier folders, and saves
+//!    that before it speaks. A folder that is in place keeps its claim. A run that hears of a greater
+//!    claim, in a run or in a map, saves nothing and stops, whether or not it has taken part.
+//!
+//! Suppose that A2 has replaced the folder of A1 and has joined a host, and that A1's machine boots. The
+//! new run has A1's claim, whatever its clock says, so it is an earlier run than A2 to every rule above.
+//! It is refused by each replica that answered A2, and by their later runs, whether or not A2 is running.
+//! Nor can retired folders vouch for each other. If B was replaced after A2 had joined, then B's old
+//! folder answered A2 or was told of it, and refuses A1 as well. So the folders that let A1 join would
+//! all have to be old or empty disks, and that is two of them at once.
+//!
+//! A replacement may hear of no claim but its own folder's, and have a clock that is behind. Its claim
+//! may then be too low, and it stops before it has taken part, since its peers know better.
+//!
+//! Within a lineage, a run starts above the last one on its disk and above the wall clock's reading, so
+//! the later start is nearly always the greater. If its disk was rolled back and its clock is behind, it
+//! hears of a greater run before it has taken part. It then **outbids** that run, and asks its questions
+//! afresh, exactly as if it had restarted. A run that has already taken part has been **superseded**, and
+//! must stop. So has one whose rival started while this run was waiting for its peers. The rival's
+//! generation suggests that, but so would a dead run's if this node's clock is behind. A peer therefore
+//! says how old the rival is, and a rival that is older than this run is outbid.
+//!
+//! # Overrides
+//!
+//! An operator may let A2 join without C's answer. C has then not saved A2, and may still be linked with
+//! A1. The argument above fails, since those two are a majority. So (`overrides.rs`):
+//!
+//! 7. A folder that is not proven to be in place records, before it speaks, that its node has a
+//!    **predecessor** which may be running. From then on a replica skips no node until its host is
+//!    **fenced**. It is fenced once every other replica has answered. It is also fenced once some other
+//!    replica B has answered, and an operator then says that this very process has stopped.
+//!
+//! So when a replica skips a node, each earlier run of its own node is of one of three kinds:
+//!
+//! - It ran on this folder. It has ended, since this run holds its lock on the same machine.
+//! - It ran on an earlier folder, and the operator has stopped it. If that folder starts again, it asks
+//!   all the replicas, as every start does. B had already saved A2's claim, and refuses it.
+//! - It ran on an earlier folder, and every replica has since answered a run of this folder. Rules 1 to 5
+//!   keep it out of that host for good.
+//!
+//! None of them can count with C. Nor can an earlier run B1 of the other replica, while B2 counts with A2.
+//! For B2 has either been answered by C, or skipped C under this same rule.
+//!
+//! That leaves what the operator accepts: the disk of a replica that skips a node must not be old. If it
+//! is, it may have forgotten commits, and also runs of which only the skipped node could have told it.
 
 use std::collections::BTreeMap;
 
 use tessel_base::{Time, WallClock};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{ClusterMap, HostId, NodeId, Run, Runs};
+use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs};
 
 use super::{Effect, Node};
 use crate::rules;
@@ -89,7 +129,10 @@ pub struct Fence {
     /// Whether some peer has shown that it knows of this run.
     is_acknowledged: bool,
     has_taken_part: bool,
-    is_superseded: bool,
+    /// The claim of the process that has taken this one's place, as far as it is known.
+    superseded_by: Option<AddressClaim>,
+    /// See `overrides.rs`.
+    pub(super) predecessors: Predecessors,
 }
 
 impl Fence {
@@ -108,8 +151,15 @@ impl Fence {
             held_for_next_save: BTreeMap::new(),
             is_acknowledged: false,
             has_taken_part: false,
-            is_superseded: false,
+            superseded_by: None,
+            predecessors: Predecessors::default(),
         }
+    }
+
+    /// Gives the run the `predecessors` that are on its disk.
+    #[must_use]
+    pub fn after(self, predecessors: Predecessors) -> Self {
+        Self { predecessors, ..self }
     }
 
     /// Puts this run at the address that `map` has for the node `me`.
@@ -145,9 +195,21 @@ impl Fence {
 }
 
 impl Node {
-    /// Whether a later run of this node has taken its place. The driver must then stop it at once.
-    pub fn is_superseded(&self) -> bool {
-        self.fence.is_superseded
+    /// The claim of a later run of this node, if one has taken its place. The driver must then stop
+    /// the node at once, and carry out none of its effects.
+    pub fn superseded_by(&self) -> Option<&AddressClaim> {
+        self.fence.superseded_by.as_ref()
+    }
+
+    /// This run, for a checker to look at.
+    pub fn run(&self) -> Run {
+        self.fence.known[&self.id]
+    }
+
+    pub(super) fn give_way(&mut self, rival: AddressClaim) {
+        if rules::EarlierRunsAreIgnored.kept() {
+            self.fence.superseded_by = self.fence.superseded_by.take().max(Some(rival));
+        }
     }
 
     /// Tells `peer` of this run, and of the greatest run of `peer` itself that is known here.
@@ -162,6 +224,9 @@ impl Node {
             let known = self.fence.known.get(&node).copied();
             if node == self.id {
                 self.fence.is_acknowledged |= known == Some(run);
+                if run.claim < self.run().claim {
+                    self.date_predecessor(run);
+                }
                 if known < Some(run) && rules::EarlierRunsAreIgnored.kept() {
                     self.meet_rival(run, age, now);
                 }
@@ -180,24 +245,20 @@ impl Node {
 
     fn meet_rival(&mut self, rival: Run, age: Option<u64>, now: Time) {
         self.note_taking_part();
-        let (own, map) = (self.fence.known[&self.id], self.map().clone());
+        let own = self.run();
         let seems_younger =
             (own.generation..=self.fence.began.read(now).0).contains(&rival.generation);
         let own_age = now.0.saturating_sub(self.fence.began.at.0);
         let is_younger = seems_younger && age.is_some_and(|age| age <= own_age);
-        if self.fence.has_taken_part || is_younger {
-            return self.fence.is_superseded = true;
+        if self.fence.has_taken_part || is_younger || rival.claim > own.claim {
+            // A run does not say where it is.
+            return self.give_way(AddressClaim { generation: rival.claim, address: String::new() });
         }
         if seems_younger && age.is_none() {
             // The peer will give the rival's age when it drops this run's next question.
             return;
         }
-        if map.claim(self.id).is_some_and(|claim| claim.generation < rival.claim) {
-            // The map that has the rival's claim will show whether the node is still at this address.
-            return;
-        }
         tracing::info!("the peers know of a later start of this node than its folder does");
-        self.fence.place(self.id, &map);
         let generation = rival.generation.saturating_add(1).max(own.generation);
         self.fence.known.entry(self.id).and_modify(|own| own.generation = generation);
         self.fence.is_acknowledged = false;
@@ -293,6 +354,6 @@ fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
         let now = Time(9 * SECOND);
         original.learn_runs(two, &replacement, None, now);
         original.learn_runs(two, &replacement, Some(peer.fence.age_of(one, now)), now);
-        assert!(original.is_superseded());
+        assert!(original.superseded_by().is_some());
     }
 }

@@ -10,8 +10,10 @@ mod delays;
 mod detours;
 mod fencing;
 mod inquiries;
+mod lineage;
 mod membership;
 mod outbox;
+mod overrides;
 mod retirement;
 pub mod rules;
 mod timing;
@@ -28,8 +30,8 @@ use tessel_hosted::{HostedReplica, bounce};
 use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
 use tessel_reclaim::{Reclaimer, Retention, Site};
-use tessel_replica::Lead;
 pub use tessel_replica::Seeds;
+use tessel_replica::{Lead, Replica};
 use tessel_state::SpeculativeState;
 use tessel_wire::activity::{self, Activity};
 use tessel_wire::format::Unsupported;
@@ -45,7 +47,9 @@ use self::delays::DelayMeter;
 use self::detours::Detours;
 pub use self::fencing::Fence;
 use self::inquiries::{Inquiries, Inquiry};
+pub use self::lineage::Origin;
 use self::outbox::Outbox;
+pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
@@ -263,6 +267,8 @@ impl Node {
             }
         }
         self.follow_directory(now);
+        // A replica that has joined was answered by every other, or else its host was fenced already.
+        self.fence_hosts(Replica::has_joined);
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
@@ -395,20 +401,9 @@ impl Node {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)
             }
-            Request::Override { host, gone } => {
-                self.reclaimer.note_override(host, &self.gateway);
-                self.replicas
-                    .entry(host)
-                    .and_modify(|hosted| hosted.replica.override_wait(gone, now));
-                self.status_response(now)
-            }
-            Request::OverrideSeed(address) => {
-                self.replicas
-                    .keys()
-                    .for_each(|&it| self.reclaimer.note_override(it, &self.gateway));
-                self.stop_waiting_for_seed(&address, now);
-                self.status_response(now)
-            }
+            Request::Override { host, gone } => self.override_wait(host, gone, now),
+            Request::OverrideSeed(address) => self.override_seed(&address, now),
+            Request::Stopped(processes) => self.note_stopped(&processes),
             Request::Found(host) => {
                 self.replicas.entry(host).and_modify(|hosted| hosted.replica.found());
                 self.status_response(now)

@@ -197,6 +197,10 @@ impl Node {
         if let Err(why) = map.formats.check() {
             return self.outdated = Some(why);
         }
+        // A folder that saved its replacement's claim would take the node back at its next start.
+        if let Some(rival) = map.claim(self.id).filter(|claim| before.is_news(self.id, claim)) {
+            return self.give_way(rival);
+        }
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_first(self.requests.len(), now);

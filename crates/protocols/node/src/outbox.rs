@@ -12,7 +12,7 @@ use tessel_base::detector::Detector;
 use tessel_io::disk::DiskJob;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Message};
-use tessel_wire::{ClusterMap, HostId, NodeId, Runs};
+use tessel_wire::{ClusterMap, HostId, NodeId, Predecessors, Runs};
 
 use super::Effect;
 use crate::timing;
@@ -42,6 +42,10 @@ impl Outbox {
 
     pub fn save_runs(&mut self, runs: Runs) {
         self.ready.push(Effect::Disk(DiskJob::Runs(runs)));
+    }
+
+    pub fn save_predecessors(&mut self, predecessors: Predecessors) {
+        self.ready.push(Effect::Disk(DiskJob::Predecessors(predecessors)));
     }
 
     pub fn discard(&mut self, host: HostId) {

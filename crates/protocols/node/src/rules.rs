@@ -15,6 +15,12 @@ tessel_base::rules! {
     RunsOutliveReplicas,
     /// A question or an answer waits for the disk to have its own runs, and not those heard of since.
     LaterRunsAreNotAwaited,
+    /// A folder that replaces another makes a higher claim, which no start on the other can beat.
+    ReplacedFoldersAreRetired,
+    /// A replica skips no node while an earlier process of its own node may be running.
+    OverrideNeedsEndedRuns,
+    /// The word that an earlier process has stopped counts only where a peer would refuse its restart.
+    StopNeedsAnAnswer,
     /// A replica on the disk whose host is newer than the saved map is kept until the map has it.
     UnmappedReplicasAreKept,
     /// Nothing is heard from a node that was removed or declared gone.

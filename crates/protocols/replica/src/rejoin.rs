@@ -176,6 +176,12 @@ impl Replica {
         self.rejoin.has_joined()
     }
 
+    /// Whether some other replica has answered this one, or there is none to ask.
+    pub fn has_an_answer(&self) -> bool {
+        let has_answered = |answer| matches!(answer, Answer::First(_) | Answer::End(_));
+        self.rejoin.answers.is_empty() || !self.rejoin.those(has_answered).is_empty()
+    }
+
     /// Whether this replica's configuration names any other.
     pub fn has_peers(&self) -> bool {
         self.configuration().nodes().any(|node| node != self.me)

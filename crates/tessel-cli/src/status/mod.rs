@@ -31,7 +31,8 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<()> {
-        let survey = self.client.survey()?;
+        let mut survey = self.client.survey()?;
+        survey.look_further(self.client.probe_timeout());
         let activity = Activity::of(&survey);
         let names = Names::read(&survey, &activity.keys(), self.client.probe_timeout());
         if !self.client.json {

@@ -154,6 +154,10 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."
         )),
+        None if survey.served_unseen.contains(&host) => Some(format!(
+            "Host {host} is served, though too few of its replicas report. Before you start any of \
+             them again, check whether its address now leads to another machine."
+        )),
         None if survey.replicas(host).any(|(_, hosted)| hosted.replica.role == Role::Blank) => {
             Some(format!(
                 "Host {host} is not served: no replica that answers has its data. Restore the folder \
@@ -200,7 +204,7 @@ fn a_stalled_log_is_a_problem_though_every_host_has_its_leader() {
         };
         let hosts = [(host, nodes.to_vec())].into();
         let map = tessel_wire::ClusterMap { hosts, ..Default::default() }.into();
-        find(&Survey { map, nodes: nodes.map(report).into() }).concat()
+        find(&Survey { map, nodes: nodes.map(report).into(), served_unseen: [].into() }).concat()
     };
     assert_eq!(problems(&[]), "");
     assert!(problems(&[1, 2, 3]).starts_with("Host 1 has stopped committing"));

@@ -24,6 +24,7 @@ mod raw;
 mod reclaiming;
 mod recovery;
 mod releases;
+mod replacements;
 mod rig;
 mod siblings;
 mod starting;

@@ -9,6 +9,7 @@ use tessel::status::Role;
 use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
+use crate::replacements::override_after_replacing;
 use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read};
 use crate::{built, verdict};
 
@@ -177,9 +178,8 @@ async fn a_folder_from_when_its_node_was_alone_waits_for_its_peers() {
     assert_eq!(read(&worker, &var).await, 2);
 
     start_alone(&mut rig);
-    for gone in &rig.addresses()[1..] {
-        rig.tessel(&["override", "--gone", gone, "--accept-data-loss"]).ok();
-    }
+    override_after_replacing(&rig, rig.node(1).address());
+    rig.tessel(&["override", "--gone", rig.node(2).address(), "--accept-data-loss"]).ok();
     let worker = rig.worker(0).await;
     assert_eq!(read(&worker, &worker.lookup("kept").await.unwrap()).await, 1);
 }
@@ -229,7 +229,7 @@ async fn a_lost_majority_comes_back_from_the_last_replica() {
     eventually("it waits", || {
         rig.tessel(&["status"]).ok().contains("waits for node 3").then_some(())
     });
-    rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();
+    override_after_replacing(&rig, "3");
     rig.settle();
     rig.tessel(&["remove", "3", "--gone"]).ok();
     rig.add_node(&[]).unwrap();

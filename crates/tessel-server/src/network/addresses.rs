@@ -49,10 +49,11 @@ impl Addresses {
         moved.map(|(node, _)| node).collect()
     }
 
-    /// Judges the claim in a hello from `peer`. A later one goes to the core, and the peer must
-    /// call again.
+    /// Judges the claim in a hello from `peer`. A new address goes to the core, and the peer must
+    /// call again. An earlier claim is a retired folder's.
     pub fn check(&self, peer: NodeId, claim: AddressClaim) -> Result<(), Rejection> {
-        match self.map.claim(peer).filter(|known| known.address != claim.address) {
+        let is_settled = |known: &AddressClaim| known.address == claim.address && *known <= claim;
+        match self.map.claim(peer).filter(|known| !is_settled(known)) {
             Some(known) if known > claim => Err(Rejection::Superseded(known.address)),
             Some(_) => {
                 self.mailbox.post(Mail::Input(Input::Relocated(peer, claim)));
@@ -63,9 +64,10 @@ impl Addresses {
         }
     }
 
-    /// Stops this node, which is `me`, since a peer has it at a later address.
-    pub fn give_way(&self, me: NodeId, address: String) {
-        self.mailbox.post(Mail::Stop(NodeError::Superseded { node: me, address }));
+    /// Stops this node, since a peer has a later claim for it, at `address`.
+    pub fn give_way(&self, address: String) {
+        let rival = AddressClaim { generation: 0, address };
+        self.mailbox.post(Mail::Stop(NodeError::Superseded(rival)));
     }
 
     fn is_unsaved(&self, peer: NodeId) -> bool {

@@ -265,7 +265,7 @@ impl Dial {
                 Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(dialler, now),
                 Some(Greeting::Refused(Rejection::SavingAddress)) => self.rest(dialler, now),
                 Some(Greeting::Refused(Rejection::Superseded(address))) => {
-                    dialler.addresses.give_way(dialler.me, address);
+                    dialler.addresses.give_way(address);
                     self.rest(dialler, now);
                 }
                 Some(greeting) => {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_io::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
 use tessel_state::State;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{ClusterMap, HostId, Runs, frame};
+use tessel_wire::{ClusterMap, HostId, Predecessors, Runs, frame};
 
 use crate::dice::Dice;
 
@@ -18,6 +18,7 @@ use crate::dice::Dice;
 pub struct DurableState {
     pub map: Arc<ClusterMap>,
     pub runs: Runs,
+    pub predecessors: Predecessors,
     pub replicas: BTreeMap<HostId, Files>,
 }
 
@@ -42,6 +43,7 @@ pub struct Disk {
     unsaved: VecDeque<(HostId, Snapshot)>,
     /// Background work, which a crash may leave undone.
     pub next_map: Option<Arc<ClusterMap>>,
+    pub next_predecessors: Option<Predecessors>,
     pub discards: Vec<HostId>,
 }
 
@@ -57,7 +59,7 @@ impl Disk {
     ) -> Self {
         let files = |host| Files { snapshot: Some(first(host)), records: Vec::new() };
         let replicas = hosts.map(|host| (host, files(host))).collect();
-        let durable_state = DurableState { map: map.clone(), runs: Runs::new(), replicas };
+        let durable_state = DurableState { map: map.clone(), replicas, ..DurableState::default() };
         Self { durable_state, ..Self::default() }
     }
 
@@ -71,6 +73,9 @@ impl Disk {
 
     /// Saves the map, and deletes the replicas that have no other work left.
     pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
+        if let Some(predecessors) = self.next_predecessors.take() {
+            self.durable_state.predecessors = predecessors;
+        }
         let saved = self.next_map.clone().map(DiskEvent::MapSaved);
         self.durable_state.map = self.next_map.take().unwrap_or(self.durable_state.map.clone());
         let is_done = |host: &mut HostId| {
@@ -151,6 +156,7 @@ impl Disk {
             self.finish_save();
         }
         self.unsaved.clear();
+        self.next_predecessors = None;
         let next_map = self.next_map.take();
         // The real store saves the map, then drops the entries, and last deletes the snapshot.
         for host in std::mem::take(&mut self.discards).into_iter().filter(|_| dice.chance(0.5)) {

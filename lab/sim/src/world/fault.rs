@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessel_base::ConnId;
 use tessel_io::Input;
+use tessel_node::Origin;
 use tessel_wire::{ClusterMap, NodeId};
 
 use super::disk::Disk;
@@ -29,10 +30,19 @@ pub enum Fault {
     /// A dead node starts again.
     Restart(NodeId, Comeback),
     /// The node's process is paused, and another starts as the same node. [`Comeback::Intact`]
-    /// gives it a copy of the disk.
+    /// gives it a copy of the disk. It passes for a restart in place, as every start does in release
+    /// 0.2, so only their runs keep the two apart.
     Replace(NodeId, Comeback),
+    /// The same, but the new process finds that it is on another folder.
+    ReplaceFolder(NodeId, Comeback),
     /// The running one of a node's two processes is paused, and the other runs.
     Swap(NodeId),
+    /// The machine that a node had before it was replaced boots, and its new process has the turn.
+    BootOriginal(NodeId),
+    /// The operator tells the first node to stop waiting for the second, unless its disk is old.
+    Override(NodeId, NodeId),
+    /// The same, after stopping the first node's original and saying so.
+    StopAndOverride(NodeId, NodeId),
     /// Notes what the node's disk holds now, for [`Comeback::Old`].
     BackUp(NodeId),
     /// The node stops running. Its input waits for it.
@@ -82,7 +92,7 @@ pub enum Fault {
 pub enum Comeback {
     /// What it had flushed.
     Intact,
-    /// What it held at its last [`Fault::BackUp`].
+    /// What it held at its last [`Fault::BackUp`]. It has been rolled back in place.
     Old,
     /// Like `Old`, and the node is started without its seeds. No promise covers that.
     Ancient,
@@ -114,8 +124,12 @@ impl World {
             Fault::Retire(node) => self.feed(node, Input::Retire),
             Fault::Order(order) => self.give(order),
             Fault::Restart(node, comeback) => self.restart(node, comeback),
-            Fault::Replace(node, comeback) => self.replace(node, comeback),
+            Fault::Replace(node, comeback) => self.replace(node, comeback, Origin::InPlace),
+            Fault::ReplaceFolder(node, comeback) => self.replace_folder(node, comeback),
             Fault::Swap(node) => self.swap(node),
+            Fault::BootOriginal(node) => self.boot_original(node),
+            Fault::Override(node, gone) => self.give_override(node, gone, false),
+            Fault::StopAndOverride(node, gone) => self.give_override(node, gone, true),
             Fault::BackUp(node) => {
                 let machine = self.machine(node);
                 machine.backup = machine.disk.durable_state.clone();
@@ -207,6 +221,10 @@ impl World {
         if self.runs_original(node) {
             return self.bury_original(node);
         }
+        self.end_process(node, noticed);
+    }
+
+    pub(super) fn end_process(&mut self, node: NodeId, noticed: bool) {
         self.note_shown_commits(node);
         let machine = &mut self.machines[node.0 as usize - 1];
         if machine.process.take().is_none() {
@@ -248,9 +266,14 @@ impl World {
     }
 
     pub(super) fn restart(&mut self, node: NodeId, comeback: Comeback) {
-        if self.process(node).is_some() {
-            return;
+        if self.process(node).is_none() {
+            self.spoil_disk(node, comeback);
+            self.boot(node);
+            self.sight("node restarted", node, node);
         }
+    }
+
+    pub(super) fn spoil_disk(&mut self, node: NodeId, comeback: Comeback) {
         if comeback == Comeback::OldAnyway
             || comeback != Comeback::Intact && self.may_lose_disk(node)
         {
@@ -262,7 +285,7 @@ impl World {
                 _ => Vec::new(),
             };
             let machine = self.machine(node);
-            machine.suspect = true;
+            (machine.suspect, machine.is_exact_copy) = (true, false);
             machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
                 Comeback::Old | Comeback::OldAnyway | Comeback::Ancient => {
@@ -270,14 +293,13 @@ impl World {
                 }
                 Comeback::Damaged => drop(machine.disk.durable_state.replicas.remove(&damaged)),
                 _ => {
+                    machine.origin = Origin::Empty;
                     machine.disk.durable_state =
                         Disk::founding(&map, founded.into_iter()).durable_state
                 }
             }
             self.probes.hit("node came back with an old, empty or damaged disk");
         }
-        self.boot(node);
-        self.sight("node restarted", node, node);
     }
 
     pub(super) fn may_lose_disk(&self, node: NodeId) -> bool {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tessel_base::{MachineTime, Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob};
 use tessel_io::{Effect, Input};
-use tessel_node::{Fence, Node};
+use tessel_node::{Fence, Node, Origin};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{NodeId, WallTime};
+use tessel_wire::{NodeId, Run, WallTime};
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, DurableState};
@@ -47,6 +47,14 @@ pub struct Machine {
     /// Whether the node has started with its wall clock further ahead than its disk can know of.
     is_misled: bool,
     pub twin: Option<Twin>,
+    /// What the driver will find out about the folder at the next start.
+    pub origin: Origin,
+    /// The claim that retired the folder, if the operator has taken it back.
+    pub rival_generation: u64,
+    /// Its disk is a copy that lacks nothing, because the original has not run since.
+    pub is_exact_copy: bool,
+    /// The greatest run that the node has had, not counting what an original does once it is replaced.
+    pub greatest_run: Option<Run>,
 }
 
 pub struct Process {
@@ -80,6 +88,10 @@ impl Machine {
             least_ahead_ms: [0; 2],
             is_misled: false,
             twin: None,
+            origin: Origin::InPlace,
+            rival_generation: 0,
+            is_exact_copy: false,
+            greatest_run: None,
         }
     }
 
@@ -125,13 +137,18 @@ impl World {
         self.history.borrow_mut().elected = now;
         self.ends.reset(id);
         self.note_if_misled(id);
-        let machine = &mut self.machines[id.0 as usize - 1];
-        machine.life += 1;
         // No promise may depend on the clock that a run starts with, so it is often lost.
         let is_lost = self.loses_clocks && seed.is_multiple_of(2);
-        let reading = if is_lost { WallTime(0) } else { machine.wall_clock(now) };
+        let reading = if is_lost { WallTime(0) } else { self.machine(id).wall_clock(now) };
+        if !self.prepare_folder(id, reading, seed) {
+            return self.refuse_retired_folder(id);
+        }
+        let machine = &mut self.machines[id.0 as usize - 1];
+        machine.life += 1;
         let began = WallClock { reading, at: clock.read(now) };
-        let fence = Fence::new(id, machine.disk.durable_state.runs.clone(), began, seed);
+        let DurableState { map, runs, predecessors, .. } = &machine.disk.durable_state;
+        let fence = Fence::new(id, runs.clone(), began, seed).after(predecessors.clone());
+        let map = map.clone();
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
                 .reclaiming(pace, retention, name),
@@ -142,6 +159,7 @@ impl World {
             flush_began: now,
             stall_began: None,
         });
+        self.note_run(id);
         self.run_node_at(id, now);
     }
 
@@ -209,9 +227,10 @@ impl World {
         let applied =
             || process.node.status().copies.iter().map(|it| it.replica.applied_index).sum();
         process.schedule.watch_for_spin(had_input, timer, now, applied);
-        if process.node.is_superseded() {
-            return self.stop_superseded(id);
+        if let Some(rival) = process.node.superseded_by().map(|claim| claim.generation) {
+            return self.stop_superseded(id, rival);
         }
+        self.note_run(id);
         self.note_shown_commits(id);
         for effect in effects {
             self.carry_out(id, effect);
@@ -243,6 +262,10 @@ impl World {
                 let takes = self.dice.span(self.hardware.flush / 2, self.hardware.flush * 2);
                 let event = DiskEvent::RunsSaved(runs);
                 self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
+            }
+            Effect::Disk(DiskJob::Predecessors(predecessors)) => {
+                self.machine(id).disk.next_predecessors = Some(predecessors);
+                self.start_chores(id);
             }
             Effect::Disk(DiskJob::Spill(bundle)) => self.spill(&bundle),
             Effect::Disk(DiskJob::Fetch(host, fetch)) => {

@@ -161,6 +161,7 @@ impl World {
     pub(super) fn stop_waiting_for_the_gone(&mut self) {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
+            self.nodes().into_iter().for_each(|node| self.stop_predecessors(node));
             map.replicas_on(gone)
                 .for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
         }
@@ -195,11 +196,16 @@ impl World {
     }
 
     fn fetch_map(&mut self, id: NodeId, seed: NodeId) {
-        let is_cut = [(id, seed), (seed, id)].iter().any(|link| self.network.cuts.contains(link));
-        if let Some(process) = self.process(seed).filter(|it| !it.schedule.paused && !is_cut) {
-            let map = process.node.map().clone();
+        if let Some(map) = self.map_in_reach(id, seed) {
             self.feed(id, Input::Seeded(member(seed.0 as usize).address, map));
         }
+    }
+
+    /// The map of `other`, if it would answer a call from `id` now.
+    pub(super) fn map_in_reach(&self, id: NodeId, other: NodeId) -> Option<Arc<ClusterMap>> {
+        let is_cut = [(id, other), (other, id)].iter().any(|it| self.network.cuts.contains(it));
+        let process = self.machines[other.0 as usize - 1].process.as_ref();
+        process.filter(|it| !it.schedule.paused && !is_cut).map(|it| it.node.map().clone())
     }
 
     /// Switches off the machines whose nodes were removed, and their remaining workers.

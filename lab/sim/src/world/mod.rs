@@ -15,6 +15,7 @@ mod dormant;
 mod fault;
 mod hardware;
 mod health;
+mod lineage;
 mod machine;
 mod membership;
 mod network;

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use tessel_base::ConnId;
+use tessel_base::Rule;
 use tessel_io::Input;
+use tessel_node::Origin;
 use tessel_wire::NodeId;
 
 use super::agenda::Schedule;
@@ -21,6 +23,8 @@ use crate::dice::ms;
 /// The one of a node's two processes that is paused, with its disk.
 pub struct Twin {
     pub is_original: bool,
+    /// What the replacement found out about its folder.
+    origin: Origin,
     process: Option<Process>,
     disk: Disk,
     /// The work that its disk has yet to report.
@@ -38,18 +42,31 @@ impl World {
         self.machines[node.0 as usize - 1].twin.as_ref().is_some_and(|twin| !twin.is_original)
     }
 
+    pub(super) fn replace_folder(&mut self, node: NodeId, comeback: Comeback) {
+        let origin = match comeback {
+            Comeback::Intact if self.dice.chance(0.3) => Origin::Moved,
+            Comeback::Empty => Origin::Empty,
+            _ => Origin::Copied,
+        };
+        self.replace(node, comeback, origin);
+    }
+
     /// Even a copy of the disk is an old disk, since the original may go on after it was made.
-    pub(super) fn replace(&mut self, node: NodeId, comeback: Comeback) {
+    pub(super) fn replace(&mut self, node: NodeId, comeback: Comeback, origin: Origin) {
         // An original that has yet to take part may outbid its replacement, as if it had restarted.
         if self.has_twin(node) || self.ails(node) || !self.may_lose_disk(node) {
             return;
         }
         let mut disk = Disk::default();
         disk.durable_state = self.machine(node).disk.durable_state.clone();
-        let copy = Twin { is_original: false, process: None, disk, pending: Vec::new() };
-        self.machine(node).twin = Some(copy);
+        let copy = Twin { is_original: false, origin, process: None, disk, pending: Vec::new() };
+        let machine = self.machine(node);
+        machine.twin = Some(copy);
+        machine.is_exact_copy = !machine.suspect;
         self.exchange(node, true);
-        self.restart(node, comeback);
+        self.spoil_disk(node, comeback);
+        self.machine(node).origin = origin;
+        self.restart(node, Comeback::Intact);
         self.machine(node).suspect = true;
         self.probes.hit("node replaced while it lived");
     }
@@ -57,6 +74,7 @@ impl World {
     /// Pauses the process that is running as the node, and lets the other one run.
     pub(super) fn swap(&mut self, node: NodeId) {
         if self.has_twin(node) {
+            self.machine(node).is_exact_copy = false;
             self.exchange(node, self.runs_original(node));
             self.restart(node, Comeback::Intact);
             self.note_jolt(None);
@@ -71,16 +89,57 @@ impl World {
         self.machine(node).twin = None;
     }
 
-    /// A process that has no twin can be superseded by a dead one that few nodes heard of, if its
-    /// own disk was old and its clock behind. The operator then starts it again.
-    pub(super) fn stop_superseded(&mut self, node: NodeId) {
+    /// What the node's replacement found out about its folder, while the original lives.
+    pub(super) fn replacements_origin(&self, node: NodeId) -> Option<Origin> {
+        self.machines[node.0 as usize - 1].twin.as_ref().map(|twin| twin.origin)
+    }
+
+    /// The original's machine boots, and starts the node on its own folder. No promise covers that if
+    /// the replacement passed for a restart. Nor does anything tell a clone's original from a second
+    /// clone, so only other originals may find themselves moved.
+    pub(super) fn boot_original(&mut self, node: NodeId) {
+        let is_moved = match self.replacements_origin(node) {
+            None | Some(Origin::InPlace) => return,
+            Some(Origin::Moved) => false,
+            Some(_) => self.dice.chance(0.3),
+        };
+        if !self.runs_original(node) {
+            self.swap(node);
+        }
+        self.end_process(node, false);
+        self.machine(node).origin = if is_moved { Origin::Moved } else { Origin::InPlace };
+        self.probes.hit("replaced folder booted");
+        self.boot(node);
+    }
+
+    pub(super) fn note_run(&mut self, node: NodeId) {
+        let run = self.node(node).map(|it| it.run()).filter(|_| !self.runs_original(node));
+        let greatest = &mut self.machine(node).greatest_run;
+        *greatest = run.max(*greatest);
+    }
+
+    /// A peer has told a folder, before its node started, that it was replaced.
+    pub(super) fn refuse_retired_folder(&mut self, node: NodeId) {
+        assert!(self.runs_original(node), "node {node}'s latest folder was refused as retired");
+        self.probes.hit("superseded process exited");
+        self.bury_original(node);
+    }
+
+    /// A process that is no original can be superseded only by a greater run that started before it. Its
+    /// disk was then old, and either of a retired lineage or on a machine whose clock was behind. The
+    /// operator takes the folder back.
+    pub(super) fn stop_superseded(&mut self, node: NodeId, rival_generation: u64) {
         if self.runs_original(node) {
             self.probes.hit("superseded process exited");
             self.bury_original(node);
         } else {
+            let has_reason = self.node(node).map(|it| it.run()) < self.machine(node).greatest_run;
+            assert!(has_reason || !Rule::all_kept(), "node {node} was superseded for no reason");
             self.probes.hit("process superseded by a dead one");
             self.trace.note(self.now(), format_args!("SUPERSEDED by a dead run: node {node}"));
             self.crash(node, true);
+            let machine = self.machine(node);
+            (machine.origin, machine.rival_generation) = (Origin::TakenBack, rival_generation);
             self.restart(node, Comeback::Intact);
             self.note_jolt(None);
         }

@@ -51,6 +51,7 @@ impl Disk {
             }
             DiskJob::Map(_)
             | DiskJob::Runs(_)
+            | DiskJob::Predecessors(_)
             | DiskJob::Spill(_)
             | DiskJob::Fetch(..)
             | DiskJob::Digest(..)

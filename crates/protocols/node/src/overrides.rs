@@ -1,0 +1,111 @@
+//! An operator's order that a restarted replica stop waiting for a node, and what holds it up.
+//!
+//! A node that is skipped is never told of this run, so it would still follow an earlier one. The
+//! node therefore keeps, on its disk, its **predecessors**: the earlier processes that the driver
+//! could not prove to have ended. A replica skips no one while any of them could count in its host.
+//! `fencing.rs` has the proof.
+
+use tessel_base::Time;
+
+use tessel_replica::Replica;
+use tessel_wire::worker::Response;
+use tessel_wire::{ClusterMap, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run};
+
+use crate::{Node, rules};
+
+/// How many predecessors are named. The oldest are dropped first.
+const MAX_PREDECESSORS: usize = 8;
+
+/// Adds to the predecessors of the node `me`, whose folder has `map`. The driver must save them
+/// before the folder records that it has been started here.
+pub fn add_predecessors(
+    predecessors: &mut Predecessors,
+    new: impl IntoIterator<Item = Predecessor>,
+    map: &ClusterMap,
+    me: NodeId,
+) {
+    let Predecessors { processes, fenced } = predecessors;
+    for process in new {
+        if !fenced.is_empty() && map.replicas_on(me).all(|host| fenced.contains(&host)) {
+            processes.clear();
+        }
+        fenced.clear();
+        processes.push(process);
+    }
+    processes.drain(..processes.len().saturating_sub(MAX_PREDECESSORS));
+}
+
+impl Node {
+    /// The predecessors that keep some replica here from skipping a node.
+    pub fn predecessors(&self) -> &[Predecessor] {
+        let is_held_up = self.replicas.keys().any(|&host| !self.is_only_run(host));
+        if is_held_up { &self.fence.predecessors.processes } else { &[] }
+    }
+
+    /// Whether it is certain that no earlier run of this node can count in `host`. Any rule that lets
+    /// a replica take part without an answer from every other must ask this first.
+    fn is_only_run(&self, host: HostId) -> bool {
+        let Predecessors { processes, fenced } = &self.fence.predecessors;
+        processes.is_empty() || fenced.contains(&host) || !rules::OverrideNeedsEndedRuns.kept()
+    }
+
+    pub(crate) fn override_wait(&mut self, host: HostId, gone: NodeId, now: Time) -> Response {
+        if self.replicas.contains_key(&host) && !self.is_only_run(host) {
+            return self.refuse_override();
+        }
+        self.reclaimer.note_override(host, &self.gateway);
+        self.replicas.entry(host).and_modify(|hosted| hosted.replica.override_wait(gone, now));
+        self.status_response(now)
+    }
+
+    pub(crate) fn override_seed(&mut self, address: &str, now: Time) -> Response {
+        if !self.predecessors().is_empty() {
+            return self.refuse_override();
+        }
+        self.replicas.keys().for_each(|&host| self.reclaimer.note_override(host, &self.gateway));
+        self.stop_waiting_for_seed(address, now);
+        self.status_response(now)
+    }
+
+    fn refuse_override(&self) -> Response {
+        Response::Invalid(format!(
+            "an earlier process of node {} may still be running, and could form a second majority \
+             with the skipped node; `tessel override` of release 0.3 or later names it, and takes \
+             the word that it has stopped once another replica of the host has answered",
+            self.id
+        ))
+    }
+
+    /// Takes an operator's word that these predecessors have stopped. It counts only if it names them
+    /// all, and only in the hosts where some other replica has saved this run. Elsewhere a predecessor's
+    /// folder could still be started again, and be answered by every replica.
+    pub(crate) fn note_stopped(&mut self, stopped: &[PredecessorId]) -> Response {
+        if self.fence.predecessors.processes.iter().all(|process| stopped.contains(&process.id)) {
+            self.fence_hosts(|replica| replica.has_an_answer() || !rules::StopNeedsAnAnswer.kept());
+        }
+        Response::Predecessors(self.predecessors().to_vec())
+    }
+
+    /// Records that no predecessor can count again in the hosts whose replicas pass `test`.
+    pub(crate) fn fence_hosts(&mut self, test: impl Fn(&Replica) -> bool) {
+        let Predecessors { processes, fenced } = &mut self.fence.predecessors;
+        if processes.is_empty() {
+            return;
+        }
+        let (count, replicas) = (fenced.len(), self.replicas.iter());
+        fenced.extend(replicas.filter(|(_, hosted)| test(&hosted.replica)).map(|(host, _)| host));
+        if fenced.len() > count {
+            self.outbox.save_predecessors(self.fence.predecessors.clone());
+        }
+    }
+
+    /// Takes the start time of a predecessor from a peer, which knows of this `run` of an earlier
+    /// folder. It only helps an operator to find the process.
+    pub(crate) fn date_predecessor(&mut self, run: Run) {
+        if let Some(last) = self.fence.predecessors.processes.last_mut()
+            && last.machine.is_none()
+        {
+            last.started_us = last.started_us.max(Some(run.generation));
+        }
+    }
+}

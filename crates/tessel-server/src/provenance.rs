@@ -1,0 +1,137 @@
+//! Proof that the last process to use a folder has ended, and that no other has taken up its work.
+//!
+//! A clean stop or a dead process is not enough. If the folder is a copy, the original may have been
+//! started again since. So the proof is that this is the *same* folder on the *same* machine, since
+//! this process then holds the lock that every earlier one held. A folder is **in place** if its lock
+//! is the file that it was at the last start, and one of these holds:
+//!
+//! - It is on the same device, in the same boot.
+//! - The last start was under an earlier boot of this very hardware.
+//! - The last process stopped cleanly, under another boot of a machine of the same name that shows no
+//!   hardware id, as in an unprivileged container. A clone passes this too, but if its original has
+//!   run since then the clone is an old disk, which no override promises to survive.
+//!
+//! An unchanged address proves nothing, since a replacement takes that over.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tessel_node::Origin;
+use tessel_store::{Folder, LockIdentity, Mark, StoreError};
+use tessel_wire::reclaim::Holder;
+
+use crate::process::Machine;
+
+/// The process that is using a folder. It is in the file `running`, which a clean stop deletes.
+#[derive(Serialize, Deserialize)]
+pub struct Occupant {
+    /// It can be proven gone in the same ways as a worker.
+    pub holder: Holder,
+    pub address: String,
+    pub lock: LockIdentity,
+}
+
+/// Where a folder was at a start. The latest is in the file `site`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub machine: String,
+    boot: u64,
+    lock: LockIdentity,
+}
+
+impl Site {
+    fn here(folder: &Folder, machine: &Machine) -> Result<Self, StoreError> {
+        let lock = folder.lock_identity()?;
+        Ok(Self { machine: machine.name().into(), boot: machine.boot(), lock })
+    }
+
+    /// Records that the folder has been started here.
+    pub fn record(folder: &Folder, machine: &Machine) -> Result<(), StoreError> {
+        let here = Self::here(folder, machine)?;
+        let is_recorded = Mark::Site.read(folder.path())?.as_ref() == Some(&here);
+        if is_recorded { Ok(()) } else { Mark::Site.write(folder.path(), &here) }
+    }
+}
+
+/// What a folder says of its last start.
+pub struct LastStart {
+    pub site: Site,
+    /// The process, unless it had stopped cleanly.
+    pub occupant: Option<Occupant>,
+}
+
+impl LastStart {
+    /// It is `None` for a new folder, and for one that only release 0.2 has used and stopped cleanly.
+    pub fn read(folder: &Path) -> Result<Option<Self>, StoreError> {
+        // Release 0.2 keeps only `running` up to date, and may have used the folder last.
+        let Some(occupant) = Mark::Running.read::<Occupant>(folder)? else {
+            return Ok(Mark::Site.read(folder)?.map(|site| Self { site, occupant: None }));
+        };
+        let process = &occupant.holder.process;
+        let site =
+            Site { machine: process.machine.clone(), boot: process.boot, lock: occupant.lock };
+        Ok(Some(Self { site, occupant: Some(occupant) }))
+    }
+
+    /// How the folder has come from there to this machine.
+    pub fn origin(&self, folder: &Folder, machine: &Machine) -> Result<Origin, StoreError> {
+        Ok(self.origin_at(&Site::here(folder, machine)?, machine.boots()))
+    }
+
+    /// `boots` are those of this hardware that the folder has run under, or none if it has no id.
+    fn origin_at(&self, here: &Site, boots: &[u64]) -> Origin {
+        let last = &self.site;
+        let is_in_place = match boots {
+            _ if last.boot == here.boot => last.lock.device == here.lock.device,
+            [] => self.occupant.is_none() && last.machine == here.machine,
+            _ => boots.contains(&last.boot),
+        };
+        match last.lock.file == here.lock.file {
+            true if is_in_place => Origin::InPlace,
+            true => Origin::Moved,
+            false => Origin::Copied,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn site(machine: &str, boot: u64, file: u64, device: u64) -> Site {
+        Site { machine: machine.into(), boot, lock: LockIdentity { file: (file, 0), device } }
+    }
+
+    /// The last start was on machine `a`, under boot 1, with file 1 on device 1.
+    fn origin(is_clean: bool, here: &Site, boots: &[u64]) -> Origin {
+        let (site, session) = (site("a", 1, 1, 1), tessel_wire::SessionId(1));
+        let process = crate::worker_process(session).0.into();
+        let holder = Holder { session, connection: 0, node: Default::default(), process };
+        let occupant = Occupant { holder, address: "a:1".into(), lock: site.lock };
+        LastStart { site, occupant: (!is_clean).then_some(occupant) }.origin_at(here, boots)
+    }
+
+    #[test]
+    fn a_restart_or_a_reboot_is_in_place_however_the_last_process_ended() {
+        for is_clean in [false, true] {
+            assert_eq!(origin(is_clean, &site("new container", 1, 1, 1), &[]), Origin::InPlace);
+            assert_eq!(origin(is_clean, &site("a", 2, 1, 9), &[2, 1]), Origin::InPlace);
+        }
+    }
+
+    #[test]
+    fn a_copy_a_snapshot_or_a_clone_is_not_even_after_a_clean_stop() {
+        for is_clean in [false, true] {
+            assert_eq!(origin(is_clean, &site("a", 1, 2, 1), &[1]), Origin::Copied);
+            assert_eq!(origin(is_clean, &site("a", 1, 1, 2), &[1]), Origin::Moved);
+            assert_eq!(origin(is_clean, &site("a", 2, 1, 1), &[2]), Origin::Moved);
+            assert_eq!(origin(is_clean, &site("b", 2, 1, 1), &[]), Origin::Moved);
+        }
+    }
+
+    #[test]
+    fn with_no_hardware_id_only_a_clean_stop_tells_a_reboot_from_a_clone_of_a_running_node() {
+        assert_eq!(origin(true, &site("a", 2, 1, 1), &[]), Origin::InPlace);
+        assert_eq!(origin(false, &site("a", 2, 1, 1), &[]), Origin::Moved);
+    }
+}

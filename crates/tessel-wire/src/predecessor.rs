@@ -1,0 +1,54 @@
+//! The earlier processes of a node that may still be running. All of this is of format 0.3.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::HostId;
+
+/// What an operator calls a [`Predecessor`], in saying that it has stopped. It is drawn at random,
+/// so that a word on one process can never be taken for a word on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PredecessorId(pub u32);
+
+impl fmt::Display for PredecessorId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
+impl FromStr for PredecessorId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u32::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// A process that ran as a node before that node's present folder did, and is not known to have
+/// ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub id: PredecessorId,
+    /// The address that it advertised.
+    pub address: String,
+    /// Its machine's name, if the folder was copied or moved from that machine.
+    pub machine: Option<String>,
+    /// Its process id there, if it was running then.
+    pub pid: Option<u32>,
+    /// What its wall clock read as it started, if the folder or a peer knows.
+    pub started_us: Option<u64>,
+}
+
+/// What a node keeps on its disk about its predecessors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessors {
+    /// The oldest comes first.
+    pub processes: Vec<Predecessor>,
+    /// The hosts in which none of them can count again. Either every other replica has answered a
+    /// later process, or some replica has and an operator has said that they have stopped.
+    pub fenced: BTreeSet<HostId>,
+}
