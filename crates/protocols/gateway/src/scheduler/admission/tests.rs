@@ -8,6 +8,8 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::{FromWorker, Response};
 use tessel_wire::*;
 
+use super::congestion::BUDGET;
+use super::large::MAX_LARGE_BYTES;
 use super::*;
 use crate::Gateway;
 
@@ -486,14 +488,14 @@ fn queued_requests_to_resolve_are_bounded_and_leave_with_their_worker() {
     for end in endings {
         let mut rig = Rig::without_b(2 * timing::LOST_AFTER);
         (0..limits::OPEN_REQUESTS + 10).for_each(|_| rig.resolve(&[B]));
-        let queue = &rig.gateway.scheduler.admission.queues[&Gate::Leader(B)];
+        let queue = &rig.gateway.scheduler.admission.queues.by_gate[&Gate::Leader(B)];
         assert_eq!(queue.len(), limits::OPEN_REQUESTS);
         rig.wait(timing::LOST_AFTER);
         assert!(rig.gateway.scheduler.admission.stuck.has_any(FLOOD));
 
         end(&mut rig);
         let admission = &rig.gateway.scheduler.admission;
-        assert!(admission.queues.is_empty() && admission.entries.is_empty());
+        assert!(admission.queues.by_gate.is_empty() && admission.entries.is_empty());
         assert!(!admission.stuck.has_any(FLOOD));
         let status = rig.gateway.status();
         assert_eq!((status.queued, status.in_flight, status.rounds), (0, 0, 0));
@@ -689,7 +691,7 @@ fn a_held_commit_that_ends_in_any_other_way_is_never_sent_and_leaves_nothing_beh
     for end in endings {
         let mut rig = Rig::without_b(2 * timing::LOST_AFTER);
         let (request, id) = rig.commit_after_reading();
-        assert!(rig.gateway.scheduler.admission.queues.contains_key(&Gate::Leader(B)));
+        assert!(rig.gateway.scheduler.admission.queues.by_gate.contains_key(&Gate::Leader(B)));
         end(&mut rig, request, id);
         assert!(rig.gateway.is_quiet() && rig.gateway.scheduler.admission.entries.is_empty());
         rig.reply(B, RequestId::default(), Reply::Serving);
