@@ -282,7 +282,7 @@ impl State {
             _ => return Err(inapt()),
         };
         for (ask, seen) in asks.into_iter().zip(seen) {
-            self.locks.granted(&ask, &seen.found);
+            self.locks.granted(&ask, &seen);
             let Ask { key, want, .. } = ask;
             let is_speculative_take = want == Want::SpeculativeTake;
             let want =

@@ -1,14 +1,19 @@
 //! Which locks a transaction asks for. Only progress rests on this, never safety.
 //!
 //! A first attempt takes no locks. After a conflict the call takes the weakest locks that should
-//! let it commit. If it still keeps losing, it takes exclusive locks.
+//! let it commit, and stronger ones if it keeps losing.
+//!
+//! What a call reads, it locks exclusively only if it [expects to write it](Locks::may_write). So the
+//! readers of a key never make each other take turns. A call that then writes after all asks for the
+//! stronger lock before it commits. By wound-wait the oldest such call gets it, and the others have
+//! learnt what they write.
 
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
+use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Seen, Timestamp, Want, limits};
 
-/// From this attempt on, every lock is exclusive, except on counts, bags and queues.
+/// From this attempt on, every lock on what the call changes is exclusive, except on counts and items.
 const SOLE_FROM: u32 = 4;
 /// From this attempt on, the counts whose bounds the call relies on are locked exclusively too.
 /// This comes later because changes to a count mostly lose to exclusive locks, so on a busy count
@@ -19,6 +24,8 @@ const SOLE_BOUNDS_FROM: u32 = 8;
 const SOLE_CHANGES_FROM: u32 = 12;
 /// From this attempt on, the call joins no batch.
 const ALONE_FROM: u32 = 7;
+/// A call that is always cut short expects to write a key once it has seen this many versions of it.
+const VERSIONS_OF_A_RIVALRY: u32 = 3;
 /// How many times a pop that is offered to batches may lose before its call takes other locks.
 const MAX_POPS_LOST: u32 = 2;
 /// How many times a call may start afresh because its connection ended under its commit.
@@ -37,6 +44,8 @@ pub struct Locks {
     changed: FxHashSet<Key>,
     /// Whether an earlier attempt ran to its end, so that `changed` is a good prediction.
     saw_the_end: bool,
+    /// Until then, the last version of each key that it has read with a lock, and how many it has seen.
+    versions: FxHashMap<Key, (Timestamp, u32)>,
     pops_lost: u32,
     interruptions: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
@@ -47,7 +56,7 @@ pub struct Locks {
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, pops_lost, interruptions, held, reads) = Default::default();
+        let (changed, versions, pops_lost, interruptions, held, reads) = Default::default();
         Self {
             priority,
             attempt: 1,
@@ -55,6 +64,7 @@ impl Locks {
             was_answered: false,
             changed,
             saw_the_end: false,
+            versions,
             pops_lost,
             interruptions,
             held,
@@ -145,16 +155,28 @@ impl Locks {
             (2, Want::Item { .. }) => Lock::None,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
-            (SOLE_FROM.., _) => Lock::Exclusive,
+            (_, Want::Exact | Want::Listing(_)) if !self.may_write(key) => Lock::Shared,
             // Two calls that share a lock and then both write the key would only conflict again.
-            (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,
+            (SOLE_FROM.., _) | (_, Want::Exact) => Lock::Exclusive,
             (_, Want::Lock(Access::WRITE)) => Lock::Exclusive,
             _ => Lock::Shared,
         }
     }
 
+    /// Whether an earlier attempt changed `key`. Attempts that were cut short may not have got that
+    /// far, so then it is enough that others keep changing the key under the call's locks.
+    fn may_write(&self, key: Key) -> bool {
+        let is_contested = |&(_, seen): &(_, u32)| seen >= VERSIONS_OF_A_RIVALRY;
+        self.changed.contains(&key)
+            || (!self.saw_the_end && self.versions.get(&key).is_some_and(is_contested))
+    }
+
     /// Notes that `ask` was answered.
-    pub fn granted(&mut self, ask: &Ask, found: &Found) {
+    pub fn granted(&mut self, ask: &Ask, Seen { found, version, .. }: &Seen) {
+        if !self.saw_the_end && (&ask.want, ask.lock) == (&Want::Exact, Lock::Shared) {
+            let (last, seen) = self.versions.entry(ask.key).or_insert((*version, 1));
+            *seen += u32::from(std::mem::replace(last, *version) != *version);
+        }
         let access = match (ask.lock, found) {
             (Lock::None, _) => return,
             // An answer that the count is out of bounds grants no lock. "Empty" is an exact answer.
