@@ -49,6 +49,19 @@ pub enum Request {
     Probe,
     /// Sets and drops pins, in order. Gets `Done`.
     Pin(Vec<Pin>),
+    /// The last part of a commit, once every other participant has voted yes with timestamps up to
+    /// this one. The host commits it in one step, or refuses it. Gets `Vote`. Since format 0.3.
+    CommitLast(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>, Timestamp),
+}
+
+impl Request {
+    /// The part of a transaction that it asks the host to accept, if it does.
+    pub fn proposal(&self) -> Option<&Arc<Proposal>> {
+        match self {
+            Self::Commit(proposal) | Self::CommitLast(proposal, _) => Some(proposal),
+            _ => None,
+        }
+    }
 }
 
 /// Asks a host to remember for a parked call that an empty value of a table has not changed.

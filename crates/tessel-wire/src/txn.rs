@@ -16,12 +16,15 @@ bitflags::bitflags! {
         const READ = 1;
         /// Changes a count by some amount.
         const CHANGE = 2;
-        /// Adds to the back of a queue.
+        /// Adds to the back of a queue, in a transaction that may then be undecided.
         const PUSH = 4;
         /// Removes from the front of a queue.
         const POP = 8;
         /// Relies on a count staying within bounds. Escrow decides which changes that allows.
         const BOUND = 16;
+        /// Adds to the back of a queue at a host that commits in one step, and so leaves no intent.
+        /// Such pushes do not conflict with each other. It is sent only in format 0.3.
+        const APPEND = 32;
         /// Excludes everyone else.
         const WRITE = Self::READ.bits() | Self::CHANGE.bits();
     }
@@ -30,13 +33,21 @@ bitflags::bitflags! {
 impl Access {
     /// Whether the access changes its key.
     pub fn is_change(self) -> bool {
-        self.intersects(Self::CHANGE | Self::PUSH | Self::POP)
+        self.intersects(Self::CHANGE | Self::PUSH | Self::APPEND | Self::POP)
+    }
+
+    /// The same access, by a transaction that its key's host commits in one step.
+    #[must_use]
+    pub fn in_one_step(self) -> Self {
+        if self.contains(Self::PUSH) { (self - Self::PUSH) | Self::APPEND } else { self }
     }
 
     /// Whether the two accesses fail to commute.
     pub fn conflicts_with(self, other: Self) -> bool {
         let disturbs = |a: Self, b: Self| {
-            (a.contains(Self::READ) && b.is_change()) || (a.contains(Self::WRITE) && !b.is_empty())
+            (a.contains(Self::READ) && b.is_change())
+                || (a.contains(Self::WRITE) && !b.is_empty())
+                || (a.contains(Self::PUSH) && b.contains(Self::APPEND))
         };
         disturbs(self, other)
             || disturbs(other, self)

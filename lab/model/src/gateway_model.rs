@@ -57,7 +57,8 @@ impl GatewayModel {
     }
 
     fn start(node: NodeId, map: Arc<ClusterMap>, life: u64) -> Self {
-        let gateway = Gateway::new(node, map.clone(), life << 16);
+        let mut gateway = Gateway::new(node, map.clone(), life << 16);
+        map.hosts.keys().for_each(|&host| gateway.expect_contention(script::queue(host)));
         let mut gateway_model = Self { node, gateway, now: Time(0), life };
         map.hosts.keys().for_each(|&host| gateway_model.hear(host, Term(1)));
         gateway_model

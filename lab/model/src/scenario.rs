@@ -78,34 +78,51 @@ pub enum Workload {
     Batch,
     /// A batch of two on one host.
     OneHostBatch,
+    /// One on two hosts, of which the second decides.
+    Decided,
+    /// One on three hosts, of which the second decides.
+    DecidedOfThree,
+    /// The two of `WriteSkew`, each decided by the host that it writes to.
+    DecidedSkew,
 }
 
 impl Workload {
     fn scripts(self) -> &'static [Script] {
         match self {
-            Self::OneHost => &[Script { reads: &[], writes: &[1], batch: &[] }],
-            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2], batch: &[] }],
-            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3], batch: &[] }],
-            Self::WriteSkew => &[
-                Script { reads: &[1], writes: &[2], batch: &[] },
-                Script { reads: &[2], writes: &[1], batch: &[] },
-            ],
-            Self::Overtaken => &[
-                Script { reads: &[1], writes: &[2], batch: &[] },
-                Script { reads: &[], writes: &[1], batch: &[] },
-            ],
-            Self::Batch => &[
-                Script { reads: &[1], writes: &[1, 2], batch: &[1, 2] },
-                Script { reads: &[], writes: &[1], batch: &[1, 2] },
-            ],
-            Self::OneHostBatch => &[
-                Script { reads: &[1], writes: &[1], batch: &[1] },
-                Script { reads: &[], writes: &[1], batch: &[1] },
-            ],
-            Self::LostUpdate => &[
-                Script { reads: &[1], writes: &[1, 2], batch: &[] },
-                Script { reads: &[1], writes: &[1, 3], batch: &[] },
-            ],
+            Self::OneHost => const { &[Script::new(&[], &[1])] },
+            Self::TwoHosts => const { &[Script::new(&[], &[1, 2])] },
+            Self::ThreeHosts => const { &[Script::new(&[], &[1, 2, 3])] },
+            Self::WriteSkew => const { &[Script::new(&[1], &[2]), Script::new(&[2], &[1])] },
+            Self::Overtaken => const { &[Script::new(&[1], &[2]), Script::new(&[], &[1])] },
+            Self::Batch => {
+                const {
+                    &[
+                        Script { batch: &[1, 2], ..Script::new(&[1], &[1, 2]) },
+                        Script { batch: &[1, 2], ..Script::new(&[], &[1]) },
+                    ]
+                }
+            }
+            Self::OneHostBatch => {
+                const {
+                    &[
+                        Script { batch: &[1], ..Script::new(&[1], &[1]) },
+                        Script { batch: &[1], ..Script::new(&[], &[1]) },
+                    ]
+                }
+            }
+            Self::Decided => const { &[Script { decider: Some(2), ..Script::new(&[], &[1, 2]) }] },
+            Self::DecidedOfThree => {
+                const { &[Script { decider: Some(2), ..Script::new(&[], &[1, 2, 3]) }] }
+            }
+            Self::DecidedSkew => {
+                const {
+                    &[
+                        Script { decider: Some(2), ..Script::new(&[1], &[2]) },
+                        Script { decider: Some(1), ..Script::new(&[2], &[1]) },
+                    ]
+                }
+            }
+            Self::LostUpdate => const { &[Script::new(&[1], &[1, 2]), Script::new(&[1], &[1, 3])] },
         }
     }
 }

@@ -22,9 +22,15 @@ pub struct Script {
     /// The hosts of its batch, if it is a member of one. Its number is then its position in the
     /// batch.
     pub batch: &'static [u32],
+    /// A host that it writes to, and at which it also pushes onto a queue. That host decides.
+    pub decider: Option<u32>,
 }
 
 impl Script {
+    pub const fn new(reads: &'static [u32], writes: &'static [u32]) -> Self {
+        Self { reads, writes, batch: &[], decider: None }
+    }
+
     pub fn hosts(self) -> impl Iterator<Item = HostId> {
         (1..=3).filter(move |n| self.reads.contains(n) || self.writes.contains(n)).map(HostId)
     }
@@ -54,7 +60,10 @@ impl Script {
             self.reads.contains(&host.0).then_some(ReadCondition::Version(value(host), FIRST));
         let set = Write::Set(value(host), Value::from(&[b'a' + tx as u8][..]));
         let add = Write::Add(tally(host, tx), 1);
-        let writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
+        let mut writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
+        if self.decider == Some(host.0) {
+            writes.push(Write::Put(queue(host), Value::default()));
+        }
         Part { conditions: read.into_iter().collect(), writes, ..Part::default() }
     }
 }
@@ -88,12 +97,17 @@ fn value(host: HostId) -> Key {
     VarId { host, maker: 2, serial: 0 }.head()
 }
 
+pub fn queue(host: HostId) -> VarId {
+    VarId { host, maker: 3, serial: 0 }
+}
+
 pub fn first_state(host: HostId) -> State {
     let tallies = (0..TRANSACTIONS).map(|tx| (tally(host, tx), Content::Count(0)));
     let mut state = State::default();
     for (key, content) in tallies.chain([(value(host), Content::Value(Value::default()))]) {
         state.apply(Mutation::Create(key.var, Shape::One(content), FIRST));
     }
+    state.apply(Mutation::Create(queue(host), Shape::Queue { capacity: None }, FIRST));
     state.apply(Mutation::TimestampBound(FIRST));
     state
 }

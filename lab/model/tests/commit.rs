@@ -48,6 +48,16 @@ fn batches_survive_any_fault() {
     holds(Batch, Budget::any(1));
 }
 
+#[test]
+fn a_commit_with_a_decider_survives_a_failover_and_any_other_fault() {
+    for other in [Loss, Timeout, Recovery, Crash, Move, Failover, Resignation, Sweep] {
+        holds(Decided, Budget::of(&[Failover, other]));
+    }
+    holds(Decided, Budget::any(1));
+    holds(DecidedOfThree, Budget::any(1));
+    holds(DecidedSkew, Budget::any(1));
+}
+
 /// Each rule, with the smallest scenario that needs it and a promise that is broken without it.
 const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (rules::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
@@ -64,6 +74,8 @@ const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (rules::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
     (rules::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
     (rules::AbsenceUsesReadIndex, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
+    (rules::DeciderIsAskedLast, Decided, &[], Promise::Atomic),
+    (rules::DecidersShowOnlyDurable, Decided, &[Failover], Promise::ShownWhole),
     (rules::MembersAreFenced, OneHostBatch, &[Move], Promise::Truthful),
     (rules::MembersAwaitBatch, Batch, &[Move], Promise::Truthful),
     (rules::MembersOutliveBatch, OneHostBatch, &[Sweep, Timeout], Promise::Truthful),

@@ -28,6 +28,7 @@ const RARE_PATHS: &[&str] = &[
     "reclaim: woke",
     "batch member across hosts: committed amid faults",
     "batch member across hosts: refused",
+    "sent: a decider's part",
     "sent: absent",
     "sent: deposed, unknown",
     "sent: new leader",

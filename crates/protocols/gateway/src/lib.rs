@@ -191,6 +191,12 @@ impl Gateway {
         self.drain(now);
     }
 
+    /// Has the host of this queue decide the commits that push onto it, as if some had conflicted.
+    #[cfg(feature = "sabotage")]
+    pub fn expect_contention(&mut self, queue: VarId) {
+        self.coordinator.queues.add(queue);
+    }
+
     /// Commits these as one batch, with their own read conditions. This is for the model checker,
     /// which has no bodies to run.
     #[cfg(feature = "sabotage")]

@@ -142,10 +142,11 @@ impl Gateway {
         &mut self,
         to: Caller,
         priority: Priority,
-        queries: Vec<(HostId, Query)>,
+        mut queries: Vec<(HostId, Query)>,
         now: Time,
     ) {
-        let Self { transport, reads, scheduler, .. } = self;
+        let Self { transport, reads, scheduler, coordinator, .. } = self;
+        coordinator.queues.adapt_locks(&mut queries, transport);
         let at_hosts = |clock: &mut Clock| scheduler.priority(priority, Occasion::Read, clock, now);
         if let Some(gathered) = reads.scatter(to, priority, queries, at_hosts, transport, now) {
             self.on_gathered(gathered, now);

@@ -3,6 +3,8 @@
 tessel_base::rules! {
     // Reading.
 
+    /// A commit's decider is asked only once every other participant has voted yes.
+    DeciderIsAskedLast,
     /// A woken call shares only a read that was sent after its own last answer arrived.
     SharedReadsAreFresh,
 

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_state::{SpeculativeState, State};
-use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
@@ -41,7 +41,7 @@ use tessel_wire::{
 
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 pub use self::participant::{TimerClocks, wake_dormant};
-use self::request::{Asker, Firing, Wait, Work, is_prepare};
+use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
 use self::scheduler::{Pass, Pending, Scheduler};
@@ -255,13 +255,20 @@ impl Leader {
         let Some(request) = self.participant.defer_if_batched(asker, request) else { return };
         let now = step.now;
         match request {
-            Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
+            Request::Query(..) | Request::Commit(_) | Request::CommitLast(..)
+                if self.is_overloaded(step) =>
+            {
                 self.reply(asker, Reply::Busy)
             }
             Request::Query(priority, query) => {
                 self.submit(asker, Work::Query(priority, query), step)
             }
-            Request::Commit(proposal) => self.submit(asker, Work::Commit(proposal), step),
+            Request::Commit(proposal) => {
+                self.submit(asker, Work::Commit(Commit { proposal, votes: None }), step)
+            }
+            Request::CommitLast(proposal, votes) => {
+                self.submit(asker, Work::Commit(Commit { proposal, votes: Some(votes) }), step)
+            }
             Request::QueryAndFence(id) => {
                 if let Some(voted) = self.participant.query_and_fence(asker, id, step) {
                     self.scheduler.on_vote(voted);
@@ -353,7 +360,7 @@ impl Leader {
                 Ok(())
             }
             Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
-            Work::Commit(proposal) => self.commit(asker, proposal, arrived, step),
+            Work::Commit(commit) => self.commit(asker, commit, arrived, step),
             Work::Fire(firing) => self.fire(*firing, step),
         };
         let mut wait = result.err();
@@ -393,15 +400,15 @@ impl Leader {
     fn commit(
         &mut self,
         asker: Asker,
-        proposal: &Arc<Proposal>,
+        commit: &Commit,
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        let policy = self.scheduler.start_commit(proposal);
+        let (proposal, policy) = (&commit.proposal, self.scheduler.start_commit(commit));
         #[cfg(feature = "sabotage")]
         let policy = scheduler::random::RandomCommit::new(policy, step.now);
-        match self.participant.validate(proposal, &policy, step) {
-            Ok(valid) if is_prepare(proposal) => self.participant.prepare(asker, valid, step),
+        match self.participant.validate(commit, &policy, step) {
+            Ok(valid) if commit.is_prepare() => self.participant.prepare(asker, valid, step),
             Ok(valid) => {
                 for key in self.participant.commit(asker, valid, step) {
                     self.watches.fire(key, Some(step.now), step);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_wire::host::Proposal;
-use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId, VarId};
+use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId, Timestamp, VarId};
 
 /// Identifies a request, and so where its reply goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,8 +26,28 @@ impl Asker {
 #[derive(Clone, Debug)]
 pub enum Work {
     Query(Priority, Arc<Query>),
-    Commit(Arc<Proposal>),
+    Commit(Commit),
     Fire(Firing),
+}
+
+/// A request to accept this host's part of a transaction.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub proposal: Arc<Proposal>,
+    /// The highest of the other participants' votes, if this host is the transaction's decider.
+    pub votes: Option<Timestamp>,
+}
+
+impl Commit {
+    /// Whether the transaction has no other participant.
+    pub fn is_alone(&self) -> bool {
+        self.proposal.hosts.len() <= 1
+    }
+
+    /// Whether this host only votes on the transaction, and so leaves intents.
+    pub fn is_prepare(&self) -> bool {
+        !self.is_alone() && self.votes.is_none()
+    }
 }
 
 /// The leader's own request to fire a timer.
@@ -53,9 +73,4 @@ impl Wait {
         let (Self::Queued(key, _) | Self::Blocked(key)) = self;
         key
     }
-}
-
-/// Whether the transaction has other participants, so that this host only votes on it.
-pub fn is_prepare(proposal: &Proposal) -> bool {
-    proposal.hosts.len() > 1
 }

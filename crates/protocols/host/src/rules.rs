@@ -22,6 +22,8 @@ tessel_base::rules! {
 
     /// A result or a vote waits until what it depends on is durable.
     VoteWaitsForDisk,
+    /// No answer shows a decider's part of a transaction before it is durable.
+    DecidersShowOnlyDurable,
     /// A confirmation of reads waits until what was read is durable.
     ConfirmWaitsForDisk,
     /// A wakeup waits until the change that causes it is durable.

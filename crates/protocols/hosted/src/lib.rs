@@ -95,7 +95,7 @@ impl HostedReplica {
         self.follow_lead(now, out);
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
-                if let Request::Commit(proposal) = &message.request {
+                if let Some(proposal) = message.request.proposal() {
                     self.heat.note(&proposal.part, self.replica.speculative().state(), now);
                 }
                 leader.handle(
@@ -279,7 +279,7 @@ pub fn key_count(request: &Request) -> usize {
             Query::Enrol(enrolment) => enrolment.adopted.len(),
             other => other.asks().len(),
         },
-        Request::Commit(proposal) => {
+        Request::Commit(proposal) | Request::CommitLast(proposal, _) => {
             let part = &proposal.part;
             part.conditions.len() + part.creates.len() + part.writes.len()
         }
@@ -295,7 +295,9 @@ pub fn key_count(request: &Request) -> usize {
 fn cells(request: &Request) -> impl Iterator<Item = Key> {
     let (asks, writes): (&[Ask], &[Write]) = match request {
         Request::Query(_, query) => (query.asks(), &[]),
-        Request::Commit(proposal) => (&[], &proposal.part.writes),
+        Request::Commit(proposal) | Request::CommitLast(proposal, _) => {
+            (&[], &proposal.part.writes)
+        }
         _ => (&[], &[]),
     };
     asks.iter().map(|ask| ask.key).chain(writes.iter().map(Write::cell))

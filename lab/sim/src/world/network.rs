@@ -124,6 +124,7 @@ impl Packet {
         }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
+            (Some(Request::CommitLast(..)), _) => "sent: a decider's part",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
             (Some(Request::QueryAndFence(_)), _) => "sent: status query",
             (Some(Request::Decide(..)), _) => "sent: decision",
@@ -210,7 +211,10 @@ impl World {
         }
         if let PeerMessage::Envelope(envelope) = &message
             && (envelope.to == to && envelope.from != from)
-            && let Carried::ToHost(ToHost { request: Request::Commit(_), .. }) = envelope.carried
+            && let Carried::ToHost(ToHost {
+                request: Request::Commit(_) | Request::CommitLast(..),
+                ..
+            }) = envelope.carried
         {
             self.probes.hit("commit relayed");
         }

@@ -79,7 +79,7 @@ pub fn keeps_order(message: &PeerMessage) -> bool {
 /// A commit cannot be handed back safely, and its gateway limits how many it sends. So a stream takes
 /// one however many other requests are waiting.
 fn is_commit(message: &PeerMessage) -> bool {
-    matches!(Content::of(message), Content::Request(ToHost { request: Request::Commit(_), .. }))
+    matches!(Content::of(message), Content::Request(it) if it.request.proposal().is_some())
 }
 
 /// The small message that goes in place of one that its stream has no room for, and hands the

@@ -125,7 +125,7 @@ impl Coordinator {
             Proposal { id, priority, hosts: hosts.clone(), part, members }
         };
         let proposals = batch.parts.into_values().map(proposal).collect();
-        let phase = Phase::Unsent { proposals };
+        let phase = Phase::Unsent { proposals, decider: None };
         self.rounds
             .insert(id, Round::new(hosts.into(), phase, Origin::Batch { priority, members }));
         self.try_prepare(id, transport, now);

@@ -12,6 +12,7 @@
 //! any gateway can work out the outcome by asking the participants ([`recovery`]), and all that do
 //! so agree on it. A transaction on one host is committed by that host's vote alone.
 //!
+//! - A [decider] is asked at most once, and only when every other participant has voted yes.
 //! - A worker is told of a failure only if no prepare was sent, or a participant has said that it
 //!   will never vote yes.
 //! - Hosts are told to [forget](forgetting) a commit only once it is released, and every
@@ -20,6 +21,7 @@
 //! The coordinator passes priorities on to the hosts, but no decision here depends on one.
 
 mod batch;
+mod decider;
 mod forgetting;
 mod recovery;
 mod round;
@@ -35,6 +37,7 @@ use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
+use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
 use self::round::{Origin, Phase, Round};
 use super::activity::CallSummary;
@@ -105,6 +108,7 @@ pub struct Coordinator {
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
     forgetting: Forgetting,
+    pub queues: ContendedQueues,
     events: VecDeque<Event>,
     stats: Stats,
 }
@@ -155,8 +159,9 @@ impl Coordinator {
         // collection.
         let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
         let refs = storing.flat_map(|(_, part)| part.used()).collect();
+        let decider = self.queues.decider(&parts);
         let proposals = parts.into_iter().map(proposal).collect();
-        let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals }, now);
+        let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
         let earlier = self.rounds.insert(id, Round { refs, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
         self.try_prepare(id, transport, now);
@@ -170,7 +175,7 @@ impl Coordinator {
 
     /// Counts a participant's answer to a prepare or to a status query.
     pub fn on_vote(&mut self, id: TxId, vote: Vote, transport: &mut Transport, now: Time) {
-        let Some(Round { phase: Phase::Voting { missing, timestamp }, .. }) =
+        let Some(Round { phase: Phase::Voting { missing, timestamp, last }, requests, .. }) =
             self.rounds.get_mut(&id)
         else {
             return;
@@ -178,7 +183,10 @@ impl Coordinator {
         match vote {
             Vote::Yes(proposed) => {
                 (*missing, *timestamp) = (*missing - 1, proposed.max(*timestamp));
-                if let (0, timestamp) = (*missing, *timestamp) {
+                if let Some((host, proposal)) = last.take_if(|_| *missing == 1) {
+                    let request = Request::CommitLast(proposal, *timestamp);
+                    requests.push(transport.ask(host, request, Purpose::Vote(id), now));
+                } else if let (0, timestamp) = (*missing, *timestamp) {
                     self.succeed(id, timestamp, transport, now);
                 }
             }
@@ -249,17 +257,11 @@ impl Coordinator {
     /// would leave intents on the other participants until the missing one came back.
     pub fn try_prepare(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
-        let Phase::Unsent { proposals } = &mut round.phase else { return };
+        let Phase::Unsent { .. } = round.phase else { return };
         let down: Vec<_> =
             round.hosts.iter().filter(|&&host| !transport.is_sound(host, now)).collect();
         if down.is_empty() {
-            let send = |(proposal, &host): (Proposal, _)| {
-                transport.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
-            };
-            round.requests = proposals.drain(..).zip(round.hosts.iter()).map(send).collect();
-            assert_eq!(round.requests.len(), round.hosts.len(), "every participant must vote");
-            round.phase = Phase::voting(&round.hosts);
-            return;
+            return round.send_prepares(id, transport, now);
         }
         let lost = down.into_iter().copied().find(|&host| transport.is_lost(host, now));
         let lost = lost.filter(|_| rules::HeldCommitsAwaitAdmission.kept());

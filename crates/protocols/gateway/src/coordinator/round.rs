@@ -7,6 +7,7 @@ use tessel_wire::host::{Proposal, Request};
 use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
 
 use crate::ids::Caller;
+use crate::rules;
 use crate::transport::{Purpose, Transport};
 
 #[derive(Clone, Debug)]
@@ -40,11 +41,13 @@ pub enum Origin {
 #[derive(Clone, Debug)]
 pub enum Phase {
     /// A participant seems to be down. No prepare has been sent, so the commit can safely fail.
-    Unsent { proposals: Vec<Proposal> },
+    /// `decider` is the index of the proposal that is to be sent last, if one is.
+    Unsent { proposals: Vec<Proposal>, decider: Option<usize> },
     /// The transaction is a member of a batch, whose outcome is not known yet.
     InBatch,
-    /// `missing` participants have yet to vote. `timestamp` is the highest proposed so far.
-    Voting { missing: usize, timestamp: Timestamp },
+    /// `missing` participants have yet to vote. `timestamp` is the highest proposed so far. The
+    /// [decider](super::decider) is among the missing, and its part is here until it is the only one.
+    Voting { missing: usize, timestamp: Timestamp, last: Option<(HostId, Arc<Proposal>)> },
     /// The transaction is committed, and `missing` participants have yet to record that durably.
     Deciding { missing: usize, timestamp: Timestamp, released: bool },
     /// Every participant has recorded the commit. The worker has not released it yet.
@@ -54,7 +57,7 @@ pub enum Phase {
 impl Phase {
     /// The phase in which none of `hosts` has voted yet.
     pub fn voting(hosts: &[HostId]) -> Self {
-        Self::Voting { missing: hosts.len(), timestamp: Timestamp::NEVER }
+        Self::Voting { missing: hosts.len(), timestamp: Timestamp::NEVER, last: None }
     }
 
     /// The commit timestamp, if the transaction is known to be committed.
@@ -88,6 +91,25 @@ impl Round {
     pub fn unknown(hosts: Vec<HostId>) -> Self {
         let phase = Phase::voting(&hosts);
         Self::new(hosts.into(), phase, Origin::Other)
+    }
+
+    /// Starts the vote on an unsent round, by sending each participant but the decider its part.
+    pub fn send_prepares(&mut self, id: TxId, transport: &mut Transport, now: Time) {
+        let Phase::Unsent { proposals, decider } = &mut self.phase else { return };
+        assert_eq!(proposals.len(), self.hosts.len(), "every participant must vote");
+        let mut last = None;
+        for (at, (proposal, &host)) in proposals.drain(..).zip(self.hosts.iter()).enumerate() {
+            let request = match (Arc::new(proposal), *decider == Some(at)) {
+                (proposal, false) => Request::Commit(proposal),
+                (proposal, true) if rules::DeciderIsAskedLast.kept() => {
+                    last = Some((host, proposal));
+                    continue;
+                }
+                (proposal, true) => Request::CommitLast(proposal, Timestamp::NEVER),
+            };
+            self.requests.push(transport.ask(host, request, Purpose::Vote(id), now));
+        }
+        self.phase = Phase::Voting { missing: self.hosts.len(), timestamp: Timestamp::NEVER, last };
     }
 
     /// Starts the vote afresh, by asking every participant for its vote. A participant that has no

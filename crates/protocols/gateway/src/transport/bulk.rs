@@ -35,7 +35,7 @@ struct Link {
 impl Bulk {
     /// Whether a request may be sent to `node` now. If not, it comes back from [`Self::next_released`].
     pub fn admit(&mut self, node: NodeId, id: RequestId, request: &Request) -> bool {
-        let Request::Commit(proposal) = request else { return true };
+        let Some(proposal) = request.proposal() else { return true };
         let bytes @ SMALL_BYTES.. = proposal.part.weight() else { return true };
         let link = self.links.entry(node).or_default();
         if link.bytes >= MAX_BYTES {

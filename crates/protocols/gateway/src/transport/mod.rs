@@ -108,7 +108,7 @@ impl Pending {
     /// Notes that the request may or may not have taken effect.
     fn doubt(&mut self) {
         self.holder = None;
-        if let Request::Commit(proposal) = &self.request
+        if let Some(proposal) = self.request.proposal()
             && tessel_base::rules::PrepareOnce.kept()
         {
             self.request = Request::QueryAndFence(proposal.id);

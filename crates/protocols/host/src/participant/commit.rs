@@ -1,7 +1,7 @@
 //! Accepting a valid part, and applying its writes.
 //!
-//! A one-host commit is applied as soon as it is accepted. A prepare instead leaves intents, then
-//! [votes](super::vote), and is applied once it is [decided](super::outcome).
+//! A one-host commit is applied as soon as it is accepted, and so is a [decider's](super::decider) part. A
+//! prepare instead leaves intents, then [votes](super::vote), and is applied once it is [decided](super::outcome).
 //!
 //! - A part is accepted at most once.
 //! - A key's version only rises, and only when its content changes. The clock is never behind it.
@@ -22,10 +22,13 @@ use crate::request::Asker;
 use crate::rules;
 
 impl Participant {
-    /// Commits a transaction that has no other participant. Returns the keys that it changed.
+    /// Commits a transaction that needs no other vote. Returns the keys that it changed.
     pub fn commit(&mut self, asker: Asker, valid: Valid, step: &mut Step) -> Vec<Key> {
         let timestamp = self.accept(&valid, step);
         let changed = self.apply(valid.proposal, timestamp, step);
+        if valid.votes.is_some() {
+            self.decisions.add(timestamp, step.speculative.head());
+        }
         self.reply_with_vote(asker, Vote::Committed(timestamp), step);
         changed
     }
@@ -47,7 +50,7 @@ impl Participant {
     pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
         let id = valid.proposal.id;
         assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
-        let timestamp = self.clock.next(id.born, step.now);
+        let timestamp = self.clock.next(id.born.max(valid.votes.unwrap_or_default()), step.now);
         self.clock.raise(timestamp, step);
         self.record_commit(valid.proposal, step);
         timestamp

@@ -25,7 +25,7 @@ use tessel_wire::*;
 
 use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
 use crate::Step;
-use crate::request::{Firing, Wait};
+use crate::request::{Commit, Firing, Wait};
 use crate::rules;
 
 /// The session in whose name a leader proposes its firings.
@@ -68,8 +68,8 @@ impl Participant {
         if self.is_being_created(target, step.state()) && rules::FiringWaitsForTarget.kept() {
             return Err(Unfired::Wait(Wait::Queued(target.head(), Access::READ)));
         }
-        let proposal = self.propose(firing, restarts, step);
-        let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
+        let commit = Commit { proposal: self.propose(firing, restarts, step), votes: None };
+        let valid = self.validate(&commit, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
             // The proposal was made from the state as it is, so only a full target can refuse it.
             // That target and its timer now form a cycle (`reclaim/blocked.rs`).
@@ -80,7 +80,7 @@ impl Participant {
             _ => Unfired::Busy,
         })?;
         let timestamp = self.accept(&valid, step);
-        Ok(self.apply_part(&proposal, timestamp, step))
+        Ok(self.apply_part(&commit.proposal, timestamp, step))
     }
 
     fn propose(

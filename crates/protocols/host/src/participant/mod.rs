@@ -1,9 +1,9 @@
 //! The commit kernel: a host's side of reading and of the one-round commit protocol.
 //!
 //! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If
-//! it has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`]. Every
-//! reply leaves by the [`outbox`]. A [`batch`] goes through the same steps as one transaction, and
-//! so does a timer's [`firing`].
+//! it has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`], unless
+//! this host is its [`decider`]. Every reply leaves by the [`outbox`].
+//! A [`batch`] goes through the same steps as one transaction, and so does a timer's [`firing`].
 //!
 //! The scheduler is consulted through [`ReadPolicy`], [`CommitPolicy`] and the argument of
 //! [`Participant::vote`]. These invariants hold whatever it answers:
@@ -19,6 +19,7 @@ mod access;
 mod batch;
 mod clock;
 mod commit;
+mod decider;
 mod enrolment;
 mod escrow;
 mod firing;
@@ -46,6 +47,7 @@ pub use self::access::KeyAccess;
 use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
+use self::decider::Decisions;
 use self::enrolment::Enrolments;
 pub use self::firing::Unfired;
 pub use self::intents::{Intents, Prepared};
@@ -80,6 +82,7 @@ pub struct Participant {
     pub timer_clocks: TimerClocks,
     intents: Intents,
     members: BatchMembers,
+    decisions: Decisions,
     /// The votes whose prepares are not yet durable, in log order.
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
@@ -107,6 +110,7 @@ impl Participant {
             timer_clocks: TimerClocks::new(term, step.state()),
             intents: Intents::default(),
             members: BatchMembers::default(),
+            decisions: Decisions::default(),
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
@@ -208,6 +212,7 @@ impl Participant {
     pub fn settle(&mut self, confirmed: u64, step: &Step) {
         let durable = step.speculative.durable();
         self.clock.settle(durable);
+        self.decisions.settle(durable);
         self.purger.settle(durable);
         self.timer_clocks.settle(durable);
         self.outbox.release(durable, confirmed);

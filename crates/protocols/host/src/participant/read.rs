@@ -75,6 +75,7 @@ impl Participant {
         }
         let answer = self.answer(query, policy, step)?;
         let is_conflict = matches!(answer, Answer::Conflict);
+        let is_settled = self.clock.is_under_bound() && !self.decisions.may_show_in(query, &answer);
         let reply = Reply::Answer(answer);
         match query {
             _ if is_conflict => self.outbox.now(asker, reply),
@@ -90,7 +91,7 @@ impl Participant {
             {
                 self.confirm(asker, reply, step)
             }
-            Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
+            Query::Read { .. } | Query::Extend { .. } if is_settled => {
                 self.outbox.now(asker, reply)
             }
             _ => self.outbox.when_durable(asker, reply, step),

@@ -13,7 +13,7 @@ use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp,
 
 use super::Participant;
 use crate::Step;
-use crate::request::Work;
+use crate::request::{Commit, Work};
 use crate::rules;
 
 /// Records which variables are used while any collection has a snapshot of the host. Collections
@@ -136,7 +136,7 @@ impl Participant {
 /// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
 pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
     match work {
-        Work::Commit(proposal) => {
+        Work::Commit(Commit { proposal, .. }) => {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);
             wake_dormant(proposal.part.touched().chain(created), step)
         }

@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use tessel_state::State;
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Access, Bounds, Refusal, TxId, VarId};
+use tessel_wire::{Access, Bounds, Refusal, Timestamp, TxId, VarId};
 
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
 use super::{Participant, firing};
 use crate::Step;
-use crate::request::{Asker, Wait};
+use crate::request::{Asker, Commit, Wait};
 use crate::rules;
 
 /// How the scheduler takes part in a commit. It can only hold back a part that would otherwise be
@@ -63,15 +63,18 @@ impl From<Objection> for Obstacle {
 pub struct Valid<'a> {
     pub(super) proposal: &'a Arc<Proposal>,
     pub(super) accesses: Vec<KeyAccess>,
+    /// See [`Commit::votes`].
+    pub(super) votes: Option<Timestamp>,
 }
 
 impl Participant {
     pub fn validate<'a>(
         &self,
-        proposal: &'a Arc<Proposal>,
+        commit: &'a Commit,
         policy: &impl CommitPolicy,
         step: &Step,
     ) -> Result<Valid<'a>, Obstacle> {
+        let proposal = &commit.proposal;
         let (state, part) = (step.state(), &proposal.part);
         if !self.is_registered(proposal, step) {
             return Err(Refusal::NotEnrolled.into());
@@ -90,7 +93,10 @@ impl Participant {
             return Err(Refusal::Conflict.into());
         }
         let preview = Preview::new(state, part);
-        let accesses = preview.accesses(part).map_err(|it| self.unless_being_created(it))?;
+        let mut accesses = preview.accesses(part).map_err(|it| self.unless_being_created(it))?;
+        if !commit.is_prepare() {
+            accesses.iter_mut().for_each(|it| it.access = it.access.in_one_step());
+        }
         // A firing that restarts a delay arms nothing new, and would wait for ever if it were refused.
         if proposal.id.session != firing::LEADER
             && rules::TimersNeedTargets.kept()
@@ -108,7 +114,7 @@ impl Participant {
                 self.check_intents(access, &preview)?;
             }
         }
-        Ok(Valid { proposal, accesses })
+        Ok(Valid { proposal, accesses, votes: commit.votes })
     }
 
     /// Tells the gateway that its part was not accepted.

@@ -1,49 +1,49 @@
 //! The scheduler's policy for commits.
 //!
 //! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
-//! may wait for them. A prepare is refused instead, because the older transaction may be waiting
+//! may wait for them. Any other is refused instead, because the older transaction may be waiting
 //! for its intents on another host. The holder of a queue's front does not give way to the consumers
 //! that await it.
 
 use tessel_base::Time;
-use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Priority};
 
 use super::Scheduler;
 use crate::participant::{CommitPolicy, KeyAccess, Objection};
-use crate::request::{Wait, is_prepare};
+use crate::request::{Commit, Wait};
 use crate::timing;
 
 /// The policy for one attempt at a commit.
 pub struct CommitAttempt<'a> {
     scheduler: &'a Scheduler,
-    proposal: &'a Proposal,
+    commit: &'a Commit,
 }
 
 impl Scheduler {
-    pub fn start_commit<'a>(&'a self, proposal: &'a Proposal) -> CommitAttempt<'a> {
-        CommitAttempt { scheduler: self, proposal }
+    pub fn start_commit<'a>(&'a self, commit: &'a Commit) -> CommitAttempt<'a> {
+        CommitAttempt { scheduler: self, commit }
     }
 }
 
 impl CommitAttempt<'_> {
     /// Whether the commit waits for whatever is in its way, rather than being refused.
     pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        now < arrived + timing::COMMIT_WAIT_TIMEOUT && !is_prepare(self.proposal)
+        now < arrived + timing::COMMIT_WAIT_TIMEOUT && self.commit.is_alone()
     }
 }
 
 impl CommitPolicy for CommitAttempt<'_> {
     fn refuses(&self, accesses: &[KeyAccess]) -> bool {
-        let is_shut_out =
-            |it: &KeyAccess| self.scheduler.is_shut_out(self.proposal.priority, it.key, it.access);
-        is_prepare(self.proposal) && accesses.iter().any(is_shut_out)
+        let is_shut_out = |it: &KeyAccess| {
+            self.scheduler.is_shut_out(self.commit.proposal.priority, it.key, it.access)
+        };
+        self.commit.is_prepare() && accesses.iter().any(is_shut_out)
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
         // A stream of transactions that rely on a bag being empty must not starve its producer.
         let access = if access == Access::BOUND { Access::READ } else { access };
-        if !self.scheduler.locks.has_older(key, access, self.proposal.priority) {
+        if !self.scheduler.locks.has_older(key, access, self.commit.proposal.priority) {
             Ok(())
         } else if access.contains(Access::READ) {
             // What the transaction read is about to change, so there is nothing to wait for.

@@ -15,7 +15,7 @@ use tessel_wire::*;
 
 use super::Scheduler;
 use crate::participant::View;
-use crate::request::{Wait, Work};
+use crate::request::{Commit, Wait, Work};
 use crate::timing;
 
 /// A consumer that finds no free item looks for a younger holder among this many reservations.
@@ -220,7 +220,7 @@ impl Scheduler {
     /// commit with no reads and no locks is delayed, since it has nothing to go stale and holds no
     /// one up.
     pub(super) fn push_delay(&self, work: &Work) -> Option<Duration> {
-        let Work::Commit(proposal) = work else { return None };
+        let Work::Commit(Commit { proposal, .. }) = work else { return None };
         let Proposal { hosts, part: Part { conditions, writes, .. }, priority, .. } = &**proposal;
         let ([_], [], [Write::Put(queue, _)]) = (&hosts[..], &conditions[..], &writes[..]) else {
             return None;

@@ -10,13 +10,12 @@
 //! - A decision logs its part's writes again. It is counted, but it cannot be made to wait.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use tessel_state::Position;
 use tessel_wire::Priority;
 use tessel_wire::host::Proposal;
 
-use crate::request::Asker;
+use crate::request::{Asker, Commit};
 
 /// A part of this weight is large.
 const LARGE_BYTES: usize = 32 << 10;
@@ -32,7 +31,7 @@ pub struct LargeCommits {
     /// Where each large part that is not yet durable ends in the log, and its weight.
     undurable: VecDeque<(Position, usize)>,
     undurable_bytes: usize,
-    waiting: BTreeMap<(Priority, Asker), Arc<Proposal>>,
+    waiting: BTreeMap<(Priority, Asker), Commit>,
     waiting_bytes: usize,
 }
 
@@ -46,9 +45,9 @@ impl LargeCommits {
         self.waiting_bytes >= MAX_WAITING_BYTES
     }
 
-    pub fn add_waiter(&mut self, asker: Asker, proposal: Arc<Proposal>) {
-        self.waiting_bytes += proposal.part.weight();
-        self.waiting.insert((proposal.priority, asker), proposal);
+    pub fn add_waiter(&mut self, asker: Asker, commit: Commit) {
+        self.waiting_bytes += commit.proposal.part.weight();
+        self.waiting.insert((commit.proposal.priority, asker), commit);
     }
 
     /// Whether [`Self::next_ready`] would return a commit.
@@ -57,10 +56,10 @@ impl LargeCommits {
     }
 
     /// The oldest waiting commit, if the log has room for it.
-    pub fn next_ready(&mut self) -> Option<(Asker, Arc<Proposal>)> {
-        let ((_, asker), proposal) = self.is_ready().then(|| self.waiting.pop_first())??;
-        self.waiting_bytes -= proposal.part.weight();
-        Some((asker, proposal))
+    pub fn next_ready(&mut self) -> Option<(Asker, Commit)> {
+        let ((_, asker), commit) = self.is_ready().then(|| self.waiting.pop_first())??;
+        self.waiting_bytes -= commit.proposal.part.weight();
+        Some((asker, commit))
     }
 
     pub fn waiting(&self) -> impl ExactSizeIterator<Item = Asker> {

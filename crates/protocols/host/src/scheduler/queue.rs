@@ -115,12 +115,12 @@ impl Scheduler {
         if let Some(delay) = self.push_delay(&work) {
             self.waiters.delayed.insert((now + delay, asker), work);
             None
-        } else if let Work::Commit(proposal) = &work
-            && self.large.must_wait(proposal)
+        } else if let Work::Commit(commit) = &work
+            && self.large.must_wait(&commit.proposal)
         {
             match self.large.is_full() {
                 true => self.messages.push((asker, Reply::Busy)),
-                false => self.large.add_waiter(asker, proposal.clone()),
+                false => self.large.add_waiter(asker, commit.clone()),
             }
             None
         } else if self.waiters.by_asker.contains_key(&asker) {
@@ -262,13 +262,8 @@ impl Scheduler {
         {
             return self.take_waiter(asker);
         }
-        if let Some((asker, proposal)) = self.large.next_ready() {
-            return Some(Pending {
-                asker,
-                work: Work::Commit(proposal),
-                arrived: now,
-                waited: None,
-            });
+        if let Some((asker, commit)) = self.large.next_ready() {
+            return Some(Pending { asker, work: Work::Commit(commit), arrived: now, waited: None });
         }
         let first = self.waiters.delayed.first_entry().filter(|first| first.key().0 <= now)?;
         let ((_, asker), work) = first.remove_entry();
@@ -307,7 +302,7 @@ impl Scheduler {
 fn priority_of(work: &Work) -> Priority {
     match work {
         Work::Query(priority, _) => *priority,
-        Work::Commit(proposal) => proposal.priority,
+        Work::Commit(commit) => commit.proposal.priority,
         Work::Fire(firing) => firing.priority,
     }
 }
