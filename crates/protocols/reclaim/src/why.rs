@@ -1,6 +1,6 @@
 //! Telling an operator what keeps a variable, as far as one node knows.
 
-use tessel_state::{State, Variable};
+use tessel_state::State;
 use tessel_wire::reclaim::{Residence, Why};
 use tessel_wire::{HostId, VarId};
 
@@ -33,7 +33,7 @@ impl Site<'_> {
 }
 
 fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
-    let Some(Variable::Table(table, _)) = state.variable(VarId::names(host)) else { return };
+    let Some(table) = state.table(VarId::names(host)) else { return };
     let entries = table.values().filter(|entry| entry.refs().contains(&var));
     why.names.extend(entries.take(SHOWN.saturating_sub(why.names.len())).cloned());
 }

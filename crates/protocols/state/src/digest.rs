@@ -79,7 +79,7 @@ impl State {
 /// Hashes what is in `buffer` and then the variable. Leaves `buffer` empty.
 fn hash_variable(var: VarId, variable: Variable, buffer: &mut Vec<u8>) -> u64 {
     let (mut hasher, mut fill) = (XxHash64::with_seed(0), None);
-    for mutation in variable.into_mutations(var) {
+    for mutation in variable.mutations(var) {
         // A leader that takes back an element's first write leaves a copy of the fill there.
         let mut put = |index: u64, cell: &Cell| {
             if fill.as_ref() != Some(cell) {

@@ -44,7 +44,7 @@ pub trait Spilled: Send + Sync {
 
 impl Bundle {
     pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
-        let (len, weight) = (variables.len(), variables.iter().map(Variable::weight).sum());
+        let (len, weight) = (variables.len(), variables.iter().map(|it| it.weight()).sum());
         let body = Mutex::new(Body::Memory(variables.into()));
         Arc::new(Self { listed: OnceLock::new(), len, weight, body })
     }
@@ -114,7 +114,7 @@ impl fmt::Debug for Bundle {
 }
 
 fn encode(variable: &Variable) -> Vec<u8> {
-    frame::encode(&variable.clone().into_mutations(NAMELESS).collect::<Vec<_>>())
+    frame::encode(&variable.mutations(NAMELESS).collect::<Vec<_>>())
 }
 
 fn decode(record: &[u8]) -> Variable {

@@ -8,6 +8,7 @@
 use std::iter::{from_fn, once};
 use std::sync::Arc;
 
+use tessel_shapes::SCAN_REFS;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::{Cell, HostId, Key, Timestamp, Value, VarId};
@@ -15,7 +16,6 @@ use tessel_wire::{Cell, HostId, Key, Timestamp, Value, VarId};
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
 use super::references::References;
-use super::variable::SCAN_REFS;
 use super::{Bundle, Fetch, Fetched, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
@@ -144,9 +144,9 @@ impl Heap {
     }
 
     /// As [`Variable::scan`]. It never reads the disk.
-    pub fn scan(&self, var: VarId, first: u64, found: impl FnMut(&[VarId])) -> Option<u64> {
+    pub fn scan(&self, var: VarId, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
         match self.live(var) {
-            Some(variable) => variable.scan(first, found),
+            Some(variable) => variable.scan(first, &mut found),
             None => self.dormant.get(&var)?.scan(first, found),
         }
     }
@@ -200,7 +200,7 @@ impl Heap {
     pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
-        variable.swap_cell(key.index, cell)?;
+        variable.make_mut().swap_cell(key.index, cell)?;
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
         self.references.replace(key.var, variable.counted(&cell.content), new);
         Some(())
@@ -211,7 +211,7 @@ impl Heap {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         variable.items()?;
         let counted = new.as_ref().filter(|value| !value.refs().is_empty()).cloned();
-        let old = variable.set_item(key.index, new);
+        let old = variable.make_mut().set_item(key.index, new);
         let [was, is] = [&old, &counted].map(|item| item.as_ref().map_or(&[][..], Value::refs));
         self.references.replace(key.var, was, is);
         Some(old)
@@ -219,7 +219,7 @@ impl Heap {
 
     /// Sets a table's purge version. Returns the old one, if `var` is a table.
     pub(super) fn set_purged(&mut self, var: VarId, version: Timestamp) -> Option<Timestamp> {
-        self.live.get_mut(&var)?.variable.set_purged(version)
+        self.live.get_mut(&var)?.variable.make_mut().set_purged(version)
     }
 
     /// Sets a variable's time of creation, and returns the old one.
@@ -309,7 +309,7 @@ impl Heap {
     /// A snapshot has the dormant variables in full, so their bundles need not survive a crash.
     pub(super) fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
         let build = |var, variable: Variable, born| {
-            variable.into_mutations(var).chain(once(Mutation::Birth(var, born)))
+            variable.mutations(var).chain(once(Mutation::Birth(var, born)))
         };
         let mut dormant = self.dormant.into_iter();
         let bundles = from_fn(move || {
@@ -355,9 +355,9 @@ impl Place {
     }
 
     /// As [`Heap::scan`].
-    pub(super) fn scan(&self, first: u64, found: impl FnMut(&[VarId])) -> Option<u64> {
+    pub(super) fn scan(&self, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
         match self {
-            Self::Live(live) => live.variable.scan(first, found),
+            Self::Live(live) => live.variable.scan(first, &mut found),
             Self::Dormant(sleeper) => sleeper.scan(first, found),
         }
     }

@@ -8,18 +8,14 @@ mod digest;
 mod dormant;
 mod fetch;
 mod heap;
-mod inspect;
 mod living;
-mod pages;
 mod recount;
 mod references;
 pub mod rules;
 mod set;
 mod speculative;
-mod table;
 mod timers;
 mod unborn;
-mod variable;
 
 use std::collections::BTreeSet;
 
@@ -34,7 +30,7 @@ pub use references::References;
 use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
 pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
-pub use table::Table;
+pub use tessel_shapes::{Items, Table, Variable};
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
@@ -43,7 +39,6 @@ use tessel_wire::{
 };
 pub use timers::{Armed, ArmedTimers, Deadline, Readings, TimerClock};
 pub use unborn::Unborn;
-pub use variable::{Items, Variable};
 
 /// Nothing limits how many connections are enrolled at a host. So they are listed, asked about and
 /// answered for in pages of this many, with about one page in each turn of the event loop.
@@ -141,8 +136,8 @@ impl State {
     /// fetch many at once.
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
         let elements = keys.filter(|key| key.index != 0);
-        let pages = |Key { var, index }| Some((self.variable(var)?.pages()?, index as usize));
-        pages::prefetch(elements.filter_map(pages));
+        let element = |Key { var, index }| Some((self.variable(var)?, index));
+        tessel_shapes::prefetch(elements.filter_map(element));
     }
 
     /// What is remembered of a transaction.

@@ -3,28 +3,13 @@
 //! A prepared part's key accesses are the same whenever they are worked out, since a variable's kind
 //! and capacity never change. So the log holds only the part, and a new leader restores the same intents.
 
+pub use tessel_shapes::KeyAccess;
+use tessel_shapes::is_storable;
 use tessel_state::{State, Variable};
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
 use crate::rules;
-
-/// One transaction's whole use of one key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyAccess {
-    pub key: Key,
-    pub access: Access,
-    /// For a count, the range that it must be in beforehand.
-    pub bounds: Bounds,
-    /// For a count, what is added to it.
-    pub delta: i64,
-}
-
-impl KeyAccess {
-    fn new(key: Key, access: Access) -> Self {
-        Self { key, access, bounds: Bounds::ANY, delta: 0 }
-    }
-}
 
 /// A view of the state that includes the variables which a part creates.
 pub struct Preview<'a> {
@@ -77,20 +62,6 @@ impl<'a> Preview<'a> {
         })
     }
 
-    /// The shape of a bag or queue.
-    fn collection(&self, var: VarId) -> Result<&Shape, Refusal> {
-        let variable = self.variable(var).ok_or(Refusal::Missing(var.head()))?;
-        variable.items().map(|items| &items.shape).ok_or(Refusal::WrongKind(var.head()))
-    }
-
-    /// The most that a count may reach.
-    fn capacity(&self, key: Key) -> i64 {
-        match (key.index == 0).then(|| self.collection(key.var)) {
-            Some(Ok(shape)) => shape.capacity().unwrap_or(i64::MAX),
-            _ => i64::MAX,
-        }
-    }
-
     /// One access for each key, in key order. A count must stay from zero to its capacity.
     pub fn accesses(&self, part: &Part) -> Result<Vec<KeyAccess>, Refusal> {
         let mut accesses = Vec::with_capacity(part.conditions.len() + part.writes.len() + 1);
@@ -107,7 +78,8 @@ impl<'a> Preview<'a> {
         let heads = part.conditions.iter().filter_map(|&condition| head_if_missing(condition));
         accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
         for write in &part.writes {
-            self.add_write(write, &mut accesses)?;
+            let variable = self.variable(write.cell().var).ok_or(Refusal::Missing(write.cell()))?;
+            variable.add_accesses(write, &mut accesses)?;
         }
         accesses.sort_by_key(|entry| entry.key);
         let mut overflowed = None;
@@ -124,47 +96,13 @@ impl<'a> Preview<'a> {
             same
         });
         for entry in accesses.iter_mut().filter(|entry| entry.delta != 0) {
-            let max = self.capacity(entry.key).saturating_sub(entry.delta);
+            let Key { var, index } = entry.key;
+            let capacity = self.variable(var).map_or(i64::MAX, |it| it.capacity(index));
+            let max = capacity.saturating_sub(entry.delta);
             let min = entry.delta.checked_neg().ok_or(Refusal::Overflow(entry.key))?;
             entry.bounds = entry.bounds.and(Bounds { min, max });
         }
         overflowed.map_or(Ok(accesses), Err)
-    }
-
-    fn add_write(&self, write: &Write, accesses: &mut Vec<KeyAccess>) -> Result<(), Refusal> {
-        let change = |key, access, delta| KeyAccess { delta, ..KeyAccess::new(key, access) };
-        let at_end = |var, end| match self.collection(var)? {
-            Shape::Queue { .. } => Ok(end),
-            _ => Ok(Access::CHANGE),
-        };
-        match *write {
-            Write::Set(key, ref value) => match self.content(key)? {
-                _ if key.index == 0
-                    && !Delivery::is_valid(key.var, value)
-                    && self.variable(key.var).and_then(Variable::timer).is_some() =>
-                {
-                    return Err(Refusal::WrongKind(key));
-                }
-                Content::Value(_) => accesses.push(KeyAccess::new(key, Access::WRITE)),
-                Content::Count(_) => return Err(Refusal::WrongKind(key)),
-            },
-            Write::Add(key, delta) => {
-                let variable = self.variable(key.var).ok_or(Refusal::Missing(key))?;
-                match (variable.items(), variable.cell(key.index).map(|cell| &cell.content)) {
-                    (None, Some(Content::Count(_))) => {
-                        accesses.push(change(key, Access::CHANGE, delta))
-                    }
-                    (None, None) => return Err(Refusal::Missing(key)),
-                    _ => return Err(Refusal::WrongKind(key)),
-                }
-            }
-            Write::Put(var, _) => accesses.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
-            Write::Take(key) => {
-                accesses.push(change(key.var.head(), at_end(key.var, Access::POP)?, -1));
-                accesses.push(KeyAccess::new(key, Access::WRITE));
-            }
-        }
-        Ok(())
     }
 }
 
@@ -177,27 +115,10 @@ pub fn head_if_missing(condition: ReadCondition) -> Option<Key> {
 
 /// Whether the part is one that a correct worker could send, whatever the state.
 pub fn is_well_formed(host: HostId, part: &Part) -> bool {
-    let fits = |value: &Value| {
-        value.bytes().len() <= limits::VALUE_BYTES && value.refs().len() <= limits::VALUE_REFS
-    };
-    let storable = |content: &Content| match content {
-        Content::Value(value) => fits(value),
-        Content::Count(count) => *count >= 0,
-    };
-    let creatable = |(var, shape): &(VarId, Shape)| {
-        var.host == host
-            && match shape {
-                Shape::One(content) => storable(content),
-                Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && storable(fill),
-                Shape::Timer(cell) => fits(cell) && Delivery::is_valid(*var, cell),
-                Shape::Bag | Shape::Table => true,
-                Shape::BoundedBag { .. } | Shape::Queue { .. } => {
-                    shape.capacity().unwrap_or(0) >= 0
-                }
-            }
-    };
+    let creatable =
+        |(var, shape): &(VarId, Shape)| var.host == host && Variable::is_creatable(*var, shape);
     let writable = |write: &Write| match write {
-        Write::Set(_, value) | Write::Put(_, value) => fits(value),
+        Write::Set(_, value) | Write::Put(_, value) => is_storable(value),
         Write::Take(key) => key.index != 0,
         Write::Add(..) => true,
     };
@@ -239,9 +160,8 @@ pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {
     let may_be_item = |entry: &KeyAccess| entry.key.index != 0 && entry.delta == 0;
     accesses.iter().enumerate().filter(|(_, entry)| may_be_item(entry)).all(|(at, entry)| {
         let Key { var, index } = entry.key;
-        let queue = state.variable(var).and_then(Variable::items).filter(|items| items.is_queue());
-        let ahead = queue.and_then(|queue| queue.items.get_prev(&(index - 1)));
-        ahead.is_none_or(|(&ahead, _)| at > 0 && accesses[at - 1].key == var.at(ahead))
+        let ahead = state.variable(var).and_then(|variable| variable.item_ahead(index));
+        ahead.is_none_or(|ahead| at > 0 && accesses[at - 1].key == var.at(ahead))
     })
 }
 

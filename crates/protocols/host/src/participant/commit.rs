@@ -9,10 +9,10 @@
 use std::sync::Arc;
 
 use tessel_base::Rule;
-use tessel_state::Variable;
+use tessel_shapes::Effect;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
-use tessel_wire::{Cell, Content, Key, Shape, Timestamp, Write};
+use tessel_wire::{Key, Shape, Timestamp, Write};
 
 use super::recovery::Recovery;
 use super::validate::Valid;
@@ -132,49 +132,23 @@ impl Participant {
     /// Returns the key whose version changed. Writing what is already there changes no version.
     fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
         let key = write.cell();
-        let delta = match *write {
-            Write::Set(..) => 0,
-            Write::Add(_, delta) => delta,
-            Write::Put(..) => 1,
-            Write::Take(_) => -1,
-        };
-        let variable = step.state().variable(key.var);
-        let old = variable.and_then(|variable| variable.cell(key.index));
-        let old = old.expect("a valid part writes to cells that exist");
-        let content = match (write, &old.content) {
-            (Write::Set(_, cell), _) if let Some(Variable::Timer(_)) = variable => {
-                Content::Value(self.timer_clocks.start(cell))
+        let variable = step.state().variable(key.var).expect("a valid part's variables exist");
+        let Effect { cell, besides } = match write {
+            Write::Set(_, cell) if variable.timer().is_some() => {
+                variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
             }
-            (Write::Set(_, value), _) => Content::Value(value.clone()),
-            (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),
-            (_, Content::Value(_)) => unreachable!("a valid part adds only to counts"),
+            _ => variable.effect(write, timestamp)?,
         };
-        if content == old.content {
-            return None;
+        if let Write::Take(item) = write {
+            let is_there = variable.version(item.index) != Timestamp::NEVER;
+            assert!(is_there || !Rule::all_kept(), "an item is taken at most once");
         }
-        if content.weight() == 0
-            && let Some(Variable::Table(..)) = variable
-        {
+        if cell.content.weight() == 0 && variable.table().is_some() {
             self.purger.on_emptied(key.var);
         }
-        // Changes to a count may be decided out of the order of their timestamps.
-        let version = timestamp.max(old.version.next());
-        self.clock.raise(version, step);
-        assert!(version <= self.clock.last(), "the clock is at least every version");
-        step.speculative.mutation(Mutation::Cell(key, Cell { version, content }));
-        match write {
-            Write::Put(var, value) => {
-                step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
-            }
-            Write::Take(item) => {
-                assert!(
-                    step.state().version(*item) != Timestamp::NEVER || !Rule::all_kept(),
-                    "an item is taken at most once"
-                );
-                step.speculative.mutation(Mutation::Item(*item, None))
-            }
-            Write::Set(..) | Write::Add(..) => {}
-        }
+        self.clock.raise(cell.version, step);
+        step.speculative.mutation(Mutation::Cell(key, cell));
+        besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
         Some(key)
     }
 

@@ -290,11 +290,10 @@ impl Participant {
         };
         block_if(is_blocked, ask.key)?;
         Ok(match (&ask.want, &cell.content) {
-            (&Want::Listing(from), _) => match view.state.variable(ask.key.var) {
-                Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
-                Some(Variable::Items(items)) => Found::Listing(items.list(from).into()),
-                _ => Found::WrongKind,
-            },
+            (&Want::Listing(from), _) => {
+                let listing = view.state.variable(ask.key.var).and_then(|it| it.list(from));
+                listing.map_or(Found::WrongKind, |it| Found::Listing(it.into()))
+            }
             (_, Content::Value(value)) => Found::Value(value.clone()),
             (_, Content::Count(count)) => Found::Count(*count),
         })

@@ -1,4 +1,4 @@
-//! The layout in memory of a table: an array with an element at every index there is.
+//! A table: an array with an element at every index there is.
 //!
 //! Only the elements that have been written take room. An element that is emptied again stays for a
 //! while as a *tombstone*, so that readers and parked transactions can tell when it changed. The
@@ -8,8 +8,13 @@
 use std::iter::once;
 
 use imbl::{OrdMap, OrdSet};
+use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId};
+
+use crate::behaviour::value_of;
+use crate::paging::{Refers, scan_page};
+use crate::{Behaviour, Mutations};
 
 /// How many written elements one listing covers.
 const LISTING_CELLS: usize = 1024;
@@ -20,15 +25,16 @@ pub struct Table {
     /// What an unwritten counter and an unwritten value hold.
     zero: Cell,
     empty: Cell,
-    pub(super) written: OrdMap<u64, Cell>,
+    written: OrdMap<u64, Cell>,
     /// The version and the index of each written value that is empty.
     tombstones: OrdSet<(Timestamp, u64)>,
     /// See [`Mutation::Purged`].
-    pub(super) purged: Timestamp,
+    purged: Timestamp,
+    refers: Refers,
 }
 
 impl Table {
-    pub(super) fn new(version: Timestamp) -> Self {
+    pub(crate) fn new(version: Timestamp) -> Self {
         let cell = |content| Cell { version, content };
         let (zero, empty) = (cell(Content::Count(0)), cell(Content::Value(Value::default())));
         Self {
@@ -37,6 +43,7 @@ impl Table {
             written: OrdMap::new(),
             tombstones: OrdSet::new(),
             purged: Timestamp::NEVER,
+            refers: Refers::default(),
         }
     }
 
@@ -79,30 +86,18 @@ impl Table {
         purged.into_iter().chain(tombstones.iter().map(unwrite)).collect()
     }
 
-    /// The values that are not empty, among some of those at `from` and after.
-    pub fn list(&self, from: u64) -> Listing {
-        let mut rest = self.written.range(from.max(Shape::TABLE_COUNTERS)..);
-        let covered = rest.by_ref().take(LISTING_CELLS);
-        let filled = covered.filter(|(_, cell)| cell.content != self.empty.content);
-        let indexes = filled.map(|(&index, _)| index).collect();
-        Listing { indexes, items: Vec::new(), next: rest.next().map(|(&index, _)| index) }
-    }
-
     /// Every value that has been written, empty or not.
     pub fn values(&self) -> impl Iterator<Item = &Value> {
-        self.written.values().filter_map(|cell| match &cell.content {
-            Content::Value(value) => Some(value),
-            Content::Count(_) => None,
-        })
+        self.written.values().filter_map(value_of)
     }
 
-    pub(super) fn get(&self, index: u64) -> &Cell {
+    fn get(&self, index: u64) -> &Cell {
         self.written.get(&index).unwrap_or_else(|| self.unwritten(index))
     }
 
     /// Replaces an element, and returns the old one. Undoing an element's first write leaves no
     /// trace of it.
-    pub(super) fn replace(&mut self, index: u64, new: Cell) -> Cell {
+    fn replace(&mut self, index: u64, new: Cell) -> Cell {
         let takes_room = new != *self.unwritten(index);
         let tombstone =
             |cell: &Cell| (cell.content == self.empty.content).then_some((cell.version, index));
@@ -116,16 +111,61 @@ impl Table {
         old.unwrap_or_else(|| self.unwritten(index).clone())
     }
 
-    pub(super) fn into_mutations(self, var: VarId) -> impl Iterator<Item = Mutation> + Send {
-        let cells = self.written.into_iter();
-        let purged =
-            (self.purged != Timestamp::NEVER).then_some(Mutation::Purged(var, self.purged));
-        once(Mutation::Create(var, Shape::Table, self.empty.version))
-            .chain(purged)
-            .chain(cells.map(move |(index, cell)| Mutation::Cell(var.at(index), cell)))
-    }
-
     fn unwritten(&self, index: u64) -> &Cell {
         if index < Shape::TABLE_COUNTERS { &self.zero } else { &self.empty }
+    }
+}
+
+impl Behaviour for Table {
+    fn cell(&self, index: u64) -> Option<&Cell> {
+        Some(self.get(index))
+    }
+
+    /// The values that are not empty, among some of those at `from` and after.
+    fn list(&self, from: u64) -> Option<Listing> {
+        let mut rest = self.written.range(from.max(Shape::TABLE_COUNTERS)..);
+        let covered = rest.by_ref().take(LISTING_CELLS);
+        let filled = covered.filter(|(_, cell)| cell.content != self.empty.content);
+        let indexes = filled.map(|(&index, _)| index).collect();
+        Some(Listing { indexes, items: Vec::new(), next: rest.next().map(|(&index, _)| index) })
+    }
+
+    fn outline(&self) -> Outline {
+        Outline::Table
+    }
+
+    fn values_from(&self, from: u64) -> Box<dyn Iterator<Item = (u64, &Value)> + '_> {
+        Box::new(self.written.range(from..).filter_map(|(&at, cell)| Some((at, value_of(cell)?))))
+    }
+
+    fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
+        self.refers.note(new.content.refs());
+        *new = self.replace(index, new.clone());
+        Some(())
+    }
+
+    fn set_purged(&mut self, version: Timestamp) -> Option<Timestamp> {
+        Some(std::mem::replace(&mut self.purged, version))
+    }
+
+    fn mutations(&self, var: VarId) -> Mutations {
+        let create = Mutation::Create(var, Shape::Table, self.empty.version);
+        let purged =
+            (self.purged != Timestamp::NEVER).then_some(Mutation::Purged(var, self.purged));
+        let cell = move |(index, cell)| Mutation::Cell(var.at(index), cell);
+        Box::new(once(create).chain(purged).chain(self.written.clone().into_iter().map(cell)))
+    }
+
+    fn weight(&self) -> usize {
+        self.written.len() * self.written.get_max().map_or(0, |(_, last)| last.weight())
+    }
+
+    fn may_refer(&self) -> bool {
+        self.refers.ever()
+    }
+
+    fn scan(&self, first: u64, found: &mut dyn FnMut(&[VarId])) -> Option<u64> {
+        let rest = self.may_refer().then(|| self.written.range(first..))?;
+        scan_page(rest.map(|(&index, cell)| (index, cell.content.refs())), found)
     }
 }

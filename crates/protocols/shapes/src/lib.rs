@@ -1,0 +1,109 @@
+//! The shapes of variables. Each has one module, which says how it is laid out in memory, which
+//! writes it takes, how those conflict, and what they change.
+//!
+//! The rest of a host sees a [`Variable`] only through [`Behaviour`]. So a new shape is a module here,
+//! and a case in each `match` of this file.
+
+mod array;
+mod behaviour;
+mod items;
+mod lone;
+mod paging;
+mod table;
+mod timer;
+
+use std::ops::Deref;
+
+use tessel_wire::{Cell, Shape, Timestamp, Value, VarId};
+use triomphe::Arc;
+
+pub use self::array::{Array, prefetch};
+pub use self::behaviour::{Behaviour, Effect, KeyAccess, Mutations, is_storable};
+pub use self::items::Items;
+pub use self::paging::SCAN_REFS;
+pub use self::table::Table;
+pub use self::timer::Timer;
+
+/// One variable of any shape. It is cheap to clone: the clones share whatever neither has changed.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Variable {
+    /// A single value or counter. It alone is not boxed, since a host may have millions.
+    One(Cell),
+    /// An array of values or counters.
+    Array(Arc<Array>),
+    /// A bag or a queue.
+    Items(Arc<Items>),
+    /// A table, which is what a map is stored in.
+    Table(Arc<Table>),
+    /// A timer.
+    Timer(Arc<Timer>),
+}
+
+impl Variable {
+    /// A new variable of this shape, created at `version`.
+    pub fn new(shape: Shape, version: Timestamp) -> Self {
+        match shape {
+            Shape::One(content) => Self::One(Cell { version, content }),
+            Shape::Array { len, fill } => Self::Array(Arc::new(Array::new(len, fill, version))),
+            Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. } => {
+                Self::Items(Arc::new(Items::new(shape, version)))
+            }
+            Shape::Table => Self::Table(Arc::new(Table::new(version))),
+            Shape::Timer(cell) => Self::Timer(Arc::new(Timer::new(cell, version))),
+        }
+    }
+
+    /// Whether a correct worker could ask for `var` to be created with this shape.
+    pub fn is_creatable(var: VarId, shape: &Shape) -> bool {
+        match shape {
+            Shape::One(content) => lone::is_creatable(content),
+            Shape::Array { len, fill } => Array::is_creatable(*len, fill),
+            Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. } => {
+                Items::is_creatable(shape)
+            }
+            Shape::Table => true,
+            Shape::Timer(cell) => Timer::is_creatable(var, cell),
+        }
+    }
+
+    /// The variable, to change. Whatever it shares with a clone is copied first.
+    pub fn make_mut(&mut self) -> &mut dyn Behaviour {
+        match self {
+            Self::One(cell) => cell,
+            Self::Array(array) => Arc::<Array>::make_mut(array),
+            Self::Items(items) => Arc::<Items>::make_mut(items),
+            Self::Table(table) => Arc::<Table>::make_mut(table),
+            Self::Timer(timer) => Arc::<Timer>::make_mut(timer),
+        }
+    }
+
+    /// The variable's items, if it is a bag or a queue.
+    pub fn items(&self) -> Option<&Items> {
+        if let Self::Items(items) = self { Some(items) } else { None }
+    }
+
+    /// The variable's elements, if it is a table.
+    pub fn table(&self) -> Option<&Table> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    /// What the variable's cell holds, if it is a timer.
+    pub fn timer(&self) -> Option<&Value> {
+        if let Self::Timer(timer) = self { timer.delivery() } else { None }
+    }
+}
+
+impl Deref for Variable {
+    type Target = dyn Behaviour;
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::One(cell) => cell,
+            Self::Array(array) => &**array,
+            Self::Items(items) => &**items,
+            Self::Table(table) => &**table,
+            Self::Timer(timer) => &**timer,
+        }
+    }
+}
