@@ -563,6 +563,11 @@ fn override_needs_ended_runs() {
 }
 
 #[test]
+fn decider_is_asked_last() {
+    seeds_need(rules::DeciderIsAskedLast);
+}
+
+#[test]
 fn answers_carry_all_runs() {
     let options = Options { twins: true, ..Options::default() };
     seeds_with_options_need(rules::AnswersCarryAllRuns, options);

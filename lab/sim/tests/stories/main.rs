@@ -6,6 +6,7 @@ mod batches;
 mod busy_queues;
 mod crowds;
 mod faults;
+mod hot_data;
 mod large;
 mod locks;
 mod outages;

@@ -62,3 +62,23 @@ impl ContendedQueues {
 fn is_push(ask: &Ask) -> bool {
     matches!(ask.want, Want::Lock(access) if access.contains(Access::PUSH))
 }
+
+#[test]
+fn no_host_decides_until_the_upgrade_is_finalised() {
+    use tessel_wire::{ClusterMap, Lock, NodeId, Timestamp, Value};
+
+    let queue = VarId { host: HostId(2), maker: 1, serial: 1 };
+    let push = Part { writes: vec![Write::Put(queue, Value::default())], ..Part::default() };
+    let parts = [(HostId(1), Part::default()), (queue.host, push)];
+    let after_a_rerun = |format: Format| {
+        let map = ClusterMap { formats: format.into(), ..ClusterMap::default() };
+        let asks =
+            vec![Ask { key: queue.head(), want: Want::Lock(Access::PUSH), lock: Lock::Shared }];
+        let mut queries = [(queue.host, Query::Read { asks, at: Timestamp::NEVER })];
+        let mut queues = ContendedQueues::default();
+        queues.adapt_locks(&mut queries, &Transport::new(NodeId(1), map.into(), 0));
+        (queries[0].1.asks()[0].want.clone(), queues.decider(&parts))
+    };
+    assert_eq!(after_a_rerun(Format::V0_2), (Want::Lock(Access::PUSH), None));
+    assert_eq!(after_a_rerun(Format::V0_3), (Want::Lock(Access::APPEND), Some(1)));
+}

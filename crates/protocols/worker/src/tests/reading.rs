@@ -55,7 +55,7 @@ pub fn a_body_is_not_shown_half_of_a_commit() {
     s.serve(Y, Want::Exact, text("new", 15, 20));
     s.queries();
     s.answer([Answer::Conflict]);
-    assert_eq!(s.asks(), [X, Y].map(|key| ask(key, Want::Exact, Lock::Batch)));
+    assert_eq!(s.asks(), [X, Y].map(|key| ask(key, Want::Exact, Lock::Shared)));
 }
 
 #[test]

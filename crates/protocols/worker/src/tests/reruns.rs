@@ -16,14 +16,11 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_lo
     s.serve(Y, Want::Exact, text("y", 5, 10));
     let (shared, sole) = ((Lock::Shared, Access::CHANGE), (Lock::Exclusive, Access::WRITE));
     for attempt in 2..=12 {
-        let read = if attempt < 4 { Lock::Shared } else { Lock::Exclusive };
         let (lock, access) = if attempt < 12 { shared } else { sole };
         s.parts();
         s.respond(CONFLICT);
-        let offered =
-            |lock| if lock == Lock::Exclusive && attempt < 7 { Lock::Batch } else { lock };
-        let x = ask(X, Want::Exact, offered(Lock::Exclusive));
-        let y = ask(Y, Want::Exact, offered(read));
+        let x = ask(X, Want::Exact, if attempt < 7 { Lock::Batch } else { Lock::Exclusive });
+        let y = ask(Y, Want::Exact, Lock::Shared);
         assert_eq!(s.asks(), [x, ask(Z, Want::Lock(access), lock), y]);
         s.answer([found([(Found::Value(value("x")), 5), TURN], 10), text("y", 5, 10)]);
     }
