@@ -7,7 +7,7 @@ things work now.
 An entry is **current** if the code still follows its choice, **partly** current if a later entry
 replaced some of it, and **history** if it only records what was once measured. In every entry, the
 figures are of the commit and the machine that it names. Older entries use older words, such as
-*turn*, *mark*, *convoy* and *mirror*, which [the glossary](../docs/glossary.md) translates.
+*turn*, *mark*, *convoy* and *mirror*, which [a list of words](words.md) translates.
 
 | the protocols | about | status |
 | --- | --- | --- |
