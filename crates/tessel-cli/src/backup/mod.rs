@@ -65,6 +65,9 @@ impl Backup {
 pub struct Dump {
     /// A file that `tessel backup` wrote [default: the running cluster]
     backup: Option<PathBuf>,
+    /// Write each delay and lease as the date on which it would end. Release 0.2 restores only those
+    #[arg(long)]
+    dates: bool,
     #[command(flatten)]
     client: Client,
 }
@@ -73,12 +76,12 @@ impl Dump {
     pub fn run(self) -> Result<()> {
         let Some(file) = &self.backup else {
             let (mut cut, contents) = cut(&self.client).context("nothing was dumped")?;
-            return dump::write(&contents, cut.parts(), io::stdout().lock());
+            return dump::write(&contents, cut.parts(), self.dates, io::stdout().lock());
         };
         let mut archive = Archive::open(file)?;
         let contents = archive.contents.clone();
         let parts = iter::from_fn(|| archive.next_part().map_err(Into::into).transpose());
-        dump::write(&contents, parts, io::stdout().lock())
+        dump::write(&contents, parts, self.dates, io::stdout().lock())
     }
 }
 

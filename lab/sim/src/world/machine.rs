@@ -60,6 +60,9 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub clock: LocalClock,
+    /// The boot clock keeps true time, from a start that differs with each process.
+    boot_ahead: Duration,
+    has_run: bool,
     pub schedule: Schedule,
     /// The peers that it knows it has a connection to.
     pub linked: BTreeSet<NodeId>,
@@ -136,7 +139,6 @@ impl World {
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
         self.ends.reset(id);
-        self.note_if_misled(id);
         // No promise may depend on the clock that a run starts with, so it is often lost.
         let is_lost = self.loses_clocks && seed.is_multiple_of(2);
         let reading = if is_lost { WallTime(0) } else { self.machine(id).wall_clock(now) };
@@ -153,6 +155,8 @@ impl World {
             node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
                 .reclaiming(pace, retention, name),
             clock,
+            boot_ahead: ms(seed % 3 * 86_400_000),
+            has_run: false,
             schedule: Schedule::new(),
             linked: BTreeSet::new(),
             inbox: Vec::new(),
@@ -163,6 +167,7 @@ impl World {
         self.run_node_at(id, now);
     }
 
+    /// A node first reads its wall clock in its first turn.
     fn note_if_misled(&mut self, id: NodeId) {
         let machine = self.machine(id);
         let has_old_disk = machine.suspect || machine.twin.is_some();
@@ -195,8 +200,6 @@ impl World {
         let now = self.now();
         let next_slice = self.machine(id).next_slice(now);
         let wall_clock = self.machine(id).wall_clock(now);
-        // A boot clock keeps true time, from a start that differs with each machine and each life.
-        let boot = now + ms(u64::from((id.0 + self.machine(id).life) % 3) * 86_400_000);
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         if !process.schedule.claim(now) {
             return;
@@ -218,7 +221,7 @@ impl World {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));
             process.node.handle(input, local);
         }
-        let mut effects = Vec::new();
+        let (mut effects, boot) = (Vec::new(), now + process.boot_ahead);
         process.node.set_machine_time(MachineTime { wall: wall_clock, boot, at: local });
         process.node.poll(local, &mut effects);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
@@ -229,6 +232,9 @@ impl World {
         process.schedule.watch_for_spin(had_input, timer, now, applied);
         if let Some(rival) = process.node.superseded_by().map(|claim| claim.generation) {
             return self.stop_superseded(id, rival);
+        }
+        if !std::mem::replace(&mut process.has_run, true) {
+            self.note_if_misled(id);
         }
         self.note_run(id);
         self.note_shown_commits(id);

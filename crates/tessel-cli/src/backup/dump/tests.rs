@@ -7,8 +7,9 @@ use std::path::Path;
 use anyhow::Result;
 use tessel::Dynamic;
 use tessel::binding::Placing;
+use tessel_store::archive::Contents;
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, Content, Key, Shape, Value};
+use tessel_wire::{ClusterId, Content, HostId, Key, Shape, Value};
 
 use super::Reader;
 use crate::typed;
@@ -215,4 +216,25 @@ fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
         let error = refusal(ending(line));
         assert!(error.starts_with("line 8 of") && error.contains(complaint), "{error}");
     }
+}
+
+#[test]
+fn a_timer_comes_back_as_the_date_delay_or_lease_that_it_was() {
+    let timer = |when: &str| {
+        let line =
+            format!(r#"{{"create":"1.a.3","kind":"timer",{when},"target":"1.a.2","value":1}}"#);
+        dump(&[r#"{"create":"1.a.2","kind":"bag"}"#, &line])
+    };
+    let written = |text: &str, as_dates| {
+        let contents = Contents { cluster: ClusterId(7), hosts: vec![HostId(1)], taken_at: 9 };
+        let (part, mut out) = ((HostId(1), read(text.as_bytes()).unwrap().0), Vec::new());
+        super::write(&contents, [Ok(part)].into_iter(), as_dates, &mut out).unwrap();
+        String::from_utf8(out).unwrap()
+    };
+    for when in [r#""due_us":5"#, r#""delay_us":5"#, r#""lease_us":5"#] {
+        assert!(written(&timer(when), false).contains(when));
+    }
+    assert!(written(&timer(r#""lease_us":5"#), true).contains(r#""due_us":10000005"#));
+    let refusal = read(timer(r#""due_us":5,"delay_us":5"#).as_bytes()).unwrap_err();
+    assert!(format!("{refusal:#}").contains("only one of"), "{refusal:#}");
 }

@@ -3,13 +3,40 @@
 //! This is [the JSON](crate::json) that `tessel get` prints. A value that would not come back from
 //! it byte for byte is given in hexadecimal.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, Id, binding};
-use tessel_wire::{ClusterId, Content, Delivery, Due, Shape, Value, VarId, WallTime, limits};
+use tessel_wire::{
+    ClusterId, Content, Delivery, Schedule, Shape, Span, Value, VarId, WallTime, limits,
+};
 
 use super::{Line, field};
 use crate::json::{bytes, text, to_dynamic, to_json};
+
+/// The field that has the time left in a span of this kind.
+pub fn span_field(span: Span) -> &'static str {
+    match span {
+        Span::Delay => "delay_us",
+        Span::Lease => "lease_us",
+    }
+}
+
+/// Removes from a timer's line the field that says when it is due, if it is armed.
+fn take_schedule(line: &mut Line) -> Result<Option<Schedule>> {
+    let mut schedule = None;
+    for span in [None, Some(Span::Delay), Some(Span::Lease)] {
+        let name = span.map_or("due_us", span_field);
+        let Some(json) = line.remove(name) else { continue };
+        let us =
+            json.as_u64().with_context(|| format!("`{name}` is not a number of microseconds"))?;
+        let unstarted = |span| Schedule::Unstarted(span, Duration::from_micros(us));
+        let earlier = schedule.replace(span.map_or(Schedule::At(WallTime(us)), unstarted));
+        ensure!(earlier.is_none(), "a timer has only one of `due_us`, `delay_us` and `lease_us`");
+    }
+    Ok(schedule)
+}
 
 /// Converts the values of one cluster.
 #[derive(Clone, Copy)]
@@ -49,14 +76,13 @@ impl Values {
             "bag" => capacity(line)?.map_or(Shape::Bag, |capacity| Shape::BoundedBag { capacity }),
             "queue" => Shape::Queue { capacity: capacity(line)? },
             "map" => Shape::Table,
-            "timer" if !line.contains_key("due_us") => Shape::Timer(Value::default()),
             "timer" => {
-                let due = serde_json::from_value(field(line, "due_us")?);
-                let due =
-                    Due::At(WallTime(due.context("`due_us` is not a number of microseconds")?));
+                let Some(schedule) = take_schedule(line)? else {
+                    return Ok(Shape::Timer(Value::default()));
+                };
                 let (target, item) = (variable(&field(line, "target")?)?, self.take_value(line)?);
                 ensure!(target.host == var.host, "a timer must be on its target's host");
-                Shape::Timer(Delivery { schedule: due.into(), target, item }.to_cell())
+                Shape::Timer(Delivery { schedule, target, item }.to_cell())
             }
             other => {
                 bail!("there is no kind `{other}`, only cell, array, bag, queue, map and timer")

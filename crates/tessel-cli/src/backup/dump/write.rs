@@ -9,15 +9,16 @@ use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime};
+use tessel_wire::{Content, Delivery, HostId, Key, Schedule, Shape, Value, VarId, WallTime};
 
-use super::values::Values;
+use super::values::{Values, span_field};
 use super::{Line, TITLE, VERSION};
 
 /// The last line is written only if every part could be read.
 pub fn write(
     contents: &Contents,
     parts: impl Iterator<Item = Result<Part>>,
+    as_dates: bool,
     out: impl Write,
 ) -> Result<()> {
     let values = Values(contents.cluster);
@@ -26,7 +27,7 @@ pub fn write(
         out: BufWriter::new(out),
         values,
         shapes: HashMap::new(),
-        taken_at: WallTime(0) + Duration::from_secs(taken_at.saturating_add(1)),
+        dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
     for part in parts {
@@ -41,8 +42,8 @@ struct Writer<W: Write> {
     values: Values,
     /// The shape of each host's latest variable. A variable's cells come straight after it.
     shapes: HashMap<HostId, Shape>,
-    /// The end of the second in which the state was taken.
-    taken_at: WallTime,
+    /// If delays and leases are written as dates, the end of the second in which the state was taken.
+    dates_from: Option<WallTime>,
 }
 
 impl<W: Write> Writer<W> {
@@ -84,7 +85,14 @@ impl<W: Write> Writer<W> {
                 Some(fill)
             }
             Shape::Timer(cell) => Delivery::of(&cell).map(|delivery| {
-                line["due_us"] = json!(delivery.schedule.expected(self.taken_at).0);
+                match (delivery.schedule, self.dates_from) {
+                    (Schedule::Unstarted(span, left), None) => {
+                        line[span_field(span)] = json!((WallTime(0) + left).0)
+                    }
+                    (other, from) => {
+                        line["due_us"] = json!(other.expected(from.unwrap_or_default()).0)
+                    }
+                }
                 line["target"] = json!(delivery.target.to_string());
                 Content::Value(delivery.item)
             }),
