@@ -19,6 +19,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |
 | [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling | partly: its windows were replaced by [overload](overload.md) |
+| [second-look](second-look.md) | keeping a parked call asleep when a failover or a purge only seems to change what it read | current |
 | [parking](parking.md) | waking thousands on time, without a stampede | current |
 | [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |

@@ -217,7 +217,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [On starved cores, calls stand still for seconds](standstills-on-starved-cores.md). **Open.**
 - [A member of a batch waits for a host that it does not need](batch-waits-for-another-host.md). **Open.**
 - [`resolve` of a forgotten commit waits for every host](resolve-waits-for-every-host.md). **Open.**
-- [A call whose pin is held up reruns with no change](late-pin-reruns-a-call.md). **Open** after a failover.
+- [A call whose pin is held up reruns with no change](late-pin-reruns-a-call.md). **Open** after over 30,000 purges, where [no fix is possible](../second-look.md#a-missing-key).
 - [A taker in a long line waits for over two seconds](takers-blamed-in-a-moving-line.md). **Open.**
 - [On a slow link, a large call lost to younger ones again and again](oldest-call-starves-on-a-slow-link.md). Fixed for a machine that pauses, and **open** for a link that stands still.
 - [Some consumers of a hot queue had no commit in ten seconds](starved-on-a-hot-queue.md), in a long line that moved.
@@ -237,7 +237,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [A relay that was far from the leader in the map was never found](distant-relay-is-not-found.md). **Open.**
 - [A parked call was not woken after a power cut and an override](no-wake-after-a-power-cut-and-an-override.md). **Open.**
 - [Wakes were late while a node lost its large packets](large-packets-lost.md). **Open.**
-- [A failover just after a commit reran a parked call for nothing](rerun-after-a-failover.md). **Open.**
+- [A failover just after a commit reran a parked call for nothing](rerun-after-a-failover.md). Fixed by [a second look](../second-look.md).
 - [Wide transactions stall a node](wide-request-in-one-turn.md). **Open.**
 - [Requests piled up between a node's turns](requests-pile-up-between-turns.md).
 - [A woken crowd on one counter stalled its leader](crowd-on-one-counter.md).

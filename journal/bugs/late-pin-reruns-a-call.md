@@ -13,11 +13,10 @@ in the late pin, where the next leader finds it.
 
 **The cost.** Up to a few megabytes for each leader. No format changed.
 
-**What is still open.** A new leader remembers nothing, and a leader that reaches its limit forgets everything. The call then
+**What was left open.** The memory has since [moved to the log](../second-look.md#a-missing-key). A new leader remembers nothing, and a leader that reaches its limit forgets everything. The call then
 reruns as before. To close that, the host would have to log every read of a missing key, or keep every tombstone while any worker
 is silent ([the argument](../timers.md#a-key-that-comes-and-goes-while-its-waiter-is-cut-off)). Or the worker could run the
 rerun's reads first, and park again without running its body if they are the same, but it would then miss a key that
 came and went.
 
 **The tests.** In `lab/sim/tests/purging.rs`: `a_call_whose_pin_is_held_up_does_not_rerun` and the two after it.
-`known_issue_a_call_that_parks_late_does_not_rerun_after_a_failover` is expected to fail.

@@ -20,8 +20,7 @@ if that value is not yet durable. A call that is parked on a lost write now wait
 version that had no limit, so a call that could take from a counter slept for as long as another host was down. The watchers of a count now wait
 for half a second (`inherited_counts_are_awaited_briefly`), and are then rerun, perhaps for nothing. A rerun that reads a value would only block.
 
-**Open.** A bag, queue or map that is not empty has no such digest, since its length does not show that its items are the same. A call that
+**Left open at first,** and since [fixed](../second-look.md). A bag, queue or map that is not empty has no such digest, since its length does not show that its items are the same. A call that
 read one still reruns. So does one whose counter had several inherited changes, or that meets a second failover. A needless rerun does less harm than a missed wake.
 
 **The tests.** `a_failover_just_after_a_commit_across_hosts_wakes_no_one` and those after it, in `lab/sim/tests/wakeups.rs`.
-The three whose names begin with `known_issue_nor_` are expected to fail.

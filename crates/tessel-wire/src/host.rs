@@ -178,7 +178,8 @@ pub struct News {
 pub enum Inherited {
     /// The transaction would change the key. The watch fires when it is decided, either way.
     Undecided,
-    /// The transaction made this version, straight from the version `before`. The digest is of what it wrote.
+    /// Only such transactions have changed the key since the version `before`. The digest is of its
+    /// content, if that is all that a reader can have seen.
     Committed { before: Timestamp, digest: u64 },
 }
 

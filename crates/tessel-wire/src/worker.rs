@@ -116,7 +116,9 @@ pub struct Parked {
     pub version: Timestamp,
     /// The term in which the key was read, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
-    /// A digest of the key's content, if the version is unsure and the content was read exactly.
+    /// A digest of the key's content, if the version is unsure and the content was read exactly. After
+    /// a second look it is instead the version at which the key gave the same answers, and during one it
+    /// is [`Self::LOOKING`]. To a node of format 0.2 those are digests that match nothing.
     pub digest: Option<u64>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
@@ -125,6 +127,10 @@ pub struct Parked {
 }
 
 impl Parked {
+    /// Asks for a wake to have the reason [`Reason::First`], if it is only that the version which was
+    /// read has been lost in a failover.
+    pub const LOOKING: Option<u64> = Some(0);
+
     /// Whether the key may be an empty value of a table, and so need a [`Pin`](crate::host::Pin).
     pub fn needs_pin(&self) -> bool {
         self.was_empty && self.key.index >= Shape::TABLE_COUNTERS

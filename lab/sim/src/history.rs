@@ -277,7 +277,10 @@ impl History {
                 }
             }
             Request::Park(Park { priority, reads, .. }) => {
-                self.attempt_mut(self.priorities[priority]).parked.clone_from(reads);
+                // A second look parks again under a priority that no attempt has run with.
+                if let Some(&attempt) = self.priorities.get(priority) {
+                    self.attempt_mut(attempt).parked.clone_from(reads);
+                }
             }
             _ => {}
         }

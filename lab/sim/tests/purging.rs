@@ -301,10 +301,9 @@ fn a_call_that_parks_late_reruns_if_its_own_key_came_and_went() {
     }
 }
 
-/// Only the leader that purged the other slot knew which it was.
+/// The next leader learns from the log which slot was purged.
 #[test]
-#[should_panic(expected = "a call reran for nothing")]
-fn known_issue_a_call_that_parks_late_does_not_rerun_after_a_failover() {
+fn a_call_that_parks_late_does_not_rerun_after_a_failover() {
     let verdict = tell(0, |world, [awaited, other]| {
         let call = pause_before_parking(world, awaited);
         fill_and_empty(world, other)?;

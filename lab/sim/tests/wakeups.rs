@@ -451,8 +451,8 @@ fn a_failover_just_after_a_commit_across_hosts_wakes_no_one() {
     assert_woken_by_a_commit(world, call);
 }
 
-/// The same, with the new leader slow to learn the decision.
-fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
+/// The same, as far as the leader's death.
+fn park_on_an_unlogged_decision(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
     commit(world, 0, [Set(A), write]);
     world.run_for(ms(5));
@@ -462,6 +462,12 @@ fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
     world.run_for(ms(20));
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::Kill(TWO));
+    call
+}
+
+/// The same, with the new leader slow to learn the decision.
+fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
+    let call = park_on_an_unlogged_decision(world, write, wait);
     world.hold(|packet| {
         matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
     });
@@ -473,14 +479,33 @@ fn fail_over_slowly(world: &mut World, write: Step, wait: Vec<Step>) -> usize {
 }
 
 #[test]
+fn nor_does_one_whose_new_leader_is_slow_to_learn_the_decision() {
+    let world = &mut ready(3);
+    let call = fail_over_slowly(world, Set(B), vec![AwaitChange(B)]);
+    assert_woken_by_a_commit(world, call);
+}
+
+/// The decision takes seconds. Without the rule a client of format 0.2 would rerun, and a later one
+/// would keep taking second looks.
+#[test]
 fn inherited_changes_are_awaited() {
     let story = || {
         let world = &mut ready(3);
-        let call = fail_over_slowly(world, Set(B), vec![AwaitChange(B)]);
+        let call = park_on_an_unlogged_decision(world, Set(B), vec![AwaitChange(B)]);
+        world.hold(|packet| {
+            use Request::{Decide, Query, QueryAndFence};
+            matches!(packet.request(), Some(Decide(..) | QueryAndFence(_) | Query(..)))
+        });
+        world.run_for(ms(2000));
+        let is_read = |packet: &Packet| matches!(packet.request(), Some(Request::Query(..)));
+        assert!(!world.held().iter().any(is_read), "the parked call was disturbed for nothing");
+        world.held().retain(|packet| packet.from != TWO);
+        world.release();
+        world.run_for(ms(3000));
         assert_woken_by_a_commit(world, call);
     };
     story();
-    assert_needed(rules::InheritedChangesAreAwaited, "rerun for nothing", story);
+    assert_needed(rules::InheritedChangesAreAwaited, "disturbed for nothing", story);
 }
 
 #[test]
@@ -522,18 +547,81 @@ fn nor_does_it_wake_a_call_while_the_record_of_the_decision_is_slow() {
 
 /// A bag's length does not show that its items are the same.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_nor_does_it_wake_a_call_that_read_a_collection_with_items() {
+fn nor_does_it_wake_a_call_that_read_a_collection_with_items() {
     let world = &mut ready(3);
     let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
     let call = fail_over_slowly(world, Put(bag), vec![Len(bag), Retry]);
     assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
-/// The report tells only of the last of the inherited changes.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_nor_does_it_wake_a_call_whose_counter_had_two_such_commits() {
+fn doubts_get_a_second_look() {
+    let story = nor_does_it_wake_a_call_that_read_a_collection_with_items;
+    assert_needed(rules::DoubtsGetASecondLook, "rerun for nothing", story);
+}
+
+/// The call still wakes for the next commit.
+#[test]
+fn nor_does_it_wake_a_call_that_saw_an_item() {
+    for (shape, items) in
+        [(Shape::Bag, Items::Bag as fn(_) -> _), (Shape::Queue { capacity: None }, Items::Queue)]
+    {
+        let world = &mut ready(3);
+        let items = items(world.create(0, [Create(HOST, shape)]).unwrap()[0]);
+        let call = fail_over_slowly(world, Put(items), vec![Pop(items), Retry]);
+        assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+        commit(world, 0, [Put(items)]);
+        world.run_for(ms(1000));
+        assert!(has_rerun(world, call), "the parked call was not woken");
+    }
+}
+
+/// Parks a call on a bag that has one item, from a put that is lost with its leader. The call's
+/// watch reaches the next leader only after `meanwhile`.
+fn park_on_a_lost_item(meanwhile: impl Fn(&mut World, Items)) -> bool {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    commit(world, 1, [Set(B)]);
+    world.run_for(ms(100));
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    world.call(1, [Put(bag)]);
+    world.run_for(ms(10));
+    let call = world.call(0, [Len(bag), Retry]);
+    world.run_for(ms(10));
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::KillWorker(1));
+    world.inflict(Fault::Kill(TWO));
+    world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
+    world.held().clear();
+    meanwhile(world, bag);
+    world.release();
+    world.run_for(ms(1000));
+    has_rerun(world, call)
+}
+
+#[test]
+fn a_second_look_that_finds_another_answer_reruns_the_call() {
+    assert!(park_on_a_lost_item(|_, _| {}));
+}
+
+/// The bag's length ends up as the call saw it.
+#[test]
+fn later_commits_are_no_doubt() {
+    let story = || {
+        let has_rerun = park_on_a_lost_item(|world, bag| commit(world, 2, [Put(bag)]));
+        assert!(has_rerun, "a commit was missed");
+    };
+    story();
+    assert_needed(rules::LaterCommitsAreNoDoubt, "a commit was missed", story);
+}
+
+#[test]
+fn inheritance_is_logged() {
+    assert_needed(rules::InheritanceIsLogged, "rerun for nothing", nor_do_two_failovers_in_a_row);
+}
+
+#[test]
+fn nor_does_it_wake_a_call_whose_counter_had_two_such_commits() {
     let world = &mut ready(3);
     let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
@@ -544,8 +632,7 @@ fn known_issue_nor_does_it_wake_a_call_whose_counter_had_two_such_commits() {
 
 /// The second leader applies the commit, and dies before the watch reaches it. The third inherits nothing.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_nor_do_two_failovers_in_a_row() {
+fn nor_do_two_failovers_in_a_row() {
     let world = &mut ready(5);
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
     commit(world, 0, [Set(A), Set(B)]);

@@ -12,6 +12,8 @@ tessel_base::rules! {
 
     /// A read does not count as lost in a failover while an inherited transaction may yet bring it back.
     InheritedChangesAreAwaited,
+    /// A commit that a later leader accepted reruns a parked call, even if its answers are the same again.
+    LaterCommitsAreNoDoubt,
     /// A gateway checks on the leaders of the hosts that its workers are parked on.
     ParkedHostsAreProbed,
     /// A gateway tells its workers when a host that they may need is out of its reach.

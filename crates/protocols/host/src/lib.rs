@@ -98,6 +98,7 @@ impl Leader {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
         let timers = Timers::new(step.state());
+        watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
         Self { participant, scheduler, watches, timers, messages: 0 }
     }
@@ -147,7 +148,7 @@ impl Leader {
         self.participant.timer_clocks.poll(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
-        self.participant.purge(&mut self.watches.purges, step);
+        self.participant.purge(step);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
     }
 
@@ -305,7 +306,7 @@ impl Leader {
                 self.watches.withdraw(asker.node, watches, now);
                 self.reply(asker, Reply::Done);
             }
-            Request::Pin(pins) => self.participant.pin(asker, &pins, &self.watches.purges, step),
+            Request::Pin(pins) => self.participant.pin(asker, &pins, step),
             Request::Heard(term, number) if term == self.term() => {
                 self.watches.on_acknowledged(asker.node, number)
             }
@@ -480,9 +481,9 @@ impl Leader {
     }
 
     /// An aborted transaction keeps its locks, since its retry would only take them again.
-    fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
+    fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &mut Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
-        self.watches.on_decided(&prepared, step);
+        self.watches.on_decided(&prepared, self.participant.timer_clocks.format(), step);
         let Some(changed) = changed else { return };
         self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {

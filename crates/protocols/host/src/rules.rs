@@ -36,6 +36,8 @@ tessel_base::rules! {
     NewWatchesHearOfDecisions,
     /// The watchers of a key are told when the last inherited transaction on it is decided, either way.
     InheritedDecisionsAreTold,
+    /// The log says which versions only inherited transactions have made.
+    InheritanceIsLogged,
     /// The watchers of a counter or a collection wait only briefly for an inherited transaction.
     InheritedCountsAreAwaitedBriefly,
     /// A confirmation waits until the leader knows that it still leads.

@@ -789,3 +789,24 @@ fn no_delta_takes_the_highest_count_below_zero() {
     b.prepare(3, Write::Add(COUNT, -i64::MAX));
     assert!(matches!(b.reply(3), Some(Reply::Vote(Vote::Yes(_)))));
 }
+
+/// A host remembers only so many purges, and then cannot tell which values came and went.
+#[test]
+#[should_panic(expected = "a late park would rerun for nothing")]
+fn known_issue_a_missing_key_is_known_to_be_unchanged_after_any_number_of_purges() {
+    let (mut b, table) = (Bench::new(), BAG.var);
+    b.speculative.mutation(Mutation::Create(table, Shape::Table, Timestamp(1)));
+    for index in 10..40_000 {
+        let cell = Cell { version: Timestamp(index), content: Content::Value(Value::default()) };
+        b.speculative.mutation(Mutation::Cell(table.at(index), cell));
+    }
+    b.speculative.mutation(Mutation::TimestampBound(Timestamp(40_000)));
+    let step = &mut Step { speculative: &mut b.speculative, now: b.now };
+    b.leader = Leader::new(HOST, Term(2), 0, step);
+    b.wait_ms(80_000);
+    let last_emptied = |index| participant::last_emptied(table.at(index), b.speculative.state());
+    assert_eq!(b.speculative.state().purged_keys().beyond(1 << 15), None);
+    assert!((10..40_000).all(|index| last_emptied(index) >= Some(Timestamp(index))));
+    assert_eq!(last_emptied(20_000), Some(Timestamp(20_000)));
+    assert_eq!(last_emptied(5), Some(Timestamp(1)), "a late park would rerun for nothing");
+}

@@ -37,6 +37,8 @@ impl State {
             goodbyes,
             exports,
             pins,
+            purged_keys,
+            inherited,
             unborn,
             configuration,
             time,
@@ -65,6 +67,9 @@ impl State {
         let outcomes = outcomes.chain(goodbyes.into_iter().map(|it| hash(frame::encode(&it))));
         let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let outcomes = outcomes.chain(unborn.into_entries().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(inherited.into_iter().map(|it| hash(frame::encode(&it))));
+        let purged_keys = purged_keys.versions.into_iter();
+        let outcomes = outcomes.chain(purged_keys.map(|it| hash(frame::encode(&it))));
         let time = (time != Default::default()).then(|| hash(frame::encode(&time)));
         let outcomes = outcomes.chain(time);
         let mut buffer = Vec::new();
@@ -164,6 +169,8 @@ mod tests {
             Mutation::Watermark(Timestamp(3)),
             Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
+            Mutation::Inherited(var(1).head(), Some((Timestamp(1), Timestamp(2)))),
+            Mutation::PurgedKey(var(3).at(9), Some(Timestamp(2))),
             Mutation::Time(tessel_wire::HostTime { leases_us: 7, ..Default::default() }),
             fence(1),
             fence(2),

@@ -9,6 +9,7 @@ mod dormant;
 mod fetch;
 mod heap;
 mod living;
+mod purged_keys;
 mod recount;
 mod references;
 pub mod rules;
@@ -26,6 +27,7 @@ use heap::{Place, Referrers};
 use imbl::{OrdMap, OrdSet};
 use indexmap::IndexMap;
 use living::Live;
+pub use purged_keys::PurgedKeys;
 pub use references::References;
 use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
@@ -66,6 +68,8 @@ pub struct State {
     goodbyes: OrdSet<SessionId>,
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
+    purged_keys: PurgedKeys,
+    inherited: OrdMap<Key, (Timestamp, Timestamp)>,
     unborn: Unborn,
     configuration: Box<Configuration>,
 }
@@ -229,6 +233,16 @@ impl State {
         &self.unborn
     }
 
+    /// See [`Mutation::Inherited`].
+    pub fn inherited(&self) -> &OrdMap<Key, (Timestamp, Timestamp)> {
+        &self.inherited
+    }
+
+    /// See [`Mutation::PurgedKey`].
+    pub fn purged_keys(&self) -> &PurgedKeys {
+        &self.purged_keys
+    }
+
     /// See [`Mutation::Pin`].
     pub fn pins(&self) -> &OrdMap<(Key, Priority), Timestamp> {
         &self.pins
@@ -310,6 +324,10 @@ impl State {
         .chain(self.goodbyes.into_iter().map(|id| Mutation::Goodbye(id, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
+        .chain(self.inherited.into_iter().map(|(key, it)| Mutation::Inherited(key, Some(it))))
+        .chain(
+            self.purged_keys.versions.into_iter().map(|it| Mutation::PurgedKey(it.0, Some(it.1))),
+        )
         .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
@@ -360,6 +378,15 @@ impl State {
             }
             Mutation::Led(_, new) => Some(Mutation::Led(0, replace(&mut self.led_ms, new))),
             Mutation::Time(new) => Some(Mutation::Time(replace(&mut self.time, new))),
+            Mutation::Inherited(key, Some(new)) => {
+                Some(Mutation::Inherited(key, self.inherited.insert(key, new)))
+            }
+            Mutation::Inherited(key, None) => {
+                Some(Mutation::Inherited(key, self.inherited.remove(&key)))
+            }
+            Mutation::PurgedKey(key, new) => {
+                Some(Mutation::PurgedKey(key, self.purged_keys.set(key, new)))
+            }
             Mutation::Obsolete(..) => None,
             Mutation::Birth(var, born) => {
                 self.variables.set_birth(var, born).map(|old| Mutation::Birth(var, old))

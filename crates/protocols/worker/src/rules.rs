@@ -15,6 +15,11 @@ tessel_base::rules! {
     /// A request for a commit's outcome that is handed back says nothing of that outcome.
     StuckIsNoOutcome,
 
+    // Parking.
+
+    /// A call whose read is in doubt after a failover looks again, before it reruns its body.
+    DoubtsGetASecondLook,
+
     // Batches.
 
     /// A body that sees a speculative value sees only the answers that came with that value.

@@ -227,7 +227,8 @@ impl Parking {
         // If the host cannot say when the change was made, it may be as old as the park.
         let start = changed.max(park.since);
         let at = start.map_or(Time(0), |start| (start + max_delay).floor(timing::WAKE_GRANULARITY));
-        if park.deadline.is_none() || reason == Reason::Woken {
+        if park.deadline.is_none() || reason == Reason::Woken || park.rerun.reason == Reason::First
+        {
             park.rerun.reason = reason;
         }
         if park.deadline.is_none_or(|(old, _)| at < old) {

@@ -87,9 +87,12 @@ impl Waiters {
         let (count, mut due) = (self.len(), Vec::new());
         for (&park, read) in self.asleep.range_mut(ids.0..=ids.1) {
             let Some(reason) = report.wake_reason(read) else { continue };
-            let paced = reason == Reason::Woken;
-            let max_delay =
-                if paced { interest.max_delay(due.len(), count) } else { Duration::ZERO };
+            let max_delay = match reason {
+                Reason::Woken => interest.max_delay(due.len(), count),
+                Reason::Conflict => Duration::ZERO,
+                // A look that must be repeated leaves time to hear of real changes to the other keys.
+                Reason::First => timing::WAVE_TIMEOUT,
+            };
             due.push(Due { park, interest, reason, max_delay });
         }
         for Due { park, .. } in &due {
@@ -124,6 +127,12 @@ impl Report {
             // The call has seen this very change, under the version that an earlier leader gave it.
             read.version = self.version;
         }
+        // No commit that began after the read has changed the key, though its version differs.
+        let is_doubt = read.unsure_in.is_some_and(|read_in| read_in < self.term)
+            && match self.inherited {
+                Some(Inherited::Committed { before, .. }) => before < read.version,
+                _ => self.version < read.version || !rules::LaterCommitsAreNoDoubt.kept(),
+            };
         let is_same = match self.is_purged {
             // The value may have been filled and emptied again, though the host cannot be sure of it.
             true if read.was_empty
@@ -145,6 +154,11 @@ impl Report {
         {
             // The read may have seen a commit whose decision the new leader has yet to learn.
             None
+        } else if is_doubt && read.digest == Some(self.version.0) {
+            // The worker has taken a second look at this version.
+            None
+        } else if is_doubt && read.digest == Parked::LOOKING {
+            Some(Reason::First)
         } else if read.unsure_in.is_some_and(|read_in| read_in < self.term) {
             // The version that was read may never have been durable, so there may have been no
             // commit.

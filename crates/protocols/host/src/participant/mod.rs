@@ -55,7 +55,7 @@ pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::Pause;
 use self::purge::Purger;
-pub use self::purge::RecentPurges;
+pub use self::purge::last_emptied;
 pub use self::read::{ReadPolicy, passes_unvoted};
 use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};

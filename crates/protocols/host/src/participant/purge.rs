@@ -15,19 +15,18 @@
 //! while others are purged. A pin is dropped when its park ends, when its session ends, or when a later
 //! change to its value is purged. Without a pin the call is told of the table's last purge, and reruns
 //! if that came after its read. So losing a pin can never lose a wakeup. Nor need a late one cause a rerun,
-//! since a leader remembers its own [recent purges](RecentPurges).
+//! since the log has the keys and versions of the host's latest purges.
 //!
 //! A tombstone's age is counted in rounds of purging, so that one jump of a clock cannot get a new
 //! tombstone purged.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::{Position, State, Table, Variable};
 use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
+use tessel_wire::{Format, Key, ReadCondition, SessionId, Timestamp, VarId};
 
 use super::{Participant, View, wake_dormant};
 use crate::Step;
@@ -39,35 +38,39 @@ use crate::timing;
 const ROUNDS: usize = 6;
 /// The most tombstones that are purged at a time. The next slice waits until that one is durable.
 const SLICE: usize = 1024;
-/// How many purged tombstones a leader remembers, before it forgets them all and starts again.
-const REMEMBERED: usize = 1 << 15;
+/// How many purged tombstones a host remembers.
+const REMEMBERED_PURGES: usize = 1 << 15;
 
-/// The tombstones that this leader has purged lately. It keeps them only in memory.
-#[derive(Clone, Debug, Default)]
-pub struct RecentPurges {
-    versions: FxHashMap<Key, Timestamp>,
-    /// For each of their tables, the latest version that had been purged before any of these.
-    earlier: FxHashMap<VarId, Timestamp>,
+/// As [`State::purged`], but this does not rise as other values are purged, even without a pin, for as
+/// long as the host remembers which those were.
+pub fn last_emptied(key: Key, state: &State) -> Option<Timestamp> {
+    let (bound, recent) = (state.purged(key)?, state.purged_keys());
+    let remembered = recent.get(key).or(recent.get(key.var.head()));
+    let remembered = remembered.filter(|_| rules::PurgeSparesWhoSawNothing.kept());
+    Some(remembered.map_or(bound, |it| it.max(state.version(key)).min(bound)))
 }
 
-impl RecentPurges {
-    /// As [`State::purged`], but this does not rise as other values are purged, even without a pin.
-    pub fn purged(&self, key: Key, state: &State) -> Option<Timestamp> {
-        let logged = state.purged(key)?;
-        let remembered = self.versions.get(&key).or(self.earlier.get(&key.var));
-        let remembered = remembered.filter(|_| rules::PurgeSparesWhoSawNothing.kept());
-        Some(remembered.map_or(logged, |&it| it.max(state.version(key)).min(logged)))
+/// Logs that a tombstone of `table` is about to be purged.
+fn remember(table: VarId, (version, index): (Timestamp, u64), step: &mut Step) {
+    if step.state().purged_keys().get(table.head()).is_none() {
+        let earlier = step.state().table(table).map(Table::last_purged);
+        step.speculative.mutation(Mutation::PurgedKey(table.head(), earlier));
     }
+    step.speculative.mutation(Mutation::PurgedKey(table.at(index), Some(version)));
+}
 
-    /// Notes that these tombstones of `table`, which is `var`, are about to be purged.
-    fn note(&mut self, var: VarId, table: &Table, tombstones: &[(Timestamp, u64)]) {
-        if self.versions.len() + tombstones.len() > REMEMBERED {
-            *self = Self::default();
-        }
-        for &(version, index) in tombstones {
-            self.earlier.entry(var).or_insert(table.last_purged());
-            self.versions.insert(var.at(index), version);
-        }
+/// Forgets the oldest purged tombstones, as far as there are too many.
+fn forget_oldest(step: &mut Step) {
+    let mut forgotten = BTreeMap::new();
+    while let Some((version, key)) = step.state().purged_keys().beyond(REMEMBERED_PURGES) {
+        step.speculative.mutation(Mutation::PurgedKey(key, None));
+        forgotten.insert(key.var, version);
+    }
+    for (table, version) in forgotten {
+        let recent = step.state().purged_keys();
+        let earlier =
+            recent.get(table.head()).max(Some(version)).filter(|_| recent.has_any_of(table));
+        step.speculative.mutation(Mutation::PurgedKey(table.head(), earlier));
     }
 }
 
@@ -131,7 +134,7 @@ impl Purger {
         }
     }
 
-    fn purge_slice(&mut self, recent: &mut RecentPurges, step: &mut Step) {
+    fn purge_slice(&mut self, format: Format, step: &mut Step) {
         let mut left = SLICE;
         while left > 0
             && let Some(&var) = self.unfinished.last()
@@ -139,8 +142,11 @@ impl Purger {
             let table = step.state().table(var);
             let tombstones = table.into_iter().flat_map(Table::tombstones);
             let old: Vec<_> = tombstones.take_while(|it| it.0 <= self.through).take(left).collect();
-            table.inspect(|table| recent.note(var, table, &old));
             let purge = table.map(|table| table.purge(var, &old)).unwrap_or_default();
+            if format >= Format::V0_3 {
+                old.iter().for_each(|&tombstone| remember(var, tombstone, step));
+                forget_oldest(step);
+            }
             for mutation in outdated_pins(var, &old, step.state()).into_iter().chain(purge) {
                 step.speculative.mutation(mutation);
                 (self.last_slice, self.is_flushing) = (step.speculative.head(), true);
@@ -182,7 +188,7 @@ pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
 impl Participant {
     /// Sets and drops pins. Only a session that is enrolled here may have pins, because the host
     /// would not learn when any other session ends, and could never drop them.
-    pub fn pin(&mut self, asker: Asker, pins: &[Pin], recent: &RecentPurges, step: &mut Step) {
+    pub fn pin(&mut self, asker: Asker, pins: &[Pin], step: &mut Step) {
         if !wake_dormant(pins.iter().filter(|it| it.is_wanted).map(|it| it.key.var), step) {
             return self.outbox.now(asker, Reply::Busy);
         }
@@ -192,7 +198,7 @@ impl Participant {
             let may_set =
                 state.table(key.var).is_some() && state.holders().contains_key(&call.session);
             if is_wanted && !is_set && may_set && rules::PurgeSparesWhoSawNothing.kept() {
-                let version = recent.purged(key, state).unwrap_or_else(|| state.version(key));
+                let version = last_emptied(key, state).unwrap_or_else(|| state.version(key));
                 step.speculative.mutation(Mutation::Pin(key, call, Some(version)));
             } else if !is_wanted && is_set {
                 step.speculative.mutation(Mutation::Pin(key, call, None));
@@ -202,14 +208,14 @@ impl Participant {
     }
 
     /// Purges a slice of the tombstones that are old enough, if it is time to.
-    pub fn purge(&mut self, recent: &mut RecentPurges, step: &mut Step) {
+    pub fn purge(&mut self, step: &mut Step) {
         if step.now < self.purger.next_timer() {
             return;
         }
         if self.purger.unfinished.is_empty() {
             self.purger.start_round(self.clock.last(), step.now);
         }
-        self.purger.purge_slice(recent, step);
+        self.purger.purge_slice(self.timer_clocks.format(), step);
     }
 
     /// The start of the validity interval of an exact read of `key`, whose cell has this version.

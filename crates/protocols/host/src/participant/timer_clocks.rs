@@ -32,7 +32,7 @@ pub struct TimerClocks {
     time: HostTime,
     /// The machine's clocks when the host's showed `time`.
     machine: MachineTime,
-    are_logged: bool,
+    format: Format,
     /// Whether some delay, and some lease, ends after the last logged reading.
     has_delays: bool,
     has_leases: bool,
@@ -52,7 +52,7 @@ impl TimerClocks {
         Self {
             time: HostTime { term, ..state.time() },
             machine: MachineTime::default(),
-            are_logged: false,
+            format: Format::OLDEST,
             has_delays: false,
             has_leases: false,
             has_started_span: false,
@@ -76,7 +76,7 @@ impl TimerClocks {
             false => machine.wall.0.saturating_sub(self.machine.wall.0),
         };
         self.began.get_or_insert(machine.boot);
-        (self.machine, self.are_logged) = (machine, format >= Format::V0_3);
+        (self.machine, self.format) = (machine, format);
         self.time.delays_us = self.time.delays_us.saturating_add(passed);
         if !self.has_leases {
             self.leases_run_until = machine.boot + timing::LEASE_STALL;
@@ -88,7 +88,7 @@ impl TimerClocks {
     /// What the clocks showed at the start of this turn.
     pub fn readings(&self) -> Readings {
         let HostTime { delays_us, leases_us, .. } = self.time;
-        Readings { wall: self.machine.wall, delays_us, leases_us, are_logged: self.are_logged }
+        Readings { wall: self.machine.wall, delays_us, leases_us, are_logged: self.are_logged() }
     }
 
     /// The clock for delays, while the replicas need to follow it.
@@ -155,7 +155,7 @@ impl TimerClocks {
     /// A timer's cell with what is left of its delay or lease, for [`Self::start`] to go on from.
     /// This is the only use of the wall clock for one that format 0.2 started.
     pub fn stop(&self, cell: &Value) -> Value {
-        let Some(delivery) = Delivery::of(cell).filter(|_| self.are_logged) else {
+        let Some(delivery) = Delivery::of(cell).filter(|_| self.are_logged()) else {
             return cell.clone();
         };
         let left = |end: u64, now| Duration::from_micros(end.saturating_sub(now));
@@ -173,13 +173,22 @@ impl TimerClocks {
     }
 
     fn start_span(&mut self, span: Span, length: Duration) -> Schedule {
-        if !self.are_logged {
+        if !self.are_logged() {
             return Schedule::ByWallClock { length, started: self.machine.wall };
         }
         self.has_started_span = true;
         let start = if rules::DelaysStartAtCommit.kept() { self.reading(span) } else { 0 };
         let ends_us = (Time(start) + length).0;
         Schedule::Running { span, ends_us, expected: self.machine.wall + length }
+    }
+
+    /// The format that was in use at the start of this turn.
+    pub(crate) fn format(&self) -> Format {
+        self.format
+    }
+
+    fn are_logged(&self) -> bool {
+        self.format >= Format::V0_3
     }
 
     fn reading(&self, span: Span) -> u64 {

@@ -195,3 +195,11 @@ fn a_backup_has_what_is_left_of_a_span_and_another_host_goes_on_from_there() {
         assert_eq!(fires_after_ms(&mut b, start), 6000);
     }
 }
+
+#[test]
+#[should_panic(expected = "the timer fired early")]
+fn known_issue_a_span_ignores_the_wall_clock_before_an_upgrade_is_finalised() {
+    let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
+    b.wall_ahead_ms = 3000;
+    assert!(fires_after_ms(&mut b, start) >= 10_000, "the timer fired early");
+}

@@ -2,7 +2,8 @@
 //!
 //! The last leader may have applied such a transaction, and shown its write to a call that then parked.
 //! This leader first has the key's older version, and then applies the write under a new one. Neither is
-//! the version that the call read, and yet nothing has changed for it.
+//! the version that the call read, and yet nothing has changed for it. So a report says if only inherited
+//! transactions have changed a key since some earlier version. The log has that too, for later leaders.
 //!
 //! The call may instead have read a write that was lost, and the decision may take as long as another host
 //! is down. Others can use a counter or a collection meanwhile, so its watchers wait only for a moment.
@@ -11,8 +12,10 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::State;
 use tessel_wire::host::Inherited;
-use tessel_wire::{Content, Key, Timestamp};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Format, Key, Timestamp};
 
+use crate::Step;
 use crate::participant::{Intents, Prepared};
 use crate::rules;
 use crate::timing;
@@ -20,19 +23,39 @@ use crate::timing;
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Inheritance {
-    /// For each key, how many such transactions would still change it, and its version meanwhile.
-    undecided: FxHashMap<Key, (usize, Timestamp)>,
+    undecided: FxHashMap<Key, Undecided>,
     /// The version that the last such transaction gave each key.
     committed: FxHashMap<Key, (Timestamp, Inherited)>,
     /// When to stop waiting for the transactions that change counts.
     counts_wait_until: Option<Time>,
 }
 
+/// A key that such transactions would still change.
+#[derive(Clone, Copy, Debug)]
+struct Undecided {
+    transactions: usize,
+    version: Timestamp,
+    /// No other transaction has changed the key since this version.
+    before: Timestamp,
+}
+
+/// Drops the logged records of the keys that have changed since. So a key has a record only while, and
+/// for one term after, an inherited commit is its last.
+pub fn drop_outdated(step: &mut Step) {
+    for (key, (_, made)) in step.state().inherited().clone() {
+        if !step.state().heap().is_dormant(key.var) && step.state().version(key) != made {
+            step.speculative.mutation(Mutation::Inherited(key, None));
+        }
+    }
+}
+
 impl Inheritance {
     pub fn new(intents: &Intents, state: &State, now: Time) -> Self {
         let mut undecided = FxHashMap::default();
         for key in intents.transactions().flat_map(keys_to_change) {
-            undecided.entry(key).or_insert((0, state.version(key))).0 += 1;
+            let version = state.version(key);
+            let unchanged = Undecided { transactions: 0, version, before: version };
+            undecided.entry(key).or_insert(unchanged).transactions += 1;
         }
         let counts_wait_until = (!undecided.is_empty()).then(|| now + timing::INHERITED_COUNT_WAIT);
         Self { undecided, committed: FxHashMap::default(), counts_wait_until }
@@ -56,42 +79,56 @@ impl Inheritance {
 
     /// What to report with this `version` of the key. An earlier version than the current one is reported
     /// while the current one waits for a slow log.
-    pub fn of(&self, key: Key, version: Timestamp) -> Option<Inherited> {
+    pub fn of(&self, key: Key, version: Timestamp, state: &State) -> Option<Inherited> {
         match self.committed.get(&key) {
             Some(&(made, committed)) if version == made => Some(committed),
-            Some(&(made, _)) => (version < made).then_some(Inherited::Undecided),
-            None => self.undecided.contains_key(&key).then_some(Inherited::Undecided),
+            Some(&(made, _)) => (version < made || self.undecided.contains_key(&key))
+                .then_some(Inherited::Undecided),
+            None if self.undecided.contains_key(&key) => Some(Inherited::Undecided),
+            None => {
+                let &(before, made) = state.inherited().get(&key)?;
+                (version == made && state.version(key) == made)
+                    .then(|| committed(key, before, state))
+            }
         }
     }
 
     pub fn on_change(&mut self, key: Key, state: &State) {
-        if let Some((_, version)) = self.undecided.get_mut(&key) {
-            *version = state.version(key);
+        if let Some(it) = self.undecided.get_mut(&key).filter(|it| it.version != state.version(key))
+        {
+            (it.version, it.before) = (state.version(key), state.version(key));
         }
     }
 
     /// Takes in a transaction that has just been carried out or aborted. Returns the keys that now have no
     /// inherited transaction left.
-    pub fn on_decided(&mut self, prepared: &Prepared, state: &State) -> Vec<Key> {
+    pub fn on_decided(&mut self, prepared: &Prepared, format: Format, step: &mut Step) -> Vec<Key> {
         let mut settled = Vec::new();
         for key in keys_to_change(prepared).take_while(|_| prepared.since.is_none()) {
-            let Some((count, before)) = self.undecided.get_mut(&key) else { continue };
-            *count -= 1;
-            if *count > 0 {
-                continue;
-            }
-            if let Some(cell) = state.cell(key)
-                && cell.version > *before
-                && is_self_contained(key, &cell.content, state)
+            let Some(it) = self.undecided.get_mut(&key) else { continue };
+            if let Some(version) = step.state().cell(key).map(|cell| cell.version)
+                && std::mem::replace(&mut it.version, version) != version
             {
-                let (before, digest) = (*before, cell.content.digest());
-                self.committed.insert(key, (cell.version, Inherited::Committed { before, digest }));
+                self.committed.insert(key, (version, committed(key, it.before, step.state())));
+                if format >= Format::V0_3 && rules::InheritanceIsLogged.kept() {
+                    step.speculative.mutation(Mutation::Inherited(key, Some((it.before, version))));
+                }
             }
-            self.undecided.remove(&key);
-            settled.push(key);
+            it.transactions -= 1;
+            if it.transactions == 0 {
+                self.undecided.remove(&key);
+                settled.push(key);
+            }
         }
         settled
     }
+}
+
+fn committed(key: Key, before: Timestamp, state: &State) -> Inherited {
+    let content = state.cell(key).map(|cell| &cell.content);
+    let digest = content.filter(|it| is_self_contained(key, it, state)).map(Content::digest);
+    // No park has this for its digest, so the worker will look at the key for itself.
+    Inherited::Committed { before, digest: digest.unwrap_or(u64::MAX) }
 }
 
 /// Whether `content` is all that a reader of `key` can have seen. A collection's length is not, since a

@@ -25,12 +25,13 @@ use tessel_base::detector::Detector;
 use tessel_state::{Items, Position};
 use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
+use tessel_wire::{Format, Key, NodeId, RequestId, Timestamp, limits};
 
 use self::inheritance::Inheritance;
+pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
 use self::offers::Offers;
 use super::Step;
-use super::participant::{Intents, Outbox, Participant, Prepared, RecentPurges};
+use super::participant::{Intents, Outbox, Participant, Prepared, last_emptied};
 use super::request::Asker;
 use crate::rules;
 use crate::timing;
@@ -69,7 +70,6 @@ pub struct Watches {
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
     inheritance: Inheritance,
-    pub purges: RecentPurges,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -195,7 +195,7 @@ impl Watches {
                         Change {
                             version: cell.version,
                             is_purged: false,
-                            inherited: self.inheritance.of(change.key, cell.version),
+                            inherited: self.inheritance.of(change.key, cell.version, step.state()),
                             ..change
                         },
                     );
@@ -258,8 +258,8 @@ impl Watches {
 
     /// Notes that a transaction has been decided. If it was inherited, the watchers of its keys may be
     /// waiting to hear of that, even if it has changed nothing.
-    pub fn on_decided(&mut self, prepared: &Prepared, step: &Step) {
-        for key in self.inheritance.on_decided(prepared, step.state()) {
+    pub fn on_decided(&mut self, prepared: &Prepared, format: Format, step: &mut Step) {
+        for key in self.inheritance.on_decided(prepared, format, step) {
             if rules::InheritedDecisionsAreTold.kept() {
                 self.end_watches(key, None, step);
             }
@@ -517,7 +517,7 @@ impl Watches {
     }
 
     fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
-        let purged = self.purges.purged(key, step.state());
+        let purged = last_emptied(key, step.state());
         let version = purged.unwrap_or_else(|| step.state().version(key));
         Change {
             key,
@@ -525,7 +525,7 @@ impl Watches {
             stands: false,
             version,
             is_purged: purged.is_some(),
-            inherited: self.inheritance.of(key, version),
+            inherited: self.inheritance.of(key, version, step.state()),
             age_us: None,
             offer: 0,
         }

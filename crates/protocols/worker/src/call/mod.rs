@@ -6,6 +6,7 @@
 //! - However a call ends, it leaves no request, lock or reservation behind.
 
 mod commit;
+mod park;
 mod protect;
 
 use std::cell::Cell;
@@ -14,7 +15,7 @@ use std::mem;
 use std::pin::{Pin, pin};
 use std::task::Poll;
 
-use tessel_wire::worker::{Park, Reason, Request, Response};
+use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
 use super::attempt::Attempt;
@@ -25,9 +26,6 @@ use super::prefetch::Prefetch;
 use super::tx::State;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
-
-/// The most asks that are sent with a park. A rerun that has more fetches them for itself.
-const HANDED_OVER: usize = 256;
 
 /// The result of a call to [`Worker::atomically`].
 #[derive(Debug)]
@@ -303,27 +301,6 @@ impl Call {
 
     fn locks(&mut self) -> &mut Locks {
         self.locks.as_mut().expect("the attempt has handed back its locks")
-    }
-
-    async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let reads = attempt.view.parked();
-        if reads.is_empty() {
-            return Err(Error::EmptyRetry);
-        }
-        let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
-        let &mut Locks { priority, attempt: number, .. } = self.locks();
-        self.worker.enrol_for_pins(pinned.collect(), priority, number).await?;
-        let next = self.next.insert(self.draw_priority());
-        let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.prefetch.asks(next)));
-        let prefetch = asks.as_ref().map(|asks| asks.queries(Timestamp::NEVER)).unwrap_or_default();
-        let park = Park { priority, reads, next: next.priority, prefetch, repeated: false };
-        let Response::Rerun(reason, answers) = self.worker.request(Request::Park(park)).await?
-        else {
-            unreachable!("the session passes on only a response that suits");
-        };
-        (self.reason, self.locks) = (reason, self.next.take());
-        self.handed = asks.map(|asks| (asks, answers));
-        Ok(Finish::Rerun)
     }
 }
 
