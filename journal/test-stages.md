@@ -37,3 +37,23 @@ lowered only the priority of CPU. On a machine that other work had loaded to abo
 require `dispatch` to keep up failed by their backlog. One of them measured a flush at 122 ms. That run
 does not show how much the other stages contributed. The three programs that fill the machine by
 themselves now run with no other real processes beside them, as they used to.
+
+## What it takes
+
+These are from one machine of 32 cores whose load from other work was 100 to 200, so the seconds of
+CPU are inflated, and the elapsed times say little. No run on an idle machine, or on two cores, has
+been timed yet.
+
+| work | seconds of CPU |
+| --- | ---: |
+| the 50,000 seeds | 4,400 |
+| building what ships, with its tests | 2,000 |
+| the other tests of the protocols, and the model check | 1,200 |
+| all stages of real processes | 1,000 |
+| building the protocols and the simulator with `sabotage` | 840 |
+| the README's optimised build | 800 |
+| building the Python package, and clippy | 570 |
+
+With the two unoptimised builds for upgrades, that is about 11,500 s: six minutes of 32 cores, and
+over an hour and a half of two. The seeds are the largest part. Once everything is built,
+`scripts/check` takes about 1,500 s of CPU, and its longest stage took 179 s under that load.
