@@ -36,7 +36,8 @@ to before its node's last replacement or move is refused, until the file `supers
 - An old machine that boots with an *empty* folder is a replacement. So is one that died before its empty folder had made a claim.
 - A replacement that died before anyone heard of it can boot later with the higher claim, if its clock was ahead of its successor's. It has
   taken no part, so it acts as one empty folder does.
-- A clone of a cleanly stopped disk passes for a reboot, on a machine with the same name and no hardware id.
+- A clone of a cleanly stopped disk passes for a reboot, on a machine with the same name and no hardware id. And a snapshot that is
+  mounted on its own machine, while the node is down, passes for the disk attached again. Deleting the clone's `lock` avoids both.
 - The original of a cloned disk can tie with its clone, if it too finds itself on another machine and reaches no informed peer.
 
 **The tests.** `lab/sim/tests/replacements.rs` and `tessel-cli/tests/processes/replacements.rs`. Without `ReplacedFoldersAreRetired`, 13 of 400 seeds with

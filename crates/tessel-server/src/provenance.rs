@@ -7,9 +7,13 @@
 //!
 //! - It is on the same device, in the same boot.
 //! - The last start was under an earlier boot of this very hardware.
+//! - The disk has been attached again in the same boot, as another device. The last process is gone, and
+//!   no process here holds the folder's [`presence`], as the original of a mounted snapshot would.
 //! - The last process stopped cleanly, under another boot of a machine of the same name that shows no
-//!   hardware id, as in an unprivileged container. A clone passes this too, but if its original has
-//!   run since then the clone is an old disk, which no override promises to survive.
+//!   hardware id, as in an unprivileged container.
+//!
+//! A clone can pass the last two. But it does so only if its original is not running, or has run since
+//! the clone was made. The clone is then an old disk, which no override promises to survive.
 //!
 //! An unchanged address proves nothing, since a replacement takes that over.
 
@@ -20,7 +24,14 @@ use tessel_node::Origin;
 use tessel_store::{Folder, LockIdentity, Mark, StoreError};
 use tessel_wire::reclaim::Holder;
 
+use crate::LivenessLock;
 use crate::process::Machine;
+
+/// The number of the [`LivenessLock`] that a process holds while it uses the folder with this lock. Every
+/// snapshot of the folder has the same.
+pub fn presence(lock: LockIdentity) -> u64 {
+    lock.file.0.rotate_left(32) ^ lock.file.1
+}
 
 /// The process that is using a folder. It is in the file `running`, which a clean stop deletes.
 #[derive(Serialize, Deserialize)]
@@ -75,14 +86,20 @@ impl LastStart {
 
     /// How the folder has come from there to this machine.
     pub fn origin(&self, folder: &Folder, machine: &Machine) -> Result<Origin, StoreError> {
-        Ok(self.origin_at(&Site::here(folder, machine)?, machine.boots()))
+        let here = Site::here(folder, machine)?;
+        let is_gone = match &self.occupant {
+            Some(occupant) => machine.has_lost(&occupant.holder),
+            None => self.site.machine == here.machine,
+        };
+        let is_vacant = is_gone && LivenessLock::is_free(presence(here.lock));
+        Ok(self.origin_at(&here, machine.boots(), is_vacant))
     }
 
     /// `boots` are those of this hardware that the folder has run under, or none if it has no id.
-    fn origin_at(&self, here: &Site, boots: &[u64]) -> Origin {
+    fn origin_at(&self, here: &Site, boots: &[u64], is_vacant: bool) -> Origin {
         let last = &self.site;
         let is_in_place = match boots {
-            _ if last.boot == here.boot => last.lock.device == here.lock.device,
+            _ if last.boot == here.boot => last.lock.device == here.lock.device || is_vacant,
             [] => self.occupant.is_none() && last.machine == here.machine,
             _ => boots.contains(&last.boot),
         };
@@ -108,7 +125,7 @@ mod tests {
         let process = crate::worker_process(session).0.into();
         let holder = Holder { session, connection: 0, node: Default::default(), process };
         let occupant = Occupant { holder, address: "a:1".into(), lock: site.lock };
-        LastStart { site, occupant: (!is_clean).then_some(occupant) }.origin_at(here, boots)
+        LastStart { site, occupant: (!is_clean).then_some(occupant) }.origin_at(here, boots, false)
     }
 
     #[test]
@@ -127,6 +144,27 @@ mod tests {
             assert_eq!(origin(is_clean, &site("a", 2, 1, 1), &[2]), Origin::Moved);
             assert_eq!(origin(is_clean, &site("b", 2, 1, 1), &[]), Origin::Moved);
         }
+    }
+
+    #[test]
+    fn another_device_in_the_same_boot_is_in_place_only_while_no_original_runs() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        let machine = Machine::of(&folder).unwrap();
+        let mut site = Site::here(&folder, &machine).unwrap();
+        site.lock.device += 1;
+        let last = LastStart { site, occupant: None };
+        assert_eq!(last.origin(&folder, &machine).unwrap(), Origin::InPlace);
+        let _original = crate::succession::Tenure::begin(&folder, "a:1").unwrap();
+        assert_eq!(last.origin(&folder, &machine).unwrap(), Origin::Moved);
+    }
+
+    /// The clone is on a second machine with the same name and no hardware id.
+    #[test]
+    #[should_panic(expected = "a clone passed for its original")]
+    fn known_issue_a_clone_of_a_stopped_disk_is_told_from_a_reboot() {
+        let origin = origin(true, &site("a", 2, 1, 1), &[]);
+        assert_ne!(origin, Origin::InPlace, "a clone passed for its original");
     }
 
     #[test]

@@ -22,13 +22,14 @@ use tessel_wire::reclaim::Holder;
 use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
 
 use crate::process::Machine;
-use crate::provenance::{LastStart, Occupant, Site};
+use crate::provenance::{LastStart, Occupant, Site, presence};
 use crate::{LivenessLock, NodeError, relocation, system, worker_process};
 
 /// This process's use of a folder.
 pub struct Tenure {
     path: PathBuf,
     _alive: Option<LivenessLock>,
+    _present: Option<LivenessLock>,
 }
 
 impl Tenure {
@@ -92,7 +93,8 @@ impl Tenure {
         let holder = Holder { session, connection, node, process: process.into() };
         let occupant = Occupant { holder, address: address.into(), lock: folder.lock_identity()? };
         Mark::Running.write(folder.path(), &occupant)?;
-        Ok(Self { path: folder.path().into(), _alive })
+        let _present = LivenessLock::take(presence(occupant.lock)).ok();
+        Ok(Self { path: folder.path().into(), _alive, _present })
     }
 
     /// Records that the node, which is at `address`, has been superseded by a process with the claim
