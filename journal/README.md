@@ -24,6 +24,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [sponsors](sponsors.md) | enrolments that do not grow as workers times hosts | current |
 | [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts, and [two processes as one node](bugs/two-processes-as-one-node.md) |
+| [two-machines](two-machines.md) | commits wait for a second machine, and repairs do not | current |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
 | [membership](membership.md) | moving replicas when a disk may be old | current |
 | [clean-stops](clean-stops.md) | restarting a node while another is dead, though its disk may be old | history: [the note was unsafe](bugs/spent-stop-note.md), and is gone |

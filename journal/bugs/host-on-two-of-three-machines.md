@@ -1,6 +1,7 @@
 # A host used only two of the cluster's three machines
 
-This bug is fixed, except for an outage that comes before hosts have spread to three machines, for which it is **open**.
+This bug is fixed, except for an outage that comes before hosts have spread to three machines, for which it is **open**. Such a host no longer
+loses commits with one machine, since they [wait for a second](../two-machines.md).
 
 **How it showed.** It was found by giving the planner random orders and outages. A host's replicas should be on three machines whenever the cluster has three. In two
 cases one machine had two of them, so a commit could be acknowledged with both of its disks on that machine.

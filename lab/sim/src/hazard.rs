@@ -70,6 +70,10 @@ pub enum Hazard {
     SlowMaps,
     /// The link between two nodes is cut, one way or both, for long enough that they go round it.
     BrokenLink,
+    /// All the nodes of a machine lose power, or are cut off from the other machines.
+    MachineOutage,
+    /// A machine loses all its disks, often after it has run without the others for a while.
+    MachineLoss,
 }
 
 impl Hazard {
@@ -197,6 +201,9 @@ impl Strike<'_> {
             Hazard::Override => self.override_wait(),
             Hazard::OldMachinesBoot => self.old_machines_boot(),
             Hazard::SlowMaps => self.slow_maps(),
+            Hazard::MachineOutage if self.dice.chance(0.5) => self.cut_off_machine(lasts),
+            Hazard::MachineOutage => self.power_off(&self.world.nodes_beside(node), us(0)),
+            Hazard::MachineLoss => self.lose_machine(),
             Hazard::CleanRestart => {
                 self.lasts += ms(400);
                 self.spell(Fault::Retire(node), Fault::Restart(node, Comeback::Intact));
@@ -413,6 +420,26 @@ impl Strike<'_> {
             self.world.inflict_after(wait + ms(700) + self.lasts, Fault::Swap(node));
         }
         self.world.inflict_after(wait + self.dice.span(us(1), ms(200)), Fault::Heal);
+    }
+
+    fn cut_off_machine(&mut self, lasts: Duration) {
+        let (here, mut others) = (self.world.nodes_beside(self.node), self.world.nodes());
+        others.retain(|node| !here.contains(node));
+        self.world.inflict(Fault::Cut(here.clone(), others.clone()));
+        self.world.inflict(Fault::Cut(others, here));
+        self.world.inflict_after(lasts, Fault::Heal);
+    }
+
+    fn lose_machine(&mut self) {
+        let dies = self.dice.span(ms(5), ms(1500));
+        if self.dice.chance(0.7) {
+            self.cut_off_machine(dies + us(1));
+        }
+        self.world.inflict_after(dies, Fault::Destroy(self.node));
+        for node in self.world.nodes_beside(self.node) {
+            let back = dies + self.dice.span(self.lasts / 4, self.lasts);
+            self.world.inflict_after(back, Fault::Restart(node, Comeback::Intact));
+        }
     }
 
     fn slow_maps(&mut self) {

@@ -69,6 +69,8 @@ pub struct Options {
     pub links: bool,
     /// Whether outages are long, and gateways hand back all but a few of the requests that wait for them.
     pub hand_backs: bool,
+    /// Whether nodes share machines, which go down or are destroyed as a whole.
+    pub machines: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -96,6 +98,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };
     let plan = if options.hand_backs { plan.with_long_outages(&mut dice) } else { plan };
+    let plan = if options.machines { plan.with_shared_machines(&mut dice) } else { plan };
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);

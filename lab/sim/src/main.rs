@@ -60,6 +60,9 @@ struct Arguments {
     /// Make outages long, and have gateways hand back all but a few of the requests that wait for them
     #[arg(long, conflicts_with = "hours")]
     hand_backs: bool,
+    /// Put several nodes on one machine, and have whole machines go down or be destroyed
+    #[arg(long, conflicts_with_all = ["hours", "restore", "twins"])]
+    machines: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         twins: arguments.twins,
         links: arguments.links,
         hand_backs: arguments.hand_backs,
+        machines: arguments.machines,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -62,6 +62,7 @@ impl Plan {
             direct_enrolments: None,
             firm_after: None,
             renames_machines: false,
+            layout: "",
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),
@@ -138,6 +139,23 @@ impl Plan {
         self.hardware.nodes = self.hardware.nodes.max(dice.pick(&[3, 4, 5]));
         self.hazards.extend(vec![Hazard::BrokenLink; self.hazards.len().max(1)]);
         Self { lull: dice.span(ms(100), ms(800)), length: self.length + ms(1000), ..self }
+    }
+
+    /// Puts several nodes on one machine, and makes half of the faults hit whole machines.
+    pub fn with_shared_machines(mut self, dice: &mut Dice) -> Self {
+        let (nodes, layout) = dice.pick(&[
+            (3, "aabc"),
+            (3, "abbab"),
+            (3, "aaab"),
+            (4, "aaabb"),
+            (4, "ababc"),
+            (5, "aaabbc"),
+            (6, "aabbcc"),
+        ]);
+        (self.hardware.nodes, self.hardware.layout) = (nodes, layout);
+        self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();
+        self.hazards.extend([Hazard::MachineOutage, Hazard::MachineLoss]);
+        Self { lull: dice.span(ms(200), ms(1600)), length: self.length + ms(1000), ..self }
     }
 
     /// Makes faults last long enough for gateways to take hosts for lost.

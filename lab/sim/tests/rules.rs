@@ -600,3 +600,9 @@ fn every_rule_is_switched_off_by_a_test() {
     untested.retain(|name| !words.contains(name.as_str()));
     assert!(untested.is_empty(), "no test shows that these rules are needed: {untested:?}");
 }
+
+#[test]
+fn commits_wait_for_second_machine() {
+    let options = Options { machines: true, ..Options::default() };
+    seeds_with_options_need(rules::CommitsWaitForSecondMachine, options);
+}

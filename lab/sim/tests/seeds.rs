@@ -107,6 +107,16 @@ fn so_do_they_when_nodes_also_come_and_go_and_are_slow_to_save_their_maps() {
 }
 
 #[test]
+fn so_do_they_when_machines_with_several_nodes_are_lost() {
+    for reshapes in [false, true] {
+        check_seeds(
+            Options { machines: true, reshapes, ..Options::default() },
+            &["machine destroyed"],
+        );
+    }
+}
+
+#[test]
 fn so_do_they_when_single_links_break() {
     check_seeds(Options { links: true, ..Options::default() }, &["commit relayed"]);
 }

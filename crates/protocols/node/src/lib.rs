@@ -90,6 +90,8 @@ pub struct Node {
     outbox: Outbox,
     /// The version of the map that was last read from a replica of the directory here.
     directory_version: Timestamp,
+    /// The epoch of that map. A directory that has never been written stands for the first.
+    directory_epoch: u64,
     /// The requests for the hosts here. They are served together, once their cells have been
     /// prefetched.
     requests: VecDeque<(NodeId, ToHost)>,
@@ -145,6 +147,7 @@ impl Node {
             next_departure_check: now,
             outbox,
             directory_version,
+            directory_epoch: 1,
             requests: VecDeque::new(),
             waiting_keys: 0,
             keys_left: 0,

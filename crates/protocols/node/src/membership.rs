@@ -59,7 +59,9 @@ impl Node {
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
         controller.hear(self.id, self.saved_epoch, arrivals, map);
-        let next = controller.review(map);
+        // The directory's commits wait for no second machine, so it may have lost maps that nodes have.
+        let is_lost = self.directory_epoch < map.epoch;
+        let next = controller.review(map).or_else(|| is_lost.then(|| ClusterMap::clone(map)));
         for node in controller.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
             self.outbox.send(node, PeerMessage::RollCall);
         }
@@ -185,7 +187,8 @@ impl Node {
                 speculative.state().cell(ClusterMap::KEY).cloned()
         {
             self.directory_version = version;
-            if let Ok(map) = frame::decode(value.bytes()) {
+            if let Ok(map) = frame::decode::<ClusterMap>(value.bytes()) {
+                self.directory_epoch = map.epoch;
                 self.adopt(Arc::new(map), now);
             }
         }

@@ -2,13 +2,15 @@
 //!
 //! - A host never gets fewer replicas. A replica stays on an unwanted node until there is a better
 //!   place for it.
+//! - A host that is on two machines goes onto one only by an operator's order, and never because the
+//!   other is silent.
 //! - Only repairs are urgent. Load is evened out one replica at a time, when nothing else is
 //!   moving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Configuration;
-use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
+use tessel_wire::{ClusterMap, HostId, Member, Move, NodeId, Standing};
 
 use super::{REPLICAS, crowding};
 
@@ -119,6 +121,7 @@ impl<'a> Planner<'a> {
             self.grow_anyway(host, &mut replicas);
         }
         self.spread(host, &mut replicas);
+        self.keep_second_machine(host, &mut replicas);
         if self.had_better_stay(host, &replicas) {
             let first = replicas[0];
             replicas.clone_from(settled);
@@ -132,6 +135,26 @@ impl<'a> Planner<'a> {
         }
         self.shift(host, before, &replicas);
         Some((host, replicas))
+    }
+
+    /// If `replicas` are all on one machine, keeps the host's replica on another, unless every node
+    /// on the other machines is drained or leaving. Commits wait for that replica meanwhile.
+    fn keep_second_machine(&self, host: HostId, replicas: &mut [NodeId]) {
+        let (map, settled) = (self.map, &self.map.hosts[&host]);
+        let is_elsewhere = |node: &NodeId| {
+            map.members[node].machine != map.members[&replicas[0]].machine
+                && !map.has_dismissed(*node)
+        };
+        let may_return = |(node, member): (&NodeId, &Member)| {
+            member.permanent && !map.standings.contains_key(node) && is_elsewhere(node)
+        };
+        if !replicas.iter().any(is_elsewhere)
+            && let Some(kept) = settled.iter().copied().find(is_elsewhere)
+            && map.members.iter().any(may_return)
+            && let Some(at) = (1..replicas.len()).max_by_key(|&at| !settled.contains(&replicas[at]))
+        {
+            replicas[at] = kept;
+        }
     }
 
     /// Whether a move to `replicas` would only relieve active nodes, and could not end. A newcomer

@@ -104,23 +104,35 @@ fn a_drained_node_with_nowhere_to_send_its_replicas_only_stops_leading() {
     assert!(map.hosts.values().all(|replicas| replicas[1..].contains(&NodeId(1))));
 }
 
+#[test]
+fn a_silent_machine_keeps_its_replicas_if_they_would_all_be_on_the_other() {
+    let mut map = cluster("a a a b");
+    map.absent.insert(NodeId(4));
+    assert_eq!(settle(&mut map), 0);
+    map.standings.insert(NodeId(4), Standing::Drained);
+    settle(&mut map);
+    assert_eq!(map.replicas_on(NodeId(4)).count(), 0);
+}
+
+#[test]
+fn a_drained_node_keeps_its_replicas_while_the_rest_of_its_machine_is_only_silent() {
+    let mut map = cluster("a a a a b b");
+    map.absent.insert(NodeId(6));
+    map.standings.insert(NodeId(5), Standing::Drained);
+    settle(&mut map);
+    assert!(map.hosts.values().all(|replicas| replicas.iter().any(|node| node.0 > 4)));
+}
+
 /// Node 4 is the only node of its machine. `docs/operating.md` warns of this.
 #[test]
-fn one_of_two_machines_has_every_replica_while_the_other_is_out_of_service() {
-    for is_absent in [false, true] {
-        let (mut map, node) = (cluster("a a a b"), NodeId(4));
-        if is_absent {
-            map.absent.insert(node);
-        } else {
-            map.standings.insert(node, Standing::Drained);
-        }
-        settle(&mut map);
-        assert_eq!(map.replicas_on(node).count(), 0);
-        map.absent.clear();
-        map.standings.clear();
-        settle(&mut map);
-        assert_eq!(map.replicas_on(node).count(), map.hosts.len());
-    }
+fn one_of_two_machines_has_every_replica_while_the_other_is_drained() {
+    let (mut map, node) = (cluster("a a a b"), NodeId(4));
+    map.standings.insert(node, Standing::Drained);
+    settle(&mut map);
+    assert_eq!(map.replicas_on(node).count(), 0);
+    map.standings.clear();
+    settle(&mut map);
+    assert_eq!(map.replicas_on(node).count(), map.hosts.len());
 }
 
 #[test]

@@ -21,8 +21,10 @@ use tessel_wire::log::{Configuration, Mutation, Point};
 use tessel_wire::replica::KnownReplicas;
 use tessel_wire::{ClusterMap, Format, HostId, NodeId};
 
+use super::Replica;
+use super::leader_state::LeaderState;
+use super::second_machine::Machines;
 use super::witness::{Seeds, Witnesses};
-use super::{Lead, Replica};
 use crate::rules;
 use crate::timing;
 
@@ -44,6 +46,8 @@ pub struct Assignment {
     pub order: Option<u64>,
     /// The nodes that would know if a replica on this node were no longer its host's only one.
     pub witnesses: Witnesses,
+    /// Which nodes fail together.
+    pub machines: Machines,
 }
 
 impl Assignment {
@@ -65,6 +69,7 @@ impl Assignment {
             },
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
+            machines: Machines::of(map),
         }
     }
 
@@ -83,20 +88,24 @@ impl Replica {
     /// Uses a newer map from now on.
     pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
         self.assignment = assignment;
+        self.review_spread();
         if self.has_one_disk() {
             let visited = self.assignment.visited.iter().copied();
             self.rejoin.suspect(&Vec::from_iter(visited.filter(|&node| self.is_outsider(node))));
+        } else if self.assignment.settled.voters.len() > 1 {
+            self.rejoin.suspect(&[]);
         }
-        self.rejoin.hear_of((&self.assignment.settled).into());
+        self.rejoin.hear_of(self.me, (&self.assignment.settled).into());
         self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         self.try_to_join();
     }
 
-    /// The configuration that carried out the map's order, once it is committed.
+    /// The configuration that carried out the map's order, once it is committed and saved.
     pub fn arrival(&self) -> Option<&Configuration> {
         let configuration = self.consensus.log().settled_configuration();
         (Some(configuration.order) == self.assignment.order
-            && configuration.is_exactly(&self.assignment.replicas))
+            && configuration.is_exactly(&self.assignment.replicas)
+            && self.knows_saved(configuration.at.index))
         .then_some(configuration)
     }
 
@@ -133,8 +142,12 @@ impl Replica {
     pub(super) fn propose_configuration(&mut self, now: Time) {
         let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
         let is_free = self.configuration().at.index <= self.consensus.applied();
-        let serves = matches!(self.lead(), Lead::Serving(_)) && self.consensus.is_voter();
-        if !serves || (!is_free && rules::OneStepAtATime.kept()) {
+        // A leader that waits for a second machine serves no one, but it may bring one in.
+        let is_in_charge = |it: &LeaderState| it.is_open && !it.leader_transfer.is_draining();
+        let may_move = self.leader_state.as_ref().is_some_and(is_in_charge)
+            && !self.is_divergent()
+            && self.consensus.is_voter();
+        if !may_move || (!is_free && rules::OneStepAtATime.kept()) {
             return;
         }
         self.brief_replicas();
@@ -203,6 +216,7 @@ impl Replica {
         self.applied_configuration = Some(configuration.at);
         self.peers.forget_briefings();
         self.consensus.set_configuration(&configuration);
+        self.review_spread();
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.apply_configuration(&configuration, self.me);
             // Do not send a replica its own removal. It could then neither stand for election nor

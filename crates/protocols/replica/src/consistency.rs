@@ -159,7 +159,7 @@ impl Replica {
         let term = self
             .leader_state
             .as_ref()
-            .filter(|leader_state| leader_state.serving)
+            .filter(|leader_state| leader_state.is_open)
             .map(|leader_state| leader_state.term);
         self.checker.age_ticks += 1;
         self.checker.hashing_ticks += u64::from(self.checker.is_hashing);

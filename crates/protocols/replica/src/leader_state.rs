@@ -6,10 +6,10 @@
 //! entry is such a proof too, so a round uses the next entry if one is about to be sent.
 //!
 //! An entry is committed once any majority of the voters has flushed it, with or without the
-//! leader. Whatever waited for its mutations to be durable is released then. The entry is applied
-//! only once it is flushed here too, so snapshots, digests, trimming and changes of configuration
-//! never pass this replica's own disk. A leader that loses its unflushed entries has restarted, and
-//! `rejoin` stops it from voting for any candidate that lacks them.
+//! leader. Whatever waited for its mutations to be durable is released then, or once a `second_machine`
+//! has it. The entry is applied only once it is flushed here too, so snapshots, digests, trimming and
+//! changes of configuration never pass this replica's own disk. A leader that loses its unflushed
+//! entries has restarted, and `rejoin` stops it from voting for any candidate that lacks them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -47,7 +47,13 @@ const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
 pub struct LeaderState {
     pub term: Term,
     /// Whether the entry that opened the term is applied.
-    pub serving: bool,
+    pub is_open: bool,
+    /// The index of that entry.
+    pub first_index: u64,
+    /// The last entry that is known to be saved (see `second_machine`).
+    pub saved: u64,
+    /// Whether everything committed has been saved, at some moment since the first entry was.
+    pub was_all_saved: bool,
     pub checked_round: u64,
     /// The highest read index round that has been sent, alone or with an entry.
     sent_round: u64,
@@ -114,10 +120,13 @@ impl Follower {
 }
 
 impl LeaderState {
-    pub fn new(term: Term, configuration: &Configuration, me: NodeId) -> Self {
+    pub fn new(term: Term, first_index: u64, configuration: &Configuration, me: NodeId) -> Self {
         let mut leader_state = Self {
             term,
-            serving: false,
+            is_open: false,
+            first_index,
+            saved: if rules::NewLeaderWaitsForSecondMachine.kept() { 0 } else { first_index },
+            was_all_saved: false,
             checked_round: 0,
             sent_round: 0,
             asked_round: 0,
@@ -178,12 +187,12 @@ impl LeaderState {
 
     fn is_cut_off(&self, timeout_ticks: usize) -> bool {
         // The first answers take a whole round trip, however long that is.
-        let timeout = if self.serving { timeout_ticks } else { 2 * timeout_ticks };
+        let timeout = if self.is_open { timeout_ticks } else { 2 * timeout_ticks };
         self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed
     }
 
-    /// Notes that the entries up to `index` are committed.
-    pub fn note_committed(&mut self, index: u64, speculative: &mut SpeculativeState) {
+    /// Notes that the entries up to `index` are durable.
+    pub fn note_durable(&mut self, index: u64, speculative: &mut SpeculativeState) {
         while let Some(proposed) = self.uncommitted.pop_front_if(|it| it.index <= index) {
             speculative.note_durable(proposed.position);
             self.checked_round = self.checked_round.max(proposed.round);
@@ -198,7 +207,7 @@ impl LeaderState {
 
     /// Notes that this term's entry at `index` is committed, and flushed here.
     pub fn settle(&mut self, index: u64, speculative: &mut SpeculativeState) {
-        self.serving = true;
+        self.is_open = true;
         if let Some(proposed) = self.unapplied.pop_front_if(|proposed| proposed.index == index) {
             self.unapplied_bytes -= proposed.bytes;
             speculative.settle(proposed.position);
@@ -236,7 +245,7 @@ impl Replica {
     pub(super) fn append_batch(&mut self, now: Time) -> bool {
         let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
-        assert!(leader_state.serving, "only a serving leader makes mutations");
+        assert!(leader_state.is_open, "a leader makes mutations only once its term is open");
         #[cfg(next_format)]
         let data = super::unpack::pack(data, self.assignment.format);
         let bytes = data.len();
@@ -249,7 +258,7 @@ impl Replica {
 
     pub(super) fn ask_for_check(&mut self, now: Time) {
         let Some(leader_state) =
-            self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
+            self.leader_state.as_mut().filter(|leader_state| leader_state.is_open)
         else {
             return;
         };
@@ -284,6 +293,7 @@ impl Replica {
         leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
         let outrun = self.consensus.committed() > self.consensus.flushed();
         if leader_state.is_cut_off(self.timeout_ticks)
+            || self.has_lost_second_machine()
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
             let (log, committed) = (self.consensus.log(), self.consensus.committed());

@@ -71,7 +71,7 @@ impl Replica {
     pub(super) fn tick_leader_transfer(&mut self) {
         let (successor, hurried) = (self.successor(), self.retiring || self.is_divergent());
         if let Some(leader_state) =
-            self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
+            self.leader_state.as_mut().filter(|leader_state| leader_state.is_open)
         {
             leader_state.leader_transfer.tick(successor, hurried);
         }

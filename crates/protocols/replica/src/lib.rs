@@ -11,6 +11,7 @@
 //! - `slowness` moves the leadership to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
+//! - `second_machine` has a commit wait for two machines, if one holds a majority of the replicas;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `timekeeping` counts the time for which the host has no leader;
@@ -37,6 +38,7 @@ mod patience;
 mod peers;
 mod rejoin;
 pub mod rules;
+mod second_machine;
 mod slowness;
 mod snapshot_transfer;
 mod stall;
@@ -69,6 +71,7 @@ use self::log::Log;
 use self::patience::Patience;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
+use self::second_machine::Spread;
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
@@ -112,6 +115,7 @@ pub struct Replica {
     assignment: Assignment,
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
+    spread: Spread,
     retiring: bool,
     sizes: Sizes,
     consensus: Consensus,
@@ -201,6 +205,7 @@ impl Replica {
             outbox: Vec::new(),
             assignment: assignment.clone(),
             applied_configuration: None,
+            spread: Spread::default(),
             retiring: false,
         };
         replica.checker.note_restart(me);
@@ -339,11 +344,11 @@ impl Replica {
     /// Who leads.
     pub fn lead(&self) -> Lead {
         match &self.leader_state {
-            Some(_) if self.is_divergent() => Lead::Elsewhere(None),
+            Some(_) if self.is_divergent() || !self.may_serve() => Lead::Elsewhere(None),
             Some(leader_state) if leader_state.leader_transfer.is_draining() => {
                 Lead::Draining(leader_state.term)
             }
-            Some(leader_state) if leader_state.serving => Lead::Serving(leader_state.term),
+            Some(leader_state) if leader_state.is_open => Lead::Serving(leader_state.term),
             Some(_) => Lead::Elsewhere(None),
             None => Lead::Elsewhere(self.leader()),
         }
@@ -496,11 +501,12 @@ impl Replica {
         if leads != self.leader_state.as_ref().map(|leader_state| leader_state.term) {
             tracing::info!(host = %self.host, term = self.term().0, leads = leads.is_some(), "the lead moved");
             self.speculative.roll_back();
-            self.leader_state =
-                leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
+            self.leader_state = leads.map(|term| {
+                LeaderState::new(term, self.end().index, self.configuration(), self.me)
+            });
         }
-        if let Some(leader_state) = &mut self.leader_state {
-            leader_state.note_committed(self.consensus.committed(), &mut self.speculative);
+        if self.leader_state.is_some() {
+            self.note_saved();
             self.lag.hear_of(self.consensus.committed());
         }
         self.lag.note_committed(self.consensus.committed());
@@ -511,15 +517,19 @@ impl Replica {
         }
     }
 
+    fn has_backlog(&self) -> bool {
+        self.consensus.has_backlog() && self.consensus.applied() < self.apply_limit()
+    }
+
     fn can_apply(&self) -> bool {
-        self.consensus.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
+        self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
     /// Applies a bounded amount of the log. A restarted replica has its whole log to apply, and
     /// must not keep its node from other work.
     fn apply_some(&mut self) {
         let mut bytes = 0;
-        while bytes < self.sizes.message_bytes && self.consensus.has_backlog() {
+        while bytes < self.sizes.message_bytes && self.has_backlog() {
             let index = self.consensus.applied() + 1;
             bytes += self.consensus.log().entry(index).data.len();
             self.awaits_fetch = !self.apply(index);

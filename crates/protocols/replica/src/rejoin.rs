@@ -55,6 +55,8 @@ pub struct Rejoin {
     me: NodeId,
     /// It stands still once all have answered.
     known_replicas: KnownReplicas,
+    /// The newest configuration that each other node last called committed, and that the map here does.
+    vouched: BTreeMap<NodeId, Point>,
     /// The answer of each known replica except this one.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
@@ -96,6 +98,7 @@ impl Rejoin {
             phase: Phase::Asking,
             me,
             known_replicas,
+            vouched: BTreeMap::new(),
             answers,
             waived: BTreeSet::new(),
             suspects: BTreeSet::new(),
@@ -104,7 +107,8 @@ impl Rejoin {
         }
     }
 
-    pub fn hear_of(&mut self, known_replicas: KnownReplicas) {
+    pub fn hear_of(&mut self, from: NodeId, known_replicas: KnownReplicas) {
+        self.vouched.insert(from, known_replicas.since);
         if !self.is_asking() || !rules::AskCurrentReplicas.kept() {
             return;
         }
@@ -145,6 +149,11 @@ impl Rejoin {
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
     }
 
+    /// Whether `node` has no log to show, because it has answered so or is not waited for.
+    pub fn shows_no_log(&self, node: NodeId) -> bool {
+        self.answers.get(&node).is_some_and(|it| *it != Answer::Awaited && it.end().index == 0)
+    }
+
     pub fn is_waived(&self, node: NodeId) -> bool {
         self.waived.contains(&node)
     }
@@ -157,7 +166,8 @@ impl Rejoin {
         self.furthest_end().max(if may_be_lost {
             Point::default()
         } else {
-            self.known_replicas.since
+            // Or one machine may have committed it alone, and then lost its disks.
+            self.known_replicas.since.min(self.vouched.values().copied().max().unwrap_or_default())
         })
     }
 
@@ -285,7 +295,7 @@ impl Replica {
         if end == Point::default() {
             self.checker.note_blank(from);
         }
-        self.rejoin.hear_of(known_replicas);
+        self.rejoin.hear_of(from, known_replicas);
         let is_first = self.rejoin.is_asking() && rules::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = match *answer {
@@ -305,6 +315,7 @@ impl Replica {
     }
 
     pub(super) fn try_to_join(&mut self) {
+        self.widen_search_if_majority_is_lost();
         let has_heard_all = || self.awaited().is_empty() && self.unheard_seeds().is_empty();
         if !self.rejoin.is_asking() || (!has_heard_all() && rules::AskBeforeVoting.kept()) {
             return;

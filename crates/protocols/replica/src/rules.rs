@@ -11,6 +11,14 @@ tessel_base::rules! {
     SnapshotsWaitForOwnDisk,
     /// A leader stops proposing when its own disk is far behind what is committed.
     LeaderStaysNearOwnDisk,
+    /// If a host's replicas are on several machines, an entry is durable only once two have it.
+    CommitsWaitForSecondMachine,
+    /// A new leader serves only once two machines have the entries that it inherited.
+    NewLeaderWaitsForSecondMachine,
+    /// A move ends, and frees the replica that leaves, only once two machines have its last entry.
+    MovesEndOnTwoMachines,
+    /// A restarted replica that finds a majority's disks gone also asks the nodes of unfinished moves.
+    LostMajorityAsksAllVisited,
 
     // Restarting.
 

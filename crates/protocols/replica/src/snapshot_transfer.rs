@@ -119,8 +119,12 @@ impl Replica {
         if matches!(progress.sending, Sending::Snapshot(_)) || !self.may_send_snapshot(node) {
             return;
         }
-        let out_of_reach = progress.next <= self.consensus.log().base().index;
-        let snapshot = out_of_reach.then(|| self.applied_snapshot());
+        let log = self.consensus.log();
+        let out_of_reach = progress.next <= log.base().index;
+        // A snapshot must name its receiver. Otherwise the receiver could not stand, although it may have
+        // the longest log that survives the loss of this machine.
+        let is_named = log.settled_configuration().names(node);
+        let snapshot = (out_of_reach && is_named).then(|| self.applied_snapshot());
         if let Some(Snapshot { point, .. }) = &snapshot {
             tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
             self.consensus.begin_snapshot(node, point.index);

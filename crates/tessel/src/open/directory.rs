@@ -128,13 +128,15 @@ async fn change<T>(
     tessel: &Tessel,
     edit: impl Fn(&mut ClusterMap) -> Attempt<T>,
 ) -> Result<(T, ClusterMap)> {
-    // If the directory turns out to be empty, the map has never changed, so this one is current.
+    // This map is current if the directory is empty, or has lost its last changes with a machine.
     let first = tessel.map().await?;
     let body = async |tx: &crate::Tx| {
-        let mut map = match tx.core.read(ClusterMap::KEY).await?.bytes() {
-            [] => ClusterMap::clone(&first),
-            stored => frame::decode(stored)?,
+        let stored = match tx.core.read(ClusterMap::KEY).await?.bytes() {
+            [] => None,
+            stored => Some(frame::decode::<ClusterMap>(stored)?),
         };
+        let stored = stored.filter(|stored| stored.epoch >= first.epoch);
+        let mut map = stored.unwrap_or_else(|| ClusterMap::clone(&first));
         map.formats.check().map_err(|why| Abort::new(format!("the cluster is in {why}")))?;
         let epoch = map.epoch;
         let result = edit(&mut map)?;

@@ -111,7 +111,7 @@ impl World {
 
     /// The same, on the machine of `neighbour`.
     pub fn start_worker_beside(&mut self, neighbour: NodeId, node: NodeId) -> usize {
-        self.start_worker_on(self.real_name(&self.map.members[&neighbour].machine), node)
+        self.start_worker_on(self.real_name(neighbour), node)
     }
 
     /// The same on any machine, which need not have a node.

@@ -13,8 +13,8 @@ use crate::dice::{ms, us};
 /// The simulator compares the digests too, so a difference fails a run even if it does not last.
 #[derive(Default)]
 pub struct Digests {
-    /// The first digest that was computed for each check.
-    first: FxHashMap<(HostId, CheckId), Digest>,
+    /// The first digest that was computed for each check, and the nodes that took part in it.
+    first: FxHashMap<(HostId, CheckId), (Digest, Vec<NodeId>)>,
     diverged: Option<HostId>,
 }
 
@@ -36,12 +36,21 @@ impl World {
         snapshot.expect("the node has a snapshot of the host").state.apply(mutation);
     }
 
+    /// Forgets the checks that only the `lost` nodes took part in. If no other node knew of their terms,
+    /// a later leader may use the same term and number again.
+    pub(super) fn forget_checks_among(&mut self, lost: &[NodeId]) {
+        self.digests.first.retain(|_, (_, nodes)| nodes.iter().any(|node| !lost.contains(node)));
+    }
+
     pub(super) fn hash(&mut self, node: NodeId, host: HostId, check: CheckId, state: State) {
         let digest = state.into_digest();
-        match self.digests.first.insert((host, check), digest) {
-            Some(other) if other != digest => self.digests.diverged = Some(host),
-            Some(_) => self.probes.hit("digests compared"),
-            None => {}
+        let (first, nodes) =
+            self.digests.first.entry((host, check)).or_insert((digest, Vec::new()));
+        nodes.push(node);
+        if *first != digest {
+            self.digests.diverged = Some(host);
+        } else if nodes.len() > 1 {
+            self.probes.hit("digests compared");
         }
         let takes = self.dice.span(us(200), ms(10));
         let event = DiskEvent::Digested(host, check, digest);

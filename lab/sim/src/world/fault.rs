@@ -1,8 +1,8 @@
 //! Every fault that can be injected into the world.
 //!
 //! A fault that does not apply, such as pausing a node that is down, does nothing. Nor does a fault
-//! that the promises do not cover: a host never loses the disks of two replicas, or of its only
-//! one.
+//! that the promises do not cover: a host never loses the disks of two replicas, unless they share a
+//! machine, nor the disks of all its replicas.
 
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub enum Fault {
     /// The node's machine dies, and no connection is closed. If its disk was stalled, every write
     /// since the stall began is lost.
     PowerOff(NodeId),
+    /// Every node on this node's machine loses power, and is left with an empty disk.
+    Destroy(NodeId),
     /// The node is told to hand over and stop.
     Retire(NodeId),
     /// An operator's order goes to the directory's leader. It is lost if there is none.
@@ -121,6 +123,7 @@ impl World {
         match fault {
             Fault::Kill(node) => self.crash(node, true),
             Fault::PowerOff(node) => self.crash(node, false),
+            Fault::Destroy(node) => self.destroy(node),
             Fault::Retire(node) => self.feed(node, Input::Retire),
             Fault::Order(order) => self.give(order),
             Fault::Restart(node, comeback) => self.restart(node, comeback),

@@ -42,6 +42,9 @@ pub struct Hardware {
     pub firm_after: Option<u32>,
     /// Whether the map has other names for the machines than their own, as with `--machine`.
     pub renames_machines: bool,
+    /// A letter for each of the first nodes, joiners included. Nodes with the same letter share a
+    /// machine, and each later node has its own.
+    pub layout: &'static str,
 }
 
 impl Hardware {
@@ -62,6 +65,7 @@ impl Hardware {
             direct_enrolments: None,
             firm_after: None,
             renames_machines: false,
+            layout: "",
         }
     }
 }

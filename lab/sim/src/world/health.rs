@@ -1,8 +1,8 @@
 //! Tracks when the promises' time limits apply.
 //!
-//! The limits apply while every host has a working majority, messages and disks are prompt, and the
-//! worker can reach a working node. So one node's outage is no excuse, but a second outage soon
-//! after it restarts the limit.
+//! The limits apply while every host has a working majority, on two machines if its replicas are on
+//! several, messages and disks are prompt, and the worker can reach a working node. So one node's
+//! outage is seldom an excuse, but a second outage soon after it restarts the limit.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,8 +61,11 @@ impl World {
         }
         let is_lost =
             |hosted: &&NodeId| ailing.contains(hosted) || self.map.has_dismissed(**hosted);
-        let short =
-            |replicas: &[NodeId]| 2 * replicas.iter().filter(is_lost).count() >= replicas.len();
+        let short = |replicas: &[NodeId]| {
+            let working = || replicas.iter().filter(|it| !is_lost(it));
+            2 * working().count() <= replicas.len()
+                || (self.are_apart(replicas) && !self.are_apart(working()))
+        };
         let troubled = self.health.delays_excused
             || self.is_stormy()
             || self.map.hosts.values().any(|replicas| short(replicas))

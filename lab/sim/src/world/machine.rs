@@ -13,7 +13,7 @@ use tessel_wire::{NodeId, Run, WallTime};
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, DurableState};
 use super::twins::Twin;
-use super::{Event, World};
+use super::{Event, World, membership};
 use crate::dice::{ms, us};
 
 /// What a wall clock that is right shows as a run begins.
@@ -122,9 +122,11 @@ impl World {
         self.machine(node).process.as_mut()
     }
 
-    /// The name that the processes on a machine report, given the map's name for it.
-    pub(super) fn real_name(&self, machine: &str) -> String {
-        if self.hardware.renames_machines { format!("real-{machine}") } else { machine.into() }
+    /// The name that the processes beside `node` report. They can see no other node's processes, even
+    /// if the map has the two nodes on one machine.
+    pub(super) fn real_name(&self, node: NodeId) -> String {
+        let machine = membership::member(node.0 as usize).machine;
+        if self.hardware.renames_machines { format!("real-{machine}") } else { machine }
     }
 
     pub(super) fn boot(&mut self, id: NodeId) {
@@ -134,7 +136,7 @@ impl World {
             return;
         }
         let clock = LocalClock::start(now, &mut self.dice);
-        let (pace, name) = (self.pace(), self.real_name(&map.members[&id].machine));
+        let (pace, name) = (self.pace(), self.real_name(id));
         let retention = self.hardware.retention;
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;

@@ -78,7 +78,7 @@ impl World {
         let staying = map.members.keys().filter(|node| is_staying(node)).count();
         match order {
             Order::Join if self.machines.len() < MOST_NODES => {
-                placement::join(map, member(self.machines.len() + 1));
+                placement::join(map, self.hardware.member(self.machines.len() + 1));
                 return true;
             }
             Order::Stand(node, Standing::Gone) if !self.may_condemn(node) => return false,
@@ -132,6 +132,7 @@ impl World {
         self.trace.note(self.now(), format_args!("MAP {map:?}"));
         self.sight("map changed", id, id);
         self.map = map.clone();
+        self.note_spread();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {
                 let disk = Disk::founding(&map, [placement::home_host(node)].into_iter());

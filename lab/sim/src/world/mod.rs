@@ -20,9 +20,11 @@ mod machine;
 mod membership;
 mod network;
 mod search;
+mod shared_machines;
 mod twins;
 
 use std::cell::{Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -100,6 +102,8 @@ pub struct World {
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
+    /// The hosts whose commits an operator may have left to one machine.
+    on_one_machine: BTreeSet<HostId>,
     /// Whether half of the nodes that start read a wall clock of zero.
     pub(crate) loses_clocks: bool,
     dice: Dice,
@@ -128,7 +132,7 @@ impl World {
     pub fn new(hardware: Hardware, seed: u64) -> Self {
         let map = placement::found(
             ClusterId(seed),
-            (1..=hardware.nodes).map(membership::member).collect(),
+            (1..=hardware.nodes).map(|n| hardware.member(n)).collect(),
         );
         Self::start(hardware, seed, map, Snapshot::founding)
     }
@@ -147,6 +151,7 @@ impl World {
             map,
             ordered: false,
             mended: false,
+            on_one_machine: BTreeSet::new(),
             loses_clocks: false,
             hardware,
             dice: Dice::new(seed),
@@ -166,6 +171,7 @@ impl World {
             probes: Probes::default(),
             trace: Trace::default(),
         };
+        world.note_spread();
         let nodes = world.nodes();
         nodes.iter().for_each(|&node| world.boot(node));
         for &node in nodes.iter().cycle().take(world.hardware.workers) {

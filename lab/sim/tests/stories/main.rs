@@ -9,6 +9,7 @@ mod faults;
 mod hot_data;
 mod large;
 mod locks;
+mod machines;
 mod outages;
 mod slow_machines;
 mod timestamps;

@@ -1,0 +1,180 @@
+//! Keeps every acknowledged commit on two machines, although one machine may hold a majority of the
+//! replicas.
+//!
+//! An entry is **saved** once it is committed and, if its host *needs two machines*, voters on two
+//! machines have flushed it. The invariant is that **a leader shows only saved entries as durable**.
+//! Results, votes, outcomes, confirmed reads and wakeups all wait for durability, so none of them
+//! rests on one machine's disks. Four steps keep that true, and useful:
+//!
+//! 1. A leader that serves applies, and counts as durable, no entry beyond the last saved one.
+//! 2. A new leader may inherit entries that were committed and never saved. So it serves only once all
+//!    that is committed, including its own first entry, is saved.
+//! 3. A move ends only once its last configuration is saved. The replica that leaves is discarded
+//!    then, and until then it may be the second machine's only copy.
+//! 4. When a machine with a majority is lost, no survivor need know of the last configurations, and
+//!    `rejoin` would not find a replica that they brought in. So a restarted replica that finds a
+//!    majority's disks gone also asks every node that the map's unfinished orders name.
+//!
+//! Raft's commits do not wait. A leader that no longer hears a second machine steps down, and its
+//! successor serves no one, so callers find the host unavailable as in any other outage. But that
+//! successor still changes the configuration, and so can bring in a replica on another machine.
+//!
+//! A host needs two machines while its voters are on two. It also does while the map has it settled on
+//! two and has not ordered it onto one, because a silent voter is removed before its replacement gets
+//! a vote. A node that was declared gone counts for nothing, and the planner orders a host onto one
+//! machine only when the others are drained or removed. So only an operator ends the need.
+//!
+//! The directory is exempt from the first two steps, since a repair needs its commits. It holds only
+//! the map, which every node saves, and its leader writes back a newer map that it has lost.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::{ClusterMap, HostId, NodeId};
+
+use super::Replica;
+use super::leader_state::LeaderState;
+use crate::rules;
+
+/// A machine, named after its first node.
+type Machine = NodeId;
+
+/// The machine of each member that has not been dismissed.
+#[derive(Clone, Debug)]
+pub struct Machines(BTreeMap<NodeId, Machine>);
+
+impl Machines {
+    pub fn of(map: &ClusterMap) -> Self {
+        let mut firsts = BTreeMap::new();
+        let members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
+        Self(
+            members.map(|(&node, it)| (node, *firsts.entry(&it.machine).or_insert(node))).collect(),
+        )
+    }
+
+    fn are_apart(&self, nodes: &[NodeId]) -> bool {
+        differ(nodes.iter().filter_map(|node| self.0.get(node)))
+    }
+
+    /// Like `are_apart`, but a node that is not listed is taken to be on another machine.
+    fn may_be_apart(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        differ(nodes.map(|node| self.0.get(&node)))
+    }
+}
+
+fn differ<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
+    items.next().is_some_and(|first| items.any(|item| item != first))
+}
+
+/// Where the voters are, by the current configuration and map.
+#[derive(Default)]
+pub struct Spread {
+    needs_two: bool,
+    voters: Vec<(NodeId, Machine)>,
+    /// The other voters on this replica's machine, if the host needs two.
+    pub neighbours: Vec<NodeId>,
+}
+
+impl Replica {
+    /// Call this whenever the configuration or the map has changed.
+    pub(super) fn review_spread(&mut self) {
+        let (configuration, assignment) = (self.configuration(), &self.assignment);
+        let machines = &assignment.machines;
+        let is_to_stay_apart = if self.is_ahead_of_map() {
+            machines.may_be_apart(configuration.nodes())
+        } else {
+            machines.are_apart(&assignment.settled.voters)
+                && machines.may_be_apart(assignment.replicas.iter().copied())
+        };
+        let needs_two = is_to_stay_apart || machines.are_apart(&configuration.voters);
+        let voters = configuration.voters.iter();
+        let voters = Vec::from_iter(voters.filter_map(|it| Some((*it, *machines.0.get(it)?))));
+        let is_neighbour = |(node, machine): &&(NodeId, Machine)| {
+            needs_two && *node != self.me && machines.0.get(&self.me) == Some(machine)
+        };
+        let neighbours = voters.iter().filter(is_neighbour).map(|&(node, _)| node).collect();
+        self.spread = Spread { needs_two, voters, neighbours };
+    }
+
+    /// If this replica leads, notes what has been saved, and so what is durable.
+    pub(super) fn note_saved(&mut self) {
+        let Some(leader_state) = &mut self.leader_state else { return };
+        let committed = self.consensus.committed();
+        if leader_state.saved < committed {
+            let matched = |node| self.consensus.progress(node).matched;
+            leader_state.saved = leader_state.saved.max(self.spread.reach(matched).min(committed));
+        }
+        leader_state.was_all_saved |= leader_state.saved >= committed.max(leader_state.first_index);
+        let durable = self.apply_limit().min(committed);
+        let leader_state = self.leader_state.as_mut().expect("it leads");
+        leader_state.note_durable(durable, &mut self.speculative);
+    }
+
+    /// The last entry that may be applied, once it is committed.
+    pub(super) fn apply_limit(&self) -> u64 {
+        self.saving_leader().map_or(u64::MAX, |leader_state| leader_state.saved)
+    }
+
+    /// Whether this replica leads, and has inherited nothing that must still be saved.
+    pub(super) fn may_serve(&self) -> bool {
+        self.leader_state
+            .as_ref()
+            .is_some_and(|it| it.was_all_saved || !self.waits_for_second_machine())
+    }
+
+    /// Whether this replica serves, and can have no more entries saved.
+    pub(super) fn has_lost_second_machine(&self) -> bool {
+        let Some(leader_state) = self.saving_leader().filter(|it| it.is_open) else { return false };
+        let is_heard = |node| {
+            leader_state.followers.get(&node).is_none_or(|it| it.silent_ticks < self.timeout_ticks)
+        };
+        self.spread.reach(|node| is_heard(node).into()) == 0
+    }
+
+    /// Whether this replica knows that the committed configuration at `index` is saved. A follower
+    /// knows that only if no machine has a majority of the voters.
+    pub(super) fn knows_saved(&self, index: u64) -> bool {
+        let (voters, majority) = (&self.spread.voters, self.configuration().voters.len() / 2 + 1);
+        let has_majority = |&(_, machine): &(NodeId, Machine)| {
+            voters.iter().filter(|voter| voter.1 == machine).count() >= majority
+        };
+        !(self.spread.needs_two && voters.iter().any(has_majority))
+            || self.leader_state.as_ref().is_some_and(|it| it.saved >= index)
+            || !rules::MovesEndOnTwoMachines.kept()
+    }
+
+    /// Has a restarted replica wait for every node that may have a replica, if most of the settled
+    /// replicas have no log.
+    pub(super) fn widen_search_if_majority_is_lost(&mut self) {
+        let settled = &self.assignment.settled;
+        let is_lost = |&&node: &&NodeId| {
+            self.rejoin.shows_no_log(node) || (node == self.me && self.consensus.log().is_blank())
+        };
+        let lost = settled.voters.iter().filter(is_lost).count();
+        if lost > 1 && rules::LostMajorityAsksAllVisited.kept() {
+            self.rejoin.suspect(&self.assignment.visited);
+            self.rejoin.hear_of(self.me, settled.into());
+        }
+    }
+
+    /// The leader's state, if only saved entries may be durable from now on.
+    fn saving_leader(&self) -> Option<&LeaderState> {
+        self.leader_state.as_ref().filter(|it| it.was_all_saved && self.waits_for_second_machine())
+    }
+
+    fn waits_for_second_machine(&self) -> bool {
+        self.host != HostId::DIRECTORY && rules::CommitsWaitForSecondMachine.kept()
+    }
+}
+
+impl Spread {
+    /// The highest `level` that voters on two machines have reached. It has no limit if the host needs
+    /// only one.
+    fn reach(&self, level: impl Fn(NodeId) -> u64) -> u64 {
+        if !self.needs_two {
+            return u64::MAX;
+        }
+        let levels = self.voters.iter().map(|&(node, machine)| (level(node), machine));
+        let foremost = levels.clone().max().map(|(_, machine)| machine);
+        levels.filter(|it| Some(it.1) != foremost).map(|(level, _)| level).max().unwrap_or(0)
+    }
+}

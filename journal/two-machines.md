@@ -1,0 +1,75 @@
+# Commits wait for a second machine
+
+## The problem
+
+Raft counts replicas, and a machine with several nodes can hold two of a host's three. That is so on every cluster of
+two machines, and on a cluster of three while one is down and the hosts have yet to spread. A review ran nodes 1 and 2
+as machine a and node 3 as machine b, killed b, committed, destroyed a, and followed the documented recovery. The old
+value came back. `tessel status` had called the cluster healthy.
+
+No outage was needed either. A leader sends each entry at once only to its quickest follower, which is usually its
+neighbour, so the other machine ran up to 100 ms behind what had been acknowledged. And after 45 s of silence the
+planner moved all three replicas to one machine by itself.
+
+The rule that was missing is FoundationDB's `double` mode: a commit is on two machines before anyone hears of it.
+The invariant is in `crates/protocols/replica/src/second_machine.rs`.
+
+## The options
+
+The first four were rejected on paper, so they have no figures.
+
+| option | why not |
+| --- | --- |
+| Keep one replica on each of two machines, or refuse such clusters. | Two voters stop when either fails, and cannot replace the one that failed. |
+| Raft's own group commit, which TiKV uses across data centres. | It holds back the commit index, so a change of configuration waits for the dead machine that it is to replace. It also falls back to a plain majority once the voters are in one group, as they are in the middle of a repair. |
+| Let the leader go on serving, and hold only its answers. | Its queues grow for the whole outage, every call ends in doubt, and timers fire that no one sees. The undo log would have to outlive entries that are applied. |
+| Fall back to one machine after a timeout, as MySQL's semi-synchronous replication does. | That is the bug, a little later. |
+| **Hold back what the leader counts as durable. Once the second machine is silent, step down, and let the next leader move replicas but serve no one.** | Chosen. Everything that shows an entry already waits for one position, `durable`, so no caller changed. A host without a serving leader is an outage that gateways, workers and the collector already handle. Nothing is new on the wire or on disk. |
+
+The price of the chosen design is that reads stop too, although a majority is up.
+
+The directory does not wait, because a join, `tessel remove --gone` and the marking of an absent node are all commits to
+it. It can therefore lose maps with its machine. Every node saves the map, so the directory's leader writes back a newer
+one as soon as it hears of it. That alone was not enough: on real processes, `tessel remove` edited the old map just
+before the write-back, which then undid it. So a change now starts from the node's own map if that is the newer. A map
+that only a stopped node has cannot be found, so the recovery begins by starting every surviving node.
+
+## What the first design missed
+
+- **Only the acknowledgement is not enough.** A voter is removed once the others are within about 100 ms of the log's
+  end, and is discarded once any replica reports the move as done. The leaver could be the only other machine with the
+  last commits. A move now ends only once its last entry is on two machines.
+- **A repair is invisible to the machine that was down.** Machine a replaces b with c, and acknowledges commits on a and
+  c. When a is lost, b and the emptied nodes know nothing of c, and elect b. The argument in `rejoin`, that some
+  replica of the old set has the newer configuration, needs a majority's disks. One seed in 2,500 showed this, as a
+  learner that could never catch up. A restarted replica that finds two settled replicas without a log now also asks
+  every node that the map's orders name.
+- **A floor that no one can reach.** A replica heard that a configuration was committed, and then the one machine that had it
+  was destroyed. The replica refused to vote for ever, itself included. One seed in 1,000 showed it. The floor now
+  falls when those who vouched for the configuration no longer do.
+- **The longest log could not stand.** A learner was sent a snapshot from before the entry that named it, and then held the
+  longest surviving log. One seed in 6,000 showed it. A snapshot now waits until that entry is applied.
+- **A wrong guess.** A shortcut that skipped the count whenever every majority spans two machines is unsound at the
+  moment when a fourth voter joins, since earlier entries may have been committed by the old majority. The count is over at
+  most four voters, so it always runs.
+- **A false alarm.** 38 of the first 1,000 seeds reported different digests. A term that only the destroyed machine knew of
+  is used again, and the simulator had keyed its digests by term. It now forgets the checks in which only destroyed nodes took part.
+
+A new leader's inherited entries are mostly covered twice, since it logs before it answers. Without its own rule, only a
+parked call showed the difference: it was woken by a commit that was then lost.
+
+## What it costs
+
+On three machines, or on one, no commit waits longer: 400 seeds of the default mode and 400 with restores have the same
+digests as before. A leader that needs a second machine makes its neighbour the spare, so a commit still costs one prompt
+append and two flushes. It now takes the other machine's round trip, as it would on three. This was not timed on real machines.
+
+A cluster of two machines stops while either is down, including during a restart. Before, the hosts with two replicas on
+the running machine went on. `tessel status` names that as a risk and not as a problem, since scripts wait for `healthy`
+between restarts on clusters of any size.
+
+## The checks
+
+`tessel-sim --machines` puts several nodes on a machine, and destroys machines whole. The usual checkers then find any
+result, read or wakeup that rested on the lost disks. With `CommitsWaitForSecondMachine` off, 98 of 500 seeds failed, a
+few of them by the false alarm above. The other three rules have stories in `lab/sim/tests/stories/machines.rs`.
