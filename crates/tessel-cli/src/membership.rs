@@ -154,7 +154,7 @@ impl Remove {
             survey.nodes.remove(&node);
         }
         let stuck: Vec<_> =
-            survey.map.replicas_on(node).filter(|&host| survey.leader(host).is_none()).collect();
+            survey.map.replicas_on(node).filter(|&host| survey.elected(host).is_none()).collect();
         ensure!(
             stuck.is_empty(),
             "nothing was changed, since {} would not be served without node {node}; if it is \
@@ -309,8 +309,7 @@ fn is_planned(map: &ClusterMap) -> bool {
 
 /// Whether the move of `host` waits for a leader, for a node that is down, or for the operator.
 fn is_held_up(survey: &Survey, host: HostId) -> bool {
-    let leader = survey.leader(host).and_then(|node| survey.replica(host, node));
-    leader.is_none_or(|hosted| hosted.replica.hindrance.is_some())
+    survey.elected(host).is_none_or(|(_, hosted)| hosted.replica.hindrance.is_some())
         || survey.map.wanted(host).iter().any(|&node| is_down(survey, node))
 }
 

@@ -78,12 +78,28 @@ impl Survey {
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
         let (node, leader) = (self.replicas(host).filter(|(_, hosted)| hosted.leader.is_some()))
             .max_by_key(|(_, hosted)| hosted.replica.term)?;
-        let voters = &leader.replica.voters;
+        self.has_majority(host, leader).then_some(node)
+    }
+
+    /// The replica that leads `host` with a majority behind it, even if it does not serve. It can
+    /// move the host's replicas.
+    pub fn elected(&self, host: HostId) -> Option<(NodeId, &CopyStatus)> {
+        self.replicas(host).find(|(_, hosted)| {
+            hosted.replica.role == Role::Leader && self.has_majority(host, hosted)
+        })
+    }
+
+    /// The voters of `host` that take part in the term of `leader`.
+    pub fn backers(&self, host: HostId, leader: &CopyStatus) -> Vec<NodeId> {
         let backers = self.replicas(host).filter(|(node, hosted)| {
             let is_current = hosted.replica.term == leader.replica.term;
-            is_current && voters.contains(node) && takes_part(&hosted.replica.role)
+            is_current && leader.replica.voters.contains(node) && takes_part(&hosted.replica.role)
         });
-        (backers.count() > voters.len() / 2).then_some(node)
+        backers.map(|(node, _)| node).collect()
+    }
+
+    fn has_majority(&self, host: HostId, leader: &CopyStatus) -> bool {
+        self.backers(host, leader).len() > leader.replica.voters.len() / 2
     }
 
     /// The nodes whose replicas of `host` have diverged, according to any replica that answered.

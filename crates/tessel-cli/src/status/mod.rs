@@ -4,6 +4,7 @@
 //! is needed.
 
 mod activity;
+mod machines;
 mod names;
 mod problems;
 pub mod under_way;
@@ -46,10 +47,11 @@ impl Status {
 
 fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Result<()> {
     let problems = problems::find(survey);
-    let under_way = under_way::find(survey);
+    let (under_way, risks) = (under_way::find(survey), machines::risks(survey));
     let verdict = match (survey.is_served(), problems.is_empty()) {
         (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving replicas",
-        (true, true) => "is healthy",
+        (true, true) if risks.is_empty() || machines::is_one_machine(&survey.map) => "is healthy",
+        (true, true) => "is healthy, but would not survive the loss of one machine",
         (true, false) => "serves every host, but needs attention",
         (false, _) => "is not serving every host",
     };
@@ -75,6 +77,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
     problems
         .iter()
         .chain(&under_way)
+        .chain(&risks)
         .chain(&unheard(survey))
         .try_for_each(|line| say(format_args!("\n{line}")))
 }
@@ -141,6 +144,7 @@ pub fn to_json(survey: &Survey) -> Value {
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),
         "problems": problems,
+        "risks": machines::risks(survey),
         "under_way": under_way::find(survey),
         "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
         "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),
@@ -183,6 +187,8 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
         "home": nodes[0],
         "moving_to": survey.map.moves.get(&host).map(|under_way| &under_way.to),
         "leader": survey.leader(host),
+        "stopped_by_loss_of": machines::vital(survey, host),
+        "awaits_second_machine": machines::awaits_second_machine(survey, host),
         "variables": survey.variables(host),
         "dormant": survey.dormant(host),
         "undecided": undecided(survey, host),

@@ -6,7 +6,7 @@ use tessel_launch::Survey;
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{HostId, NodeId};
 
-use super::under_way;
+use super::{machines, under_way};
 use crate::output::listed;
 use crate::refound;
 
@@ -24,7 +24,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
     });
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
-    divergent.chain(silent).chain(returning).chain(lone).chain(hosts).chain(stalled).collect()
+    let nodes = silent.chain(returning).chain(lone);
+    divergent.chain(nodes).chain(machines::waits(survey)).chain(hosts).chain(stalled).collect()
 }
 
 /// A host that has a leader, and whose log has stopped there or on a follower.
@@ -150,6 +151,7 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
     match survey.leader(host) {
         Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
         _ if survey.divergent(host).contains(&home) => None,
+        None if machines::awaits_second_machine(survey, host) => None,
         Some(leader) => Some(format!(
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."

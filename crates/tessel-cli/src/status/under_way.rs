@@ -49,7 +49,7 @@ pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
 }
 
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
-    let leader = survey.leader(host).and_then(|node| survey.replica(host, node));
+    let leader = survey.elected(host).map(|(_, hosted)| hosted);
     let voters = leader.map(|hosted| &hosted.replica.voters);
     let newcomers = to.iter().filter(|node| voters.is_some_and(|voters| !voters.contains(node)));
     let (filling, silent): (Vec<NodeId>, Vec<_>) =

@@ -15,6 +15,7 @@ mod inside;
 mod joining;
 mod large;
 mod ledger;
+mod machines;
 mod membership;
 mod nonsense;
 mod outcomes;

@@ -36,6 +36,18 @@ impl Rig {
         Self { cluster: plan.start().unwrap(), dir }
     }
 
+    /// A cluster with a node on each of these `machines`, which may repeat.
+    pub fn on_machines(machines: &[&str]) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let plan = Plan { timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), machines.len()) };
+        let mut cluster = plan.lay_out().unwrap();
+        for (index, machine) in machines.iter().enumerate() {
+            cluster.node_mut(index).add_flags(&["--machine", machine]);
+        }
+        cluster.start().unwrap();
+        Self { cluster, dir }
+    }
+
     /// A worker of the node at `index`.
     pub async fn worker(&self, index: usize) -> Tessel {
         Tessel::connect(self.node(index).address()).await.unwrap()
