@@ -37,7 +37,11 @@ fn lose_machine_a(rig: &mut Rig) {
         (status["nodes"].as_array()?.len() == rig.nodes().len()).then_some(())
     });
     eventually("every host is served again", || {
-        rig.tessel(&["override", "--gone", "1", "--accept-data-loss"]).output();
+        let order = ["override", "--gone", "1", "--accept-data-loss"];
+        let refusal = String::from_utf8(rig.tessel(&order).output().stderr).unwrap();
+        if let Some((_, processes)) = refusal.trim_end().rsplit_once("--stopped ") {
+            rig.tessel(&[&order[..], &["--stopped", processes]].concat()).output();
+        }
         rig.survey().ok().filter(|survey| survey.is_served())
     });
     succeed(rig, &["remove", "1", "--gone", "--no-wait"]);

@@ -7,6 +7,7 @@ use tessel_wire::{Member, NodeId};
 
 use super::disk::Disk;
 use super::{Hardware, World, membership};
+use tessel_node::Origin;
 
 impl Hardware {
     /// The map's entry for node number `n`.
@@ -59,7 +60,8 @@ impl World {
             self.crash(node, false);
             let empty = Disk::founding(&self.map, std::iter::empty());
             let machine = self.machine(node);
-            (machine.disk, machine.suspect) = (empty, true);
+            (machine.disk, machine.origin) = (empty, Origin::Empty);
+            (machine.suspect, machine.is_exact_copy) = (true, false);
         }
     }
 }
