@@ -48,7 +48,8 @@ that only a stopped node has cannot be found, so the recovery begins by starting
   was destroyed. The replica refused to vote for ever, itself included. One seed in 1,000 showed it. The floor now
   falls when those who vouched for the configuration no longer do.
 - **The longest log could not stand.** A learner was sent a snapshot from before the entry that named it, and then held the
-  longest surviving log. One seed in 6,000 showed it. A snapshot now waits until that entry is applied.
+  longest surviving log. One seed in 6,000 showed it. A snapshot now waits until that entry is applied, if
+  one machine has a majority.
 - **A wrong guess.** A shortcut that skipped the count whenever every majority spans two machines is unsound at the
   moment when a fourth voter joins, since earlier entries may have been committed by the old majority. The count is over at
   most four voters, so it always runs.

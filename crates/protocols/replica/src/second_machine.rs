@@ -69,6 +69,8 @@ fn differ<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
 #[derive(Default)]
 pub struct Spread {
     needs_two: bool,
+    /// Whether the host needs two machines, and one of them has a majority of the voters.
+    pub is_lopsided: bool,
     voters: Vec<(NodeId, Machine)>,
     /// The other voters on this replica's machine, if the host needs two.
     pub neighbours: Vec<NodeId>,
@@ -85,14 +87,21 @@ impl Replica {
             machines.are_apart(&assignment.settled.voters)
                 && machines.may_be_apart(assignment.replicas.iter().copied())
         };
-        let needs_two = is_to_stay_apart || machines.are_apart(&configuration.voters);
+        // A repair leaves at least two voters.
+        let needs_two = (is_to_stay_apart && configuration.voters.len() > 1)
+            || machines.are_apart(&configuration.voters);
         let voters = configuration.voters.iter();
         let voters = Vec::from_iter(voters.filter_map(|it| Some((*it, *machines.0.get(it)?))));
         let is_neighbour = |(node, machine): &&(NodeId, Machine)| {
             needs_two && *node != self.me && machines.0.get(&self.me) == Some(machine)
         };
         let neighbours = voters.iter().filter(is_neighbour).map(|&(node, _)| node).collect();
-        self.spread = Spread { needs_two, voters, neighbours };
+        let has_majority = |&(_, machine): &(NodeId, Machine)| {
+            2 * voters.iter().filter(|voter| voter.1 == machine).count()
+                > configuration.voters.len()
+        };
+        let is_lopsided = needs_two && voters.iter().any(has_majority);
+        self.spread = Spread { needs_two, is_lopsided, voters, neighbours };
     }
 
     /// If this replica leads, notes what has been saved, and so what is durable.
@@ -133,11 +142,7 @@ impl Replica {
     /// Whether this replica knows that the committed configuration at `index` is saved. A follower
     /// knows that only if no machine has a majority of the voters.
     pub(super) fn knows_saved(&self, index: u64) -> bool {
-        let (voters, majority) = (&self.spread.voters, self.configuration().voters.len() / 2 + 1);
-        let has_majority = |&(_, machine): &(NodeId, Machine)| {
-            voters.iter().filter(|voter| voter.1 == machine).count() >= majority
-        };
-        !(self.spread.needs_two && voters.iter().any(has_majority))
+        !self.spread.is_lopsided
             || self.leader_state.as_ref().is_some_and(|it| it.saved >= index)
             || !rules::MovesEndOnTwoMachines.kept()
     }

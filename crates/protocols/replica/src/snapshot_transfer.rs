@@ -121,10 +121,10 @@ impl Replica {
         }
         let log = self.consensus.log();
         let out_of_reach = progress.next <= log.base().index;
-        // A snapshot must name its receiver. Otherwise the receiver could not stand, although it may have
-        // the longest log that survives the loss of this machine.
-        let is_named = log.settled_configuration().names(node);
-        let snapshot = (out_of_reach && is_named).then(|| self.applied_snapshot());
+        // A receiver that its snapshot does not name cannot stand. That matters if one machine has a
+        // majority, since the receiver may have the longest log that survives that machine's loss.
+        let is_early = self.spread.is_lopsided && !log.settled_configuration().names(node);
+        let snapshot = (out_of_reach && !is_early).then(|| self.applied_snapshot());
         if let Some(Snapshot { point, .. }) = &snapshot {
             tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
             self.consensus.begin_snapshot(node, point.index);
