@@ -60,7 +60,18 @@ A timer that is on neither clock is started by an ordinary firing, which only re
 A backup holds what was left of each span. Its age is not counted, since only two clusters' wall clocks could tell it. A timer of 0.2 is read by the wall clock once,
 when the upgrade is finalised, and has at most its whole length left.
 
+A dump has the time left too, in fields that release 0.2 refuses. `tessel dump --dates` is for going back.
+
+## What failed on the way
+
+- The first version logged readings while any delay was armed. A timer that waited for room then kept its host logging for ever, which an older story caught.
+  A host now logs only while some deadline is after its last reading.
+- With twins, 28 seeds in 500 failed, nearly all of those examined with an early timer. The simulator had moved the boot clock under a running process.
+- One seed set a lone node's wall clock a year ahead between its start and its first turn. The checker had counted the node as running by then, though it had read no clock.
+
 ## What it costs
+
+No throughput was measured. Both programs above now pass, and no lease is lost in the outage.
 
 - A host with a lease armed logs four readings of about 12 bytes a second. They share entries with commits if there are any.
 - A host with a delay armed sends each follower one small message a second.
