@@ -19,7 +19,7 @@ struct Receipt {
     filled: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Dock {
     rush: TBag<Job>,
     routine: TBag<Job>,

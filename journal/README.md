@@ -48,6 +48,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | partly: [stored coroutines](bugs/stored-coroutine.md) are now searched for, and [keys](bugs/equal-keys-miss.md) have one encoding |
 | [python-values](python-values.md) | reading each Python write back, and keeping unknown and unchanged fields | current |
 | [python-holders](python-holders.md) | committing only when nothing holds `tx` | current |
+| [unknown-fields](unknown-fields.md) | finding what a read has lost, remembering it, and why Rust's reads need `Serialize` | current |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |

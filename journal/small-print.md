@@ -116,5 +116,5 @@ The numbers are those of the second table in [the list of promises](../lab/check
 | 24 | waiting behind a large commit | A known issue, for calls and for [wakeups after a failover](bugs/wakeups-behind-a-large-entry.md). |
 | 25 | slow machines and slow workers | It cannot be removed. [Many connections](bugs/many-calls-hold-one-lock.md) are a known issue. |
 | 26 | links in a large cluster | [Fixed in part](bugs/slow-redial-in-a-large-cluster.md), and the rest is a known issue. No promise sets the time for a rebuild. |
-| 27 | unknown fields, and 2.0 | Fixed in part. The rest of [the first](bugs/unknown-fields-dropped.md) and of [the second](bugs/whole-float-rewritten.md) are known issues. |
+| 27 | unknown fields, and 2.0 | Fixed, except where no design can tell two programs apart: see [the first](unknown-fields.md) and [the second](bugs/whole-float-rewritten.md). |
 | 28 | where a variable lives | It cannot be removed. |

@@ -45,21 +45,8 @@ def test_a_whole_float_is_written_back_as_a_float(language, tmp_path):
             for found in t.atomically(lambda tx: [var.read(tx), entries.get(tx, 0), bag.take(tx)]):
                 check(found, count=2)
 
-
-class BecameInteger(Exception):
-    """A float was written back as an integer."""
-
-
-@pytest.mark.xfail(strict=True, raises=BecameInteger)
-def test_known_issue_typescript_copies_a_whole_float_to_another_variable(tmp_path):
-    with (
-        cluster_of(1, tmp_path) as cluster,
-        Driver("typescript") as driver,
-        tessel.connect(cluster.address) as t,
-    ):
-        t.register("v", t.var(2.0))
-        t.register("other", other := t.var(0.5))
-        driver.ask("connect", cluster.address)
-        driver.ask("atomically", ["var.write", OTHER, ["var.read", V]])
-        if repr(t.atomically(other.read)) == "2":
-            raise BecameInteger
+        if language == "typescript":
+            for place, read in ((V, var.read), (M, lambda tx: entries.get(tx, 0))):
+                driver.ask("atomically", ["keep_older", place])
+                driver.ask("atomically", ["store_kept", place, 1])
+                check(t.atomically(read), count=3)

@@ -249,7 +249,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	count, err := e.decoder.DecodeMapLen()
 	fields := fieldsOf(v.Type())
 	unknown := unknownFields(v)
-	found := make([]bool, len(fields))
+	found, hasLost := make([]bool, len(fields)), false
 	for left := count; left > 0 && err == nil; left-- {
 		var name string
 		if name, err = e.decoder.DecodeString(); err != nil {
@@ -264,7 +264,9 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 			}
 			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
 		} else {
-			e.noteSkipped(v.Type(), name)
+			if !hasLost {
+				e.losses, hasLost = append(e.losses, loss{v, name}), true
+			}
 			err = e.decoder.Skip()
 		}
 	}
@@ -273,6 +275,9 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	}
 	if isOpaque(v.Type()) || count > 0 && len(fields) > 0 && !unknown.IsValid() && !slices.Contains(found, true) {
 		return fmt.Errorf("found a map with no field of a %v; give each its stored name in a `tessel` tag", v.Type())
+	}
+	if !hasLost && lossy.count.Load() > 0 {
+		e.whole = append(e.whole, v)
 	}
 	// A zero in place of a field that is not stored would pass for one that was.
 	for i, f := range fields {

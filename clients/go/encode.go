@@ -38,6 +38,9 @@ type field struct {
 // A mapKey is encoded with marks on its times and decimals. See docs/abi.md.
 type mapKey struct{ key any }
 
+// A reflected is encoded as the value that it holds.
+type reflected struct{ value reflect.Value }
+
 // A span is a [time.Duration] as every language stores it. Nanos is never negative.
 type span struct {
 	Secs  int64 `tessel:"secs"`
@@ -202,6 +205,8 @@ func (e *exchange) encode(value any) error {
 		return e.encodeHandle(value)
 	case packed:
 		return e.encodePacked(&value)
+	case reflected:
+		return e.encodeValue(value.value, 0)
 	case mapKey:
 		e.isInKey = true
 		defer func() { e.isInKey = false }()
@@ -296,7 +301,9 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if isHandle(v.Type()) {
 		return e.encodeHandle(v.Interface().(Variable).Untyped())
 	}
-	e.noteWritten(v.Type())
+	if !e.isInKey {
+		e.written = append(e.written, v)
+	}
 	pointer := reflect.New(v.Type())
 	if marshaler, ok := pointer.Interface().(encoding.TextMarshaler); ok {
 		pointer.Elem().Set(v)

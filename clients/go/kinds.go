@@ -28,7 +28,14 @@ func (v Var[T]) Read(tx *Tx) (T, error) {
 
 // Write sets it, if the transaction commits.
 func (v Var[T]) Write(tx *Tx, value T) error {
-	return tx.locked(v.Handle, func() error { return tx.do(nil, "var.write", v.Handle, value) })
+	return tx.locked(v.Handle, func() error {
+		if mayHaveLost(value) {
+			if err := tx.readTarget("var.read", v.Handle, value); err != nil {
+				return err
+			}
+		}
+		return tx.do(nil, "var.write", v.Handle, value)
+	})
 }
 
 // Modify writes what change makes of its value. Other goroutines' writes to it come before or after,
@@ -371,6 +378,15 @@ func (m MVar[T]) Read(tx *Tx) (T, error) {
 
 // Write fills it, in place of whatever it holds.
 func (m MVar[T]) Write(tx *Tx, value T) error {
+	if mayHaveLost(value) {
+		isEmpty, err := m.IsEmpty(tx)
+		if err == nil && !isEmpty {
+			err = tx.readTarget("mvar.read", m.Handle, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return tx.do(nil, "mvar.write", m.Handle, value)
 }
 

@@ -78,11 +78,10 @@ type exchange struct {
 	room    [replyRoom]byte
 	reply   bytes.Reader
 	decoder *msgpack.Decoder
-	// The attempt's record of skipped fields, if there is an attempt, and the structs in the request.
-	unknown *unknown
-	written []reflect.Type
-	// The fields that the reply has been decoded without so far.
-	skipped map[reflect.Type]string
+	// The structs that the request stores, and those of the reply, with or without all their fields.
+	written []reflect.Value
+	whole   []reflect.Value
+	losses  []loss
 	// The pump sends the reply here if the request has to wait.
 	completed chan []byte
 }
@@ -94,7 +93,8 @@ var exchanges = sync.Pool{New: func() any {
 }}
 
 func (e *exchange) release() {
-	e.unknown, e.written = nil, e.written[:0]
+	clear(e.written)
+	e.written, e.whole, e.losses = e.written[:0], nil, nil
 	exchanges.Put(e)
 }
 
@@ -139,10 +139,9 @@ func (e *exchange) read(reply []byte, result any) error {
 	if e.decoder.DecodeNil(); result == nil {
 		return nil
 	}
-	e.skipped = nil
 	err := e.decode(result)
-	if err == nil { // Otherwise the program gets no struct that it could write back.
-		e.unknown.note(e.skipped)
+	if err != nil {
+		e.whole, e.losses = nil, nil // The program gets no struct that it could write back.
 	}
 	return err
 }
@@ -151,8 +150,10 @@ func (e *exchange) read(reply []byte, result any) error {
 func (tx *Tx) readReply(reply []byte, result any) error {
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	e.unknown = &tx.unknown
-	return e.read(reply, result)
+	if err := e.read(reply, result); err != nil {
+		return err
+	}
+	return tx.report(e)
 }
 
 // askProcess makes a request that needs no connection.

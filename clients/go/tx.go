@@ -1,6 +1,7 @@
 package tessel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,15 +26,14 @@ type Tx struct {
 
 // An attempt is one run of a body.
 type attempt struct {
-	client  *Client
-	call    uint64
-	ctx     context.Context
-	scope   uint64
-	number  int
-	reason  string
-	ended   atomic.Bool
-	writes  writeLocks
-	unknown unknown
+	client *Client
+	call   uint64
+	ctx    context.Context
+	scope  uint64
+	number int
+	reason string
+	ended  atomic.Bool
+	writes writeLocks
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.
@@ -223,11 +223,10 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	c := tx.client
 	e := exchanges.Get().(*exchange)
 	defer e.release()
-	e.unknown = &tx.unknown
 	err := c.exchange(e, c.tokens.Add(1), nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
-	// This follows the request because an insert reads the value that it replaces.
-	if why := tx.unknown.objection(e.written); why != "" {
-		return tx.do(nil, "refuse", why)
+	// An insert that cannot decode the value which it replaces has stored its own all the same.
+	if err == nil || errors.Is(err, ErrWrongType) {
+		return cmp.Or(tx.report(e), err)
 	}
 	return err
 }

@@ -1,71 +1,112 @@
 package tessel
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 )
 
-// unknown records the stored fields that an attempt has read a struct without.
-type unknown struct {
-	sync.Mutex
-	mayDrop bool
-	skipped map[reflect.Type]string // The name of one such field, for each type of struct.
+// Only this package knows a struct's fields. So it reports each struct that it has read without a
+// stored field, and each struct of such a type that it reads or stores later. The native library
+// decides what to refuse. See docs/abi.md.
+
+// lossy has the types of struct that this process has read without a stored field.
+var lossy struct {
+	count atomic.Int64
+	names sync.Map // From each type to what the native library knows it by.
+}
+
+// A loss is a struct that was read without a stored field.
+type loss struct {
+	record reflect.Value
+	field  string
 }
 
 // DropUnknownFields lets the rest of this attempt drop the stored fields that its structs do not have.
 //
-// A newer program may have added fields to a record. An attempt can read it without them, but if it
-// then writes a struct of that type, here or elsewhere, the call fails with [ErrMisuse]. Call this
-// first to remove a field on purpose. To keep such fields, give the struct a map[string]any with the
-// tag `tessel:"*"`.
+// A newer program may have added fields to a record. A program can read it without them, but a write
+// that would drop them fails the call with [ErrMisuse]. In the same attempt, that is any write of the
+// struct's type. In a later one, it is a write of an equal struct, or one of that type over a value
+// that has such fields.
+//
+// Call this first to remove a field on purpose. To keep such fields, give the struct a map[string]any
+// with the tag `tessel:"*"`.
 func (tx *Tx) DropUnknownFields() {
-	tx.unknown.Lock()
-	defer tx.unknown.Unlock()
-	tx.unknown.mayDrop = true
+	_ = tx.do(nil, "drop_unknown_fields") // If this fails, so does any write through tx.
 }
 
-func (u *unknown) note(skipped map[reflect.Type]string) {
-	if u == nil || len(skipped) == 0 {
-		return
+// report tells the native library what a request has read, and then what it has stored.
+// It follows the request because an insert reads the value that it replaces.
+func (tx *Tx) report(e *exchange) error {
+	if len(e.losses) == 0 && lossy.count.Load() == 0 {
+		return nil
 	}
-	u.Lock()
-	defer u.Unlock()
-	if u.skipped == nil {
-		u.skipped = map[reflect.Type]string{}
-	}
-	maps.Copy(u.skipped, skipped)
-}
-
-// objection says why structs of these types must not be stored, or is empty.
-func (u *unknown) objection(written []reflect.Type) string {
-	if u == nil || len(written) == 0 {
-		return ""
-	}
-	u.Lock()
-	defer u.Unlock()
-	for _, t := range written {
-		if name, ok := u.skipped[t]; ok && !u.mayDrop {
-			return fmt.Sprintf("this would drop the stored field %q, which a %v does not have; keep it in a "+
-				"map[string]any with the tag `tessel:\"*\"`, or call tx.DropUnknownFields() first", name, t)
+	for _, record := range e.whole {
+		if name, ok := lossy.names.Load(record.Type()); ok {
+			if err := tx.tellOfRead(name, record, nil); err != nil {
+				return err
+			}
 		}
 	}
-	return ""
+	for _, it := range e.losses {
+		t := it.record.Type()
+		name, ok := lossy.names.Load(t)
+		if !ok {
+			name, _ = lossy.names.LoadOrStore(t, strconv.FormatInt(lossy.count.Add(1), 10))
+		}
+		why := fmt.Sprintf("this would drop the stored field %q, which a %v does not have; keep it in a "+
+			"map[string]any with the tag `tessel:\"*\"`, or call tx.DropUnknownFields() first", it.field, t)
+		if err := tx.tellOfRead(name, it.record, why); err != nil {
+			return err
+		}
+	}
+	for _, record := range e.written {
+		if name, ok := lossy.names.Load(record.Type()); ok {
+			if err := tx.tell("stores", name, reflected{record}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
-// noteSkipped notes that the reply has a field that this type of struct lacks.
-func (e *exchange) noteSkipped(t reflect.Type, name string) {
-	if e.skipped == nil {
-		e.skipped = map[reflect.Type]string{}
+func (tx *Tx) tellOfRead(name any, record reflect.Value, objection any) error {
+	err := tx.tell("has_read", name, reflected{record}, objection)
+	if errors.Is(err, ErrBadValue) || errors.Is(err, ErrTooLarge) {
+		return tx.tell("has_read", name, nil, objection) // It can be stored only once it has been changed.
 	}
-	e.skipped[t] = name
+	return err
 }
 
-// noteWritten notes that the request stores a struct of this type.
-func (e *exchange) noteWritten(t reflect.Type) {
-	if !e.isInKey && !slices.Contains(e.written, t) {
-		e.written = append(e.written, t)
+// tell makes a request whose own structs are not reported.
+func (tx *Tx) tell(verb string, arguments ...any) error {
+	c := tx.client
+	return c.request(c.tokens.Add(1), nil, nil, verb, []uint64{tx.call, tx.scope}, arguments)
+}
+
+// mayHaveLost reports whether value has a struct of a type that has been read with a loss.
+func mayHaveLost[T any](value T) bool {
+	if lossy.count.Load() == 0 {
+		return false
 	}
+	e := exchanges.Get().(*exchange)
+	defer e.release()
+	return e.write("", nil, []any{value}) == nil && slices.ContainsFunc(e.written, func(it reflect.Value) bool {
+		_, ok := lossy.names.Load(it.Type())
+		return ok
+	})
+}
+
+// readTarget reads what value is about to replace, as a value of the same type. If that loses a
+// field, the write is then refused.
+func (tx *Tx) readTarget(verb string, target Handle, value any) error {
+	err := tx.do(reflect.New(reflect.TypeOf(value)).Interface(), verb, target)
+	if errors.Is(err, ErrWrongType) {
+		return nil // It is not a value that the program has read and changed.
+	}
+	return err
 }

@@ -92,7 +92,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The wait for late work slowed, cancelled and hung correct bodies](wait-harms-correct-bodies.md).
 - [Go refused a change that wrote a variable which another goroutine was modifying](go-refuses-a-nested-write.md).
 - [Many goroutines that modified one variable took quadratic time](go-writers-wake-each-other.md).
-- [An integer was rounded when it was read as a float](integer-rounded-to-a-float.md). Fixed except in some Rust types. **Open.**
+- [An integer was rounded when it was read as a float](integer-rounded-to-a-float.md)
 - [A pydantic dataclass read a field with an alias as its default](aliased-field-read-as-its-default.md).
 - [Pydantic read one field's value as another's](alias-finds-another-field.md).
 - [An invalid pydantic dataclass raised pydantic's error](invalid-dataclass-is-not-a-wrong-type.md).
@@ -147,8 +147,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [The commands blamed every doubt on the time](doubt-blamed-on-the-time.md): a host may also have forgotten the outcome.
 - [`tessel why` called a new variable gone](why-calls-a-new-variable-gone.md): its host had not heard that its creation had committed.
 - [`Some(None)` was read back as `None`](some-none-read-as-none.md): both are stored as nil.
-- [An older program dropped a record's newer fields](unknown-fields-dropped.md). Fixed within a transaction, and in Python. **Open.**
-- [TypeScript rewrote 2.0 as 2](whole-float-rewritten.md). Fixed except in a copy that goes elsewhere. **Open.**
+- [An older program dropped a record's newer fields](unknown-fields-dropped.md). [One rule](../unknown-fields.md) has replaced its first fix.
+- [TypeScript rewrote 2.0 as 2](whole-float-rewritten.md). Fixed, except where no design can tell the two apart.
+- [A second connection stored a handle that led nowhere](handle-from-an-abandoned-branch.md)
 
 ### Security and hostile callers
 

@@ -31,7 +31,7 @@ assigned it to the field itself, and so is one in a record that pydantic makes a
 The comparison had also skipped the records in a set, where an integer was still rounded. It now counts the integers in a
 set before and after.
 
-**What is open.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
+**What stayed open longest.** For a tagged or untagged enum, or a flattened struct, `serde` first copies the value
 into a buffer of its own, and makes the float from that. No deserializer of ours sees which type was
 wanted. To refuse every large integer there would refuse correct `u64` fields. So would decoding again with a float in
 the integer's place, for an untagged enum of an integer and a float. A type that is only read cannot be encoded again to compare.
@@ -46,9 +46,12 @@ and let a `u64` through. It was not kept, for three reasons.
   in seconds, took 1.1 s to read and not 3 ms, in a build without optimisation. A limit on the decodings would miss the rest.
 - It still rounded in an untagged enum that tries a float before an integer, since both complain.
 
+**The fix for those types.** Rust's reads now need `Serialize`, so such a value is
+[encoded again and compared](../unknown-fields.md).
+
 **Tests.** "An integer is read as a float only if that is exact", under that name in each of the four
-languages. In `crates/tessel/src/value.rs`, `known_issue_an_integer_in_a_tagged_enum_is_not_rounded` is
-expected to fail. In `python/tests/test_codecs.py`, `test_nor_is_one_rounded_in_a_rarer_place` shows what
+languages. Rust also has `a_number_is_not_rounded_in_an_enum_or_a_flattened_struct`.
+In `python/tests/test_codecs.py`, `test_nor_is_one_rounded_in_a_rarer_place` shows what
 was missed, and `test_a_default_that_no_float_can_hold_is_read_as_it_was_written` what was broken.
 The later repairs have `test_a_large_default_from_a_factory_or_a_root_model_is_read` and
 `test_an_integer_is_not_rounded_in_a_set_of_records`.

@@ -85,6 +85,16 @@ on a heap of a million objects:
 
 To refuse on those signs would refuse correct programs, and cost far more than a transaction.
 
+**Why no design can catch it in Go, Java or TypeScript.** Take two programs whose bodies each start a goroutine, thread or
+task that captures `tx`, add to a counter, and return. That work waits until the call has returned. In the first program it
+then takes through `tx`. In the second it only logs the attempt's number. Until the call returns, the two have done just the
+same, so a library must treat them alike, and it cannot wait for work that is waiting for it. If it commits, the first is half
+applied. If it refuses, it must refuse every body whose `tx` is still reachable, which is a rule that only counted references
+make usable. These three runtimes learn what is reachable only from a full collection, at 21 to 160 ms for each commit in the
+table above. Nor would that be exact: Java and JavaScript promise neither that a requested collection runs nor that it clears
+a dead reference, and V8's closures keep variables that they never use. So correct bodies would be refused at random. Rust has the
+compiler refuse the first program. A later use of `tx` is an error in all five languages, so the mistake is never silent.
+
 **Tests.** `test_a_thread_that_uses_a_tx_after_its_body_applies_nothing`, and
 `python/tests/test_lending.py`. There `test_known_issue_a_tx_that_is_shared_with_a_running_thread_applies_nothing`
 is expected to fail, as is `clients/conformance/test_late_work.py` for the other three languages. Their

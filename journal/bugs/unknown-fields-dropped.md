@@ -1,5 +1,7 @@
 # An older program dropped a record's newer fields
 
+This is the first fix. [A later rule](../unknown-fields.md) has replaced its Rust code, and closed what it left.
+
 **How it showed.** A newer program stored `{count, parts, note}`. An older one in Rust, Go or Java, or with a
 pydantic model, raised the count. It got no error, and `note` was gone. So it went with a job that was moved between bags.
 
@@ -72,6 +74,5 @@ Three ways to close those gaps were built and run. Each refused the write that i
 
 The first two could only ever cover `modify`, since `read` does not require `Serialize`, and `write` does not require `Deserialize`.
 
-**The tests.** `clients/conformance/cases/records.yaml`; `unknown_fields.rs` in the library's tests, which has Rust's
-expected failures; `clients/conformance/test_records.py`, which has that of Go and Java; and
+**The tests.** `clients/conformance/cases/records.yaml`, `unknown_fields.rs` in the library's tests, and
 `test_a_pydantic_model_cannot_drop_the_fields_that_it_lacks`.

@@ -42,6 +42,19 @@
     - { tx: [do, [or_else, [do, [let, lost, [new.var, 1]], [retry]], null], [var.write, $x, $lost]], fails: Misuse }
     - { tx: [var.read, $x], gives: null }
 
+- case: nor can another connection store one, or one from a failed attempt
+  cluster: one node
+  steps:
+    - tx: [do, [let, x, [new.var, null]], [or_else, [do, [let, lost, [new.var, 1]], [retry]], null]]
+    - { tx: [do, [let, failed, [new.bag]], [fail]], fails: Thrown }
+    - do: [do, [close], [connect, <address>]]
+    - { tx: [var.write, $x, $lost], fails: Misuse }
+    - do: [do, [close], [connect, <address>]]
+    - { tx: [var.write, $x, $lost], fails: Misuse }
+    - { tx: [name.register, ~/failed, $failed], fails: Misuse }
+    - { tx: [var.read, $x], gives: null }
+    - tx: [var.write, $x, $x]
+
 - case: a handle cannot be used after it is closed
   except: { rust: a handle is dropped and not closed, python: a handle is dropped and not closed }
   steps:

@@ -29,6 +29,39 @@
     - { tx: [var.read, $v], gives: { count: 2, parts: [] } }
     - { tx: [older, $m, $m], fails: Misuse }
 
+- case: a later transaction cannot drop them either, but can write fresh records
+  except: { python: it keeps them, typescript: it keeps them }
+  steps:
+    - tx:
+        - do
+        - [let, new, { count: 10, parts: [list], note: new }]
+        - [let, v, [new.var, $new]]
+        - [let, box, [new.mvar, $new]]
+        - [let, unread, [new.var, { count: 0, parts: [list, { count: 0, parts: [list], other: 1 }] }]]
+        - [let, whole, [new.var, { count: 0, parts: [list] }]]
+        - [map.insert, [let, m, [new.map]], 0, $new]
+    - tx: [keep_older, $v]
+    # Changed or not, it cannot replace a value that has unknown fields.
+    - { tx: [store_kept, $v, 0], fails: Misuse }
+    - { tx: [store_kept, $v, 1], fails: Misuse }
+    - { tx: [try, [store_kept, $v, 1]], fails: Misuse }
+    - { tx: [store_kept, $box, 1], fails: Misuse }
+    - { tx: [store_kept, $m, 1], fails: Misuse }
+    - { tx: [store_kept, $unread, 1], fails: Misuse }
+    # As it was read, it cannot go anywhere.
+    - { tx: [store_kept, $whole, 0], fails: Misuse }
+    - { tx: [store_kept, [new.bag], 0], fails: Misuse }
+    - { tx: [store_kept, [new.map], 0], fails: Misuse }
+    - tx: [list, [var.read, $v], [mvar.read, $box], [map.wait_for, $m, 0]]
+      gives: [&ten { count: 10, parts: [], note: new }, *ten, *ten]
+    - tx: [do, [store_kept, $whole, 1], [store_kept, [new.bag], 1], [store_kept, [new.mvar], 1]]
+    - tx: [store_kept, [new.var, text], 1]
+    - tx: [do, [drop_unknown_fields], [store_kept, $v, 0]]
+    - { tx: [read_vars, $v, $whole], gives: [{ count: 10, parts: [] }, { count: 11, parts: [] }] }
+    # An equal record that has been read whole is no longer taken for the one that lost a field.
+    - tx: [keep_older, $v]
+    - tx: [store_kept, $whole, 0]
+
 - case: unknown fields are written back with their record
   except: { rust: it refuses, go: it refuses, java: it refuses }
   steps:

@@ -12,8 +12,8 @@ use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 use tessel::binding::Mark;
 use tessel::{
-    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, Kind, TBag, TCounter, TMap,
-    TVar, Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, Kind, TBag, TCounter, TMVar,
+    TMap, TVar, Tessel, Tx, binding,
 };
 use tessel_ffi::{Arguments, Fault, operations, reply};
 use tokio::sync::mpsc;
@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 const NIL: Dynamic = Dynamic::Nil;
 
 /// The record that `older` reads.
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Stock {
     count: i64,
     parts: Vec<Stock>,
@@ -40,6 +40,7 @@ struct Driver {
     tessel: Option<Tessel>,
     /// Each value, with holds on the handles in it.
     variables: HashMap<String, (Dynamic, Vec<AnyHandle>)>,
+    stock: Stock,
     delays: Vec<Delay>,
     notes: Vec<Dynamic>,
     kept_tx: Option<Tx>,
@@ -236,20 +237,18 @@ impl<'a> Place<'a> {
             }
             "drop_unknown_fields" => nil(self.tx().drop_unknown_fields()),
             "older" => {
-                let (tx, from, to) = (self.tx(), args.handle()?, args.handle()?);
-                let mut stock: Stock = match from.kind() {
-                    Kind::Var => from.cast::<TVar<_>>()?.read(tx).await?,
-                    Kind::Map => from.cast::<TMap<u8, _>>()?.wait_for(tx, 0).await?,
-                    _ => from.cast::<TBag<_>>()?.take(tx).await?,
-                };
+                let mut stock = read_stock(self.tx(), args.handle()?).await?;
                 stock.count += 1;
-                match to.kind() {
-                    Kind::Var => to.cast::<TVar<Stock>>()?.write(tx, &stock)?,
-                    Kind::Map => drop(to.cast::<TMap<u8, Stock>>()?.insert(tx, 0, &stock).await?),
-                    Kind::Bag => to.cast::<TBag<Stock>>()?.put(tx, &stock)?,
-                    _ => to.cast::<TCounter>()?.add(tx, stock.count)?,
-                }
-                NIL
+                nil(store_stock(self.tx(), args.handle()?, &stock).await?)
+            }
+            "keep_older" => {
+                let stock = read_stock(self.tx(), args.handle()?).await?;
+                nil(driver(|it| it.stock = stock))
+            }
+            "store_kept" => {
+                let (to, mut stock) = (args.handle()?, driver(|it| it.stock.clone()));
+                stock.count += args.number::<i64>()?;
+                nil(store_stock(self.tx(), to, &stock).await?)
             }
             "wait_out" => {
                 nil(driver(|it| it.delays[values[0].as_u64().unwrap() as usize]).wait(self.tx())?)
@@ -319,6 +318,24 @@ fn describe(abort: Abort) -> (String, String) {
 
 fn marked(mark: Mark, rest: Vec<Dynamic>) -> Dynamic {
     [mark.to_dynamic()].into_iter().chain(rest).collect()
+}
+
+async fn read_stock(tx: &Tx, from: AnyHandle) -> Attempt<Stock> {
+    match from.kind() {
+        Kind::Var => from.cast::<TVar<_>>()?.read(tx).await,
+        Kind::Map => from.cast::<TMap<u8, _>>()?.wait_for(tx, 0).await,
+        _ => from.cast::<TBag<_>>()?.take(tx).await,
+    }
+}
+
+async fn store_stock(tx: &Tx, to: AnyHandle, stock: &Stock) -> Attempt<()> {
+    match to.kind() {
+        Kind::Var => to.cast::<TVar<Stock>>()?.write(tx, stock),
+        Kind::MVar => to.cast::<TMVar<Stock>>()?.write(tx, stock),
+        Kind::Map => to.cast::<TMap<u8, Stock>>()?.insert(tx, 0, stock).await.map(drop),
+        Kind::Bag => to.cast::<TBag<Stock>>()?.put(tx, stock),
+        _ => to.cast::<TCounter>()?.add(tx, stock.count),
+    }
 }
 
 fn render(value: &Dynamic) -> Json {

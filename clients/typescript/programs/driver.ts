@@ -124,13 +124,9 @@ const functions: Table = {
   failing_action: ({ tx }) => tx.afterCommit(() => Promise.reject(Object.create(null))),
   increase: ({ tx }, variable, amount) => variable.modify(tx, (value: number) => value + amount),
   wrap: ({ tx }, variable) => variable.modify(tx, (value: unknown) => [value]),
-  older: async ({ tx }, from, to) => {
-    const old = await (from.read?.(tx) ?? from.waitFor?.(tx, 0) ?? from.take(tx));
-    const stock = { ...old, count: old.count + 1 };
-    if (to.insert) await to.insert(tx, 0, stock);
-    else if (to.add) to.add(tx, stock.count);
-    else (to.write ?? to.put).call(to, tx, stock);
-  },
+  older: async ({ tx }, from, to) => storeStock(tx, to, await readStock(tx, from), 1),
+  keep_older: async ({ tx }, from) => void (keptStock = await readStock(tx, from)),
+  store_kept: ({ tx }, to, more) => storeStock(tx, to, keptStock, more),
   wait_out: ({ tx }, delay) => delay.wait(tx),
   read_vars: ({ tx }, ...cells) => tx.readMany(cells),
   read_counters: ({ tx }, ...cells) => tx.readMany(cells),
@@ -164,6 +160,19 @@ function operation(name: string): Table[string] {
   const method = renamed[verb] ?? verb.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
   if (kind === "new" || kind === "name") return ({ tx }, ...args) => (tx as any)[method](...args);
   return ({ tx }, target, ...args) => target[method](tx, ...args);
+}
+
+let keptStock: any;
+
+function readStock(tx: Tx, from: any): Promise<any> {
+  return from.read?.(tx) ?? from.waitFor?.(tx, 0) ?? from.take(tx);
+}
+
+async function storeStock(tx: Tx, to: any, old: any, more: number): Promise<void> {
+  const stock = { ...old, count: old.count + more };
+  if (to.insert) await to.insert(tx, 0, stock);
+  else if (to.add) to.add(tx, stock.count);
+  else (to.write ?? to.put).call(to, tx, stock);
 }
 
 function render(value: any): unknown {

@@ -102,11 +102,16 @@ impl Hold {
     }
 
     /// Keeps the copies of open connections, and one that is sure. If none is sure, it keeps them all.
+    /// It also keeps the copy by which any connection refuses to store a handle that leads nowhere.
     fn drop_spare_copies(&self) {
         let mut copies = self.copies.lock();
         let sure = copies.iter().map(|it| &it.0).filter(|it| it.holder.is_sure_of(&self.handle));
         if let Some(sure) = sure.min_by_key(|keeper| !keeper.is_open()).cloned() {
-            copies.retain(|(keeper, _)| keeper.is_open() || Arc::ptr_eq(keeper, &sure));
+            copies.retain(|(keeper, _)| {
+                keeper.is_open()
+                    || Arc::ptr_eq(keeper, &sure)
+                    || keeper.holder.has_uncommitted(&self.handle)
+            });
         }
     }
 }

@@ -17,6 +17,7 @@ pub use crate::key::{Mark, Placing};
 pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
+use crate::unknown::memory;
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,
 };
@@ -60,6 +61,25 @@ pub fn time_out(tx: &Tx) {
 /// error that this returns, even if the body swallows it.
 pub fn refuse(tx: &Tx, why: String) -> Abort {
     tx.core.fail(worker::Error::Refused(why)).into()
+}
+
+/// Notes that a record has been read. `kind` is any name for its type. If it lacks a stored field,
+/// `objection` names that field and the remedy.
+pub fn note_record(tx: &Tx, kind: &str, record: &Dynamic, objection: Option<String>) {
+    match objection {
+        Some(objection) => tx.remember_loss(kind, digest(record), &objection),
+        None => tx.forget_loss(kind, digest(record)),
+    }
+}
+
+/// Fails the attempt if it has read a record of this `kind` with a loss, or if an earlier attempt
+/// has read an equal record with one. [`Tx::drop_unknown_fields`] prevents that.
+pub fn check_record(tx: &Tx, kind: &str, record: &Dynamic) -> Result<(), Error> {
+    tx.check_record(kind, digest(record))
+}
+
+fn digest(record: &Dynamic) -> u64 {
+    memory::digest(&rmp_serde::to_vec(record).unwrap_or_default())
 }
 
 /// The present value of a variable that the attempt has read before. It never waits, so a binding's
@@ -192,6 +212,12 @@ impl Holder {
     /// Whether this connection is sure to keep the handle's variable, whoever else lets go of it.
     pub fn is_sure_of(&self, handle: &AnyHandle) -> bool {
         self.1.worker.is_sure_of(handle.id().var)
+    }
+
+    /// Whether this connection has made the handle's variable, in a branch or attempt that has not
+    /// committed. It knows that only while it holds the variable.
+    pub fn has_uncommitted(&self, handle: &AnyHandle) -> bool {
+        self.1.worker.is_uncommitted(handle.id().var)
     }
 
     /// The lock that shows that this connection lasts. A forked child inherits a share of it.

@@ -1,14 +1,40 @@
-//! Refusing a stored number that would change if it were read as a float.
+//! Watching a value as it is decoded, so that most reads need no other check.
 //!
 //! `serde` casts any number to the float that is asked for. So [`Exact`] wraps each part of a
-//! deserializer and passes everything on, except that it checks what a float is made from.
+//! deserializer and passes everything on, except that it checks what a float is made from. It also
+//! notes whether the type has skipped any part of the value, or taken one without saying as what.
+//! Only such a read has to be [compared](crate::unknown) with what is stored.
 
-use std::fmt;
+use std::any::type_name;
+use std::cell::Cell;
+use std::fmt::{self, Display};
 
 use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, Unexpected,
-    VariantAccess, Visitor,
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
+
+use crate::Dynamic;
+
+thread_local! {
+    static NEEDS_COMPARING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `decode`, and tells whether that may have lost something where [`Exact`] cannot see.
+pub(crate) fn watch<T>(decode: impl FnOnce() -> T) -> (T, bool) {
+    let outer = NEEDS_COMPARING.replace(false);
+    (decode(), NEEDS_COMPARING.replace(outer))
+}
+
+/// Why `number` cannot be read. `place` is empty, or says where the number is.
+pub(crate) fn inexact(number: impl Display, place: &str) -> String {
+    format!(
+        "{number}{place} does not fit a float of that size; read it as an integer or a wider float"
+    )
+}
+
+fn is_dynamic<T>() -> bool {
+    type_name::<T>() == type_name::<Dynamic>()
+}
 
 /// A deserializer, or one of the visitors, seeds and accessors that pass through it.
 pub(crate) struct Exact<T>(pub(crate) T);
@@ -54,16 +80,32 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
     type Error = D::Error;
 
     wrap_visitor! { D::Error:
-        deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
+        deserialize_identifier() deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
         deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit()
-        deserialize_seq() deserialize_map() deserialize_tuple(len: usize)
+        deserialize_seq() deserialize_tuple(len: usize)
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, len: usize)
         deserialize_struct(name: Name, fields: &'static [Name])
         deserialize_enum(name: Name, variants: &'static [Name])
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        // A `Dynamic` keeps all that it is given. It matters only once it is given a map.
+        NEEDS_COMPARING.set(NEEDS_COMPARING.get() || !is_dynamic::<V::Value>());
+        self.0.deserialize_any(Exact(visitor))
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        NEEDS_COMPARING.set(true);
+        self.0.deserialize_ignored_any(visitor)
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        NEEDS_COMPARING.set(true);
+        self.0.deserialize_map(Exact(visitor))
     }
 
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -91,21 +133,21 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
     fn visit_i64<E: Error>(self, number: i64) -> Result<V::Value, E> {
         match (self.1)(number as f64) as i128 == i128::from(number) {
             true => self.0.visit_i64(number),
-            false => Err(E::invalid_value(Unexpected::Signed(number), &self)),
+            false => Err(E::custom(inexact(number, ""))),
         }
     }
 
     fn visit_u64<E: Error>(self, number: u64) -> Result<V::Value, E> {
         match (self.1)(number as f64) as i128 == i128::from(number) {
             true => self.0.visit_u64(number),
-            false => Err(E::invalid_value(Unexpected::Unsigned(number), &self)),
+            false => Err(E::custom(inexact(number, ""))),
         }
     }
 
     fn visit_f64<E: Error>(self, number: f64) -> Result<V::Value, E> {
         match (self.1)(number).is_finite() == number.is_finite() {
             true => self.0.visit_f64(number),
-            false => Err(E::invalid_value(Unexpected::Float(number), &self)),
+            false => Err(E::custom(inexact(format_args!("{number:e}"), ""))),
         }
     }
 }
@@ -124,7 +166,14 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
 
     wrap_parts! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)
-        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+        visit_seq(SeqAccess) visit_enum(EnumAccess)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
+        if is_dynamic::<V::Value>() {
+            NEEDS_COMPARING.set(true);
+        }
+        self.0.visit_map(Exact(entries))
     }
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

@@ -9,17 +9,14 @@ use std::task::Poll;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value, VarId};
 use tessel_worker as worker;
 
-use crate::handle::holding;
 use crate::kinds::Directories;
 use crate::operation::InUse;
-use crate::unknown::{self, Unknown};
-use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
+use crate::unknown::Unknown;
+use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
 ///
@@ -205,12 +202,15 @@ impl Tx {
 
     /// Lets the rest of this attempt drop the stored fields that its types do not have.
     ///
-    /// A newer program may have added fields to a record. An attempt can read it without them, but
-    /// if it then writes that record, here or elsewhere, the call fails with [`Error::Misuse`]. Call
-    /// this first to remove a field on purpose. To keep such fields, give the struct a field
+    /// A newer program may have added fields to a record. A program can read it without them, but a
+    /// write that would drop them fails the call with [`Error::Misuse`]. In the same attempt, that is
+    /// any write of the record's type. In a later one, it is a write of an equal record, or one of that
+    /// type over a value that has such fields.
+    ///
+    /// Call this first to remove a field on purpose. To keep such fields, give the struct a field
     /// `#[serde(flatten)] unknown: BTreeMap<String, tessel::Dynamic>`.
     pub fn drop_unknown_fields(&self) {
-        self.core.alone(|| self.notes.lock().unknown.may_drop = true);
+        self.core.alone(|| self.notes.lock().unknown.memory.may_drop = true);
     }
 
     /// Why this attempt runs.
@@ -259,49 +259,6 @@ impl Tx {
     /// The handle's id, if it belongs to this cluster.
     pub(crate) fn admit(&self, handle: &impl Handle) -> Result<Id> {
         handle.any().id_in(self.welcome.cluster)
-    }
-
-    pub(crate) fn encode(&self, value: &impl Serialize) -> Result<Value> {
-        self.encode_over(value, None)
-    }
-
-    /// Encodes a value that is to be stored, in place of one in `over` if that is given. It fails the
-    /// attempt if that would drop [unknown fields](unknown).
-    pub(crate) fn encode_over(&self, value: &impl Serialize, over: Option<VarId>) -> Result<Value> {
-        let encoded = value::encode(value, self.welcome.cluster)?;
-        if !unknown::may_have_fields(&encoded) {
-            return Ok(encoded);
-        }
-        // A probe may make handles, which locks the session. So the notes are not locked meanwhile.
-        let objection = self.core.alone(|| {
-            let mut unknown = std::mem::take(&mut self.notes.lock().unknown);
-            let objection = || unknown.objection(value, &encoded, over);
-            let objection = holding::decoding_for(self.core.worker(), objection);
-            self.notes.lock().unknown = unknown;
-            objection
-        });
-        match objection {
-            None => Ok(encoded),
-            Some(why) => {
-                self.core.fail(worker::Error::Refused(why.clone()));
-                Err(Error::Misuse(why))
-            }
-        }
-    }
-
-    /// Decodes a value that was found in `id`. This connection holds the handles in it.
-    pub(crate) fn decode<T: DeserializeOwned>(&self, value: &Value, id: Id) -> Result<T> {
-        let decoded = match value.refs() {
-            [] => value::decode(value, id),
-            _ => {
-                self.notes.lock().referring.push(value.clone());
-                holding::decoding_for(self.core.worker(), || value::decode(value, id))
-            }
-        }?;
-        if unknown::may_skip::<T>(value) {
-            self.notes.lock().unknown.note::<T>(id.var, value);
-        }
-        Ok(decoded)
     }
 
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {

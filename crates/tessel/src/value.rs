@@ -5,9 +5,6 @@
 //! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::Arc;
 
 use rmp::Marker;
 use serde::Serialize;
@@ -18,12 +15,10 @@ use tessel_wire::{ClusterId, HostId, Value, VarId};
 use crate::exact::Exact;
 use crate::handle::EXTENSION;
 use crate::key::marking::Marked;
-use crate::{AnyHandle, Error, Id, Result, bloat};
+use crate::{AnyHandle, Dynamic, Error, Id, Result, bloat};
 
 /// How many arrays and maps may enclose any part of a value.
 const DEPTH: usize = 128;
-/// A map with more entries than this is not taken for a record.
-const FIELDS: usize = 1024;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 enum Flaw {
@@ -93,24 +88,31 @@ fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
     Ok(walk.handles)
 }
 
-/// The keys of a map, each as it is encoded, sorted.
-pub(crate) type Keys = Arc<[Vec<u8>]>;
-
-/// Where a map is in a value's bytes.
-pub(crate) struct StoredMap {
+/// One part of an encoded value.
+pub(crate) struct Item<'a> {
+    /// Where `bytes` are in the whole value.
     pub(crate) start: usize,
-    /// Where each entry's key is, and where the entry ends. There is at least one.
-    pub(crate) entries: Vec<(Range<usize>, usize)>,
+    pub(crate) bytes: &'a [u8],
+    /// If it is a map, how many maps of the whole value start before it.
+    pub(crate) map: Option<usize>,
+    /// An array's items, or a map's keys and values in turn.
+    pub(crate) parts: Vec<Self>,
 }
 
-/// The maps in a value that could be records, by their sorted keys. Of several that have the same
-/// keys, it gives the first.
-pub(crate) fn maps_in(bytes: &[u8]) -> BTreeMap<Keys, StoredMap> {
-    let mut found = BTreeMap::new();
-    // The value has been encoded or decoded, so it has no flaw.
-    _ = Walk::over(bytes).maps(bytes, &mut found);
-    let owned = |keys: Vec<&[u8]>| keys.into_iter().map(Vec::from).collect();
-    found.into_iter().map(|(keys, map)| (owned(keys), map)).collect()
+impl Item<'_> {
+    /// A map's keys and values.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (&Self, &Self)> {
+        self.parts.chunks_exact(2).map(|entry| (&entry[0], &entry[1]))
+    }
+
+    pub(crate) fn decode(&self) -> Option<Dynamic> {
+        rmpv::decode::read_value(&mut &*self.bytes).ok()
+    }
+}
+
+/// The parts of a value that has been encoded or decoded, and so is not too deep.
+pub(crate) fn outline(bytes: &[u8]) -> Option<Item<'_>> {
+    Walk::over(bytes).outline(bytes, &mut 0).ok()
 }
 
 /// A pass over encoded bytes that skips everything but handles.
@@ -151,35 +153,17 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn maps(
-        &mut self,
-        all: &'a [u8],
-        found: &mut BTreeMap<Vec<&'a [u8]>, StoredMap>,
-    ) -> Result<(), Flaw> {
-        let at = |walk: &Self| all.len() - walk.rest.len();
-        let start = at(self);
+    fn outline(&mut self, all: &'a [u8], maps: &mut usize) -> Result<Item<'a>, Flaw> {
+        let start = all.len() - self.rest.len();
         let count = match self.header()? {
-            Body::Bytes(len) => return self.take(len).map(drop),
-            Body::Extension(len) => return self.take(1 + len).map(drop),
+            Body::Bytes(len) => self.take(len).map(|_| 0)?,
+            Body::Extension(len) => self.take(1 + len).map(|_| 0)?,
             Body::Items(count) => count,
         };
-        if !matches!(all[start], 0x81..=0x8f | 0xde | 0xdf) || count > 2 * FIELDS {
-            return (0..count).try_for_each(|_| self.maps(all, found));
-        }
-        let mut entries = Vec::with_capacity(count / 2);
-        for _ in 0..count / 2 {
-            let key = at(self);
-            self.maps(all, found)?;
-            let key = key..at(self);
-            self.maps(all, found)?;
-            entries.push((key, at(self)));
-        }
-        let mut keys = Vec::from_iter(entries.iter().map(|(key, _)| &all[key.clone()]));
-        if keys.iter().any(|key| matches!(key[0], 0xa0..=0xbf | 0xd9..=0xdb)) {
-            keys.sort_unstable();
-            found.entry(keys).or_insert(StoredMap { start, entries });
-        }
-        Ok(())
+        let map = matches!(all[start], 0x80..=0x8f | 0xde | 0xdf).then_some(*maps);
+        *maps += usize::from(map.is_some());
+        let parts = (0..count).map(|_| self.outline(all, maps)).collect::<Result<_, _>>()?;
+        Ok(Item { start, bytes: &all[start..all.len() - self.rest.len()], map, parts })
     }
 
     fn header(&mut self) -> Result<Body, Flaw> {
@@ -227,10 +211,11 @@ impl<'a> Walk<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Dynamic;
 
     const CLUSTER: ClusterId = ClusterId(0x0102_0304_0506_0708);
 
@@ -302,18 +287,6 @@ mod tests {
         let nested = BTreeMap::from([(1, vec![Some(Ok::<_, ()>(ODD))])]);
         assert_eq!(read_as::<BTreeMap<u8, Vec<Option<Result<f64, ()>>>>>(&nested), None);
         assert_eq!(read_as(&nested), Some(nested));
-    }
-
-    #[test]
-    #[should_panic(expected = "the integer was rounded")]
-    fn known_issue_an_integer_in_a_tagged_enum_is_not_rounded() {
-        #[derive(Serialize, serde::Deserialize)]
-        #[serde(tag = "kind")]
-        enum Event<T> {
-            Paid { amount: T },
-        }
-        let read = read_as::<Event<f64>>(Event::Paid { amount: ODD });
-        assert!(read.is_none(), "the integer was rounded");
     }
 
     proptest! {

@@ -224,9 +224,19 @@ func (p place) functions() map[string]any {
 			return v.Modify(p.tx, func(value any) any { return []any{value} })
 		},
 		"drop_unknown_fields": func() { p.tx.DropUnknownFields() },
-		"older":               func(from, to any) error { return older(p.tx, untyped(from), untyped(to)) },
-		"older_record":        func(v tessel.Var[stock]) (stock, error) { return v.Read(p.tx) },
-		"name.register":       p.tx.Register,
+		"older": func(from, to any) error {
+			s, err := readStock(p.tx, untyped(from))
+			if err != nil {
+				return err
+			}
+			return storeStock(p.tx, untyped(to), s, 1)
+		},
+		"keep_older": func(from any) (err error) {
+			keptStock, err = readStock(p.tx, untyped(from))
+			return err
+		},
+		"store_kept":    func(to any, more int64) error { return storeStock(p.tx, untyped(to), keptStock, more) },
+		"name.register": p.tx.Register,
 		"name.replace": func(name string, v tessel.Variable) (any, error) {
 			previous, _, err := p.tx.Replace(name, v)
 			return previous, err
@@ -242,20 +252,22 @@ type stock struct {
 	Parts []stock `tessel:"parts"`
 }
 
-func older(tx *tessel.Tx, from, to tessel.Handle) (err error) {
-	var s stock
+var keptStock stock
+
+func readStock(tx *tessel.Tx, from tessel.Handle) (stock, error) {
 	switch from.Kind() {
 	case "var":
-		s, err = tessel.Var[stock]{Handle: from}.Read(tx)
+		return tessel.Var[stock]{Handle: from}.Read(tx)
 	case "map":
-		s, err = tessel.Map[int, stock]{Handle: from}.WaitFor(tx, 0)
-	default:
-		s, err = tessel.Bag[stock]{Handle: from}.Take(tx)
+		return tessel.Map[int, stock]{Handle: from}.WaitFor(tx, 0)
 	}
-	if err != nil {
-		return err
-	}
-	switch s.Count++; to.Kind() {
+	return tessel.Bag[stock]{Handle: from}.Take(tx)
+}
+
+func storeStock(tx *tessel.Tx, to tessel.Handle, s stock, more int64) (err error) {
+	switch s.Count += more; to.Kind() {
+	case "mvar":
+		return tessel.MVar[stock]{Handle: to}.Write(tx, s)
 	case "var":
 		return tessel.Var[stock]{Handle: to}.Write(tx, s)
 	case "map":

@@ -85,11 +85,19 @@ impl Attempt {
         match self.changes.cell(key) {
             Some(Change::Set(value)) => Ok(value.clone()),
             Some(Change::Add(_)) => Err(Error::WrongKind(key).into()),
-            None => match self.stored(key)? {
-                Some(Content::Value(value)) => Ok(value.clone()),
-                Some(Content::Count(_)) => Err(Error::WrongKind(key).into()),
-                None => ask(key, Want::Exact),
-            },
+            None => self.read_stored(key),
+        }
+    }
+
+    pub fn read_replaced(&self, key: Key) -> Result<Option<Value>, Halt> {
+        self.changes.cell(key).map(|_| self.read_stored(key)).transpose()
+    }
+
+    fn read_stored(&self, key: Key) -> Result<Value, Halt> {
+        match self.stored(key)? {
+            Some(Content::Value(value)) => Ok(value.clone()),
+            Some(Content::Count(_)) => Err(Error::WrongKind(key).into()),
+            None => ask(key, Want::Exact),
         }
     }
 

@@ -9,6 +9,7 @@
 //! A reference can also dangle because its variable never came to exist: it escaped from a branch
 //! or an attempt that was abandoned. The session marks its hold on each new variable as
 //! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
+//! A handle works with every connection of its process, so a commit asks the session that made it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,6 +50,16 @@ impl Worker {
     /// Whether this session's hold on `var` is sure to keep it, whoever else lets go.
     pub fn is_sure_of(&self, var: VarId) -> bool {
         self.session().holds.is_settled(var)
+    }
+
+    /// Whether this session has created `var`, still holds it, and has sent no commit that creates it.
+    pub fn is_uncommitted(&self, var: VarId) -> bool {
+        self.session().holds.is_uncommitted(var)
+    }
+
+    /// The maker in the ids that this session generates. It rises by one after each 2³² of them.
+    pub fn first_maker(&self) -> u64 {
+        self.session().names.maker
     }
 
     /// Makes the host keep `var`, which the caller holds, for at least `life`, even if no worker
@@ -163,7 +174,8 @@ impl Worker {
         parts: impl Iterator<Item = &'a Part>,
     ) -> Result<(), Error> {
         let mut others = parts.flat_map(Part::refs).filter(|&var| changes.created(var).is_none());
-        let dangling = others.find(|&var| self.session().holds.is_uncommitted(var));
+        let dangling = others
+            .find(|&var| self.0.driver.maker_of(var).as_ref().unwrap_or(self).is_uncommitted(var));
         dangling.map_or(Ok(()), |var| Err(Error::Dangling(var)))
     }
 

@@ -72,6 +72,11 @@ pub trait Driver: Send + Sync + 'static {
     fn anchor(&self) -> Option<Anchor> {
         None
     }
+
+    /// The worker in this process that generated the id `var`, if there is one.
+    fn maker_of(&self, _var: VarId) -> Option<Worker> {
+        None
+    }
 }
 
 /// What the driver is to do after a poll.

@@ -115,6 +115,19 @@ impl Transaction {
                 Step::Done(scope.into())
             }
             "admit" => Step::Done(Dynamic::Nil),
+            "drop_unknown_fields" => {
+                tx.drop_unknown_fields();
+                Step::Done(Dynamic::Nil)
+            }
+            "has_read" => {
+                let (kind, record) = (args.text()?, args.value());
+                binding::note_record(&tx, &kind, &record, args.optional(Arguments::text)?);
+                Step::Done(Dynamic::Nil)
+            }
+            "stores" => {
+                binding::check_record(&tx, &args.text()?, &args.value())?;
+                Step::Done(Dynamic::Nil)
+            }
             "retry" => Step::Done(tx.retry()?),
             "is_over" => Step::Done(process::delay(args.number()?).is_over(&tx).into()),
             "new" => {
@@ -229,6 +242,7 @@ impl Transaction {
 /// Whether a request with this verb may have to wait. Any other is always answered at once.
 pub fn may_wait(verb: &str) -> bool {
     !(["admit", "branch", "leave", "refuse", "retry", "is_over", "new"].contains(&verb)
+        || ["drop_unknown_fields", "has_read", "stores"].contains(&verb)
         || operations::NEVER_WAIT.contains(&verb))
 }
 

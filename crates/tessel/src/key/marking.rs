@@ -4,7 +4,7 @@
 //! them from any other. So this serializer looks at those names, and otherwise passes everything on.
 //!
 //! Values that are not keys pass through it too, without marks, since it also refuses a `Some` that
-//! would be read back as `None`, and notes which [structs](crate::unknown::structs) are written.
+//! would be read back as `None`, and notes which [records](crate::unknown::records) are written.
 
 use std::any::type_name;
 use std::fmt::Display;
@@ -12,7 +12,7 @@ use std::fmt::Display;
 use serde::ser::{self, Serialize, SerializeSeq, Serializer};
 
 use super::Mark;
-use crate::unknown::structs::note_written;
+use crate::unknown::records::Started;
 
 /// Serializes as what it holds does, but with marks if it is a `KEY`.
 pub struct Marked<T, const KEY: bool>(pub T);
@@ -26,7 +26,7 @@ impl<T: Serialize, const KEY: bool> Serialize for Marked<T, KEY> {
 impl<T: Serialize, const KEY: bool> Marked<T, KEY> {
     fn serialize_in<S: Serializer>(&self, inner: S, is_in_some: bool) -> Result<S::Ok, S::Error> {
         let text = KEY.then(mark_of_text::<T>).flatten();
-        self.0.serialize(Marking::<S, KEY> { inner, text, is_in_some })
+        self.0.serialize(Marking::<S, KEY> { inner, type_name: type_name::<T>(), text, is_in_some })
     }
 }
 
@@ -61,35 +61,15 @@ fn path_of<T: ?Sized>() -> &'static str {
 
 struct Marking<S, const KEY: bool> {
     inner: S,
+    type_name: Name,
     /// The mark that this value gets if it turns out to be text.
     text: Option<Mark>,
     /// Whether this value is all that a `Some` holds. MessagePack stores only the value.
     is_in_some: bool,
 }
 
-/// Marks each part of a sequence, map or variant.
-struct Parts<S, const KEY: bool>(S);
-
-/// Marks each field of the struct with this name.
-struct Fields<S, const KEY: bool>(Name, S);
-
-impl<S: ser::SerializeStruct, const KEY: bool> ser::SerializeStruct for Fields<S, KEY> {
-    type Ok = S::Ok;
-    type Error = S::Error;
-
-    fn serialize_field<T: Serialize + ?Sized>(
-        &mut self,
-        name: Name,
-        it: &T,
-    ) -> Result<(), S::Error> {
-        note_written(self.0, Some(name));
-        self.1.serialize_field(name, &Marked::<_, KEY>(it))
-    }
-
-    fn end(self) -> Result<S::Ok, S::Error> {
-        self.1.end()
-    }
-}
+/// Marks each part of a sequence, map, struct or variant.
+struct Parts<S, const KEY: bool>(S, Started);
 
 macro_rules! pass_on {
     ($($method:ident($($name:ident: $kind:ty),*);)*) => {$(
@@ -104,7 +84,7 @@ macro_rules! pass_on_with_parts {
         type $parts = Parts<S::$parts, KEY>;
 
         fn $method(self, $($name: $kind),*) -> Result<Self::$parts, S::Error> {
-            self.inner.$method($($name),*).map(Parts)
+            self.inner.$method($($name),*).map(|inner| Parts(inner, Started::default()))
         }
     )*};
 }
@@ -127,20 +107,48 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
 
     pass_on_with_parts! {
         serialize_seq(len: Option<usize>) -> SerializeSeq;
-        serialize_map(len: Option<usize>) -> SerializeMap;
         serialize_tuple(len: usize) -> SerializeTuple;
         serialize_tuple_struct(name: Name, len: usize) -> SerializeTupleStruct;
-        serialize_tuple_variant(name: Name, index: u32, variant: Name, len: usize)
-            -> SerializeTupleVariant;
-        serialize_struct_variant(name: Name, index: u32, variant: Name, len: usize)
-            -> SerializeStructVariant;
     }
 
-    type SerializeStruct = Fields<S::SerializeStruct, KEY>;
+    type SerializeMap = Parts<S::SerializeMap, KEY>;
+    type SerializeStruct = Parts<S::SerializeStruct, KEY>;
+    type SerializeTupleVariant = Parts<S::SerializeTupleVariant, KEY>;
+    type SerializeStructVariant = Parts<S::SerializeStructVariant, KEY>;
+
+    fn serialize_map(self, len: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
+        Ok(Parts(self.inner.serialize_map(len)?, Started::by(self.type_name, "")))
+    }
 
     fn serialize_struct(self, name: Name, len: usize) -> Result<Self::SerializeStruct, S::Error> {
-        note_written(name, None);
-        self.inner.serialize_struct(name, len).map(|inner| Fields(name, inner))
+        Ok(Parts(self.inner.serialize_struct(name, len)?, Started::by(self.type_name, "")))
+    }
+
+    fn serialize_tuple_variant(
+        self,
+        name: Name,
+        index: u32,
+        variant: Name,
+        len: usize,
+    ) -> Result<Self::SerializeTupleVariant, S::Error> {
+        // A variant with content is stored in a map from its name.
+        Started::by(self.type_name, "");
+        Ok(Parts(
+            self.inner.serialize_tuple_variant(name, index, variant, len)?,
+            Started::default(),
+        ))
+    }
+
+    fn serialize_struct_variant(
+        self,
+        name: Name,
+        index: u32,
+        variant: Name,
+        len: usize,
+    ) -> Result<Self::SerializeStructVariant, S::Error> {
+        Started::by(self.type_name, "");
+        let inner = self.inner.serialize_struct_variant(name, index, variant, len)?;
+        Ok(Parts(inner, Started::by(self.type_name, variant)))
     }
 
     fn serialize_str(self, text: &str) -> Result<S::Ok, S::Error> {
@@ -200,6 +208,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
         variant: Name,
         value: &T,
     ) -> Result<S::Ok, S::Error> {
+        Started::by(self.type_name, "");
         self.inner.serialize_newtype_variant(name, index, variant, &Marked::<_, KEY>(value))
     }
 
@@ -209,7 +218,7 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
 }
 
 macro_rules! mark_parts {
-    ($($parts:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
+    ($($parts:ident: $($method:ident($($name:ident)?)),* $(and $skip:ident)?;)*) => {$(
         impl<S: ser::$parts, const KEY: bool> ser::$parts for Parts<S, KEY> {
             type Ok = S::Ok;
             type Error = S::Error;
@@ -219,8 +228,16 @@ macro_rules! mark_parts {
                 $($name: Name,)?
                 part: &T,
             ) -> Result<(), S::Error> {
+                if stringify!($method) != "serialize_key" {
+                    self.1.note_value(part);
+                }
                 self.0.$method($($name,)? &Marked::<_, KEY>(part))
             })*
+
+            $(fn $skip(&mut self, name: Name) -> Result<(), S::Error> {
+                self.1.note_omitted(name);
+                self.0.$skip(name)
+            })?
 
             fn end(self) -> Result<S::Ok, S::Error> {
                 self.0.end()
@@ -235,5 +252,6 @@ mark_parts! {
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
     SerializeMap: serialize_key(), serialize_value();
-    SerializeStructVariant: serialize_field(name);
+    SerializeStruct: serialize_field(name) and skip_field;
+    SerializeStructVariant: serialize_field(name) and skip_field;
 }

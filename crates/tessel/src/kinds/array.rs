@@ -83,7 +83,7 @@ pub trait Element: Handle {
     fn read_all(tx: &Tx, ids: Vec<Id>) -> impl Future<Output = Attempt<Vec<Self::Content>>> + Send;
 }
 
-impl<T: DeserializeOwned> Element for TVar<T> {
+impl<T: Serialize + DeserializeOwned> Element for TVar<T> {
     type Content = T;
 
     const ALONE: Kind = Kind::Var;

@@ -52,7 +52,7 @@ impl<T> TBoundedBag<T> {
     /// Removes the oldest free item, or [retries](Tx::retry) if the bag is empty.
     pub fn take(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
-        T: DeserializeOwned,
+        T: Serialize + DeserializeOwned,
     {
         tx.operation("`TBoundedBag::take`", async move {
             Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)

@@ -113,7 +113,7 @@ impl<T> TChan<T> {
     }
 }
 
-impl<T: DeserializeOwned> TChan<T> {
+impl<T: Serialize + DeserializeOwned> TChan<T> {
     /// This reader's next item, or [retries](Tx::retry) if it has read them all.
     pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
         tx.operation("`TChan::read`", async move {
@@ -129,7 +129,7 @@ impl<T: DeserializeOwned> TChan<T> {
     }
 
     async fn front(&self, tx: &Tx) -> Attempt<(T, Link)> {
-        let front: Option<_> = tx.decode(&self.next_link(tx).await?, self.id())?;
+        let front: Option<_> = tx.decode_with::<_, T>(&self.next_link(tx).await?, self.id())?;
         front.map_or_else(|| tx.retry(), Ok)
     }
 }

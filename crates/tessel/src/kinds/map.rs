@@ -77,7 +77,7 @@ struct Slot<V> {
     others: Vec<(Dynamic, V)>,
 }
 
-impl<K, V: DeserializeOwned> TMap<K, V> {
+impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     /// The value for `key`, if there is one. Like the others, it takes a `K`, a `&K`, or a
     /// `&str` for a `String`.
     pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
@@ -97,10 +97,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
         tx: &Tx,
         key: impl AsKey<K>,
         value: impl Borrow<V>,
-    ) -> impl Future<Output = Attempt<Option<V>>>
-    where
-        V: Serialize,
-    {
+    ) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TMap::insert`", async move {
             let slot = self.slot(tx, &key).await?;
             slot.store(tx, Some(value.borrow()))?;
@@ -112,10 +109,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     }
 
     /// Removes `key`, and returns the value that it had.
-    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>>
-    where
-        V: Serialize,
-    {
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TMap::remove`", async move {
             let slot = self.slot(tx, &key).await?;
             if slot.value.is_some() {
@@ -159,7 +153,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     }
 }
 
-impl<K, V: DeserializeOwned> TMap<K, V> {
+impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     /// How many entries it has. This conflicts with the adding and removing of any key.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
         tx.operation("`TMap::len`", async move {
@@ -174,7 +168,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     /// One transaction can read about 200,000 entries. Go through more by [`page`](Self::page).
     pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>>
     where
-        K: DeserializeOwned,
+        K: Serialize + DeserializeOwned,
     {
         tx.listing("`TMap::entries`", move || async move {
             let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
@@ -193,7 +187,7 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
     /// seen exactly once.
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>>
     where
-        K: DeserializeOwned,
+        K: Serialize + DeserializeOwned,
     {
         tx.listing("`TMap::page`", move || async move {
             let table = tx.admit(self)?.var;
@@ -207,8 +201,16 @@ impl<K, V: DeserializeOwned> TMap<K, V> {
         })
     }
 
-    fn entries_in<Q: DeserializeOwned>(&self, tx: &Tx, stored: &Value) -> Result<Vec<(Q, V)>> {
-        if stored.bytes().is_empty() { Ok(Vec::new()) } else { tx.decode(stored, self.id()) }
+    fn entries_in<Q: Serialize + DeserializeOwned>(
+        &self,
+        tx: &Tx,
+        stored: &Value,
+    ) -> Result<Vec<(Q, V)>> {
+        if stored.bytes().is_empty() {
+            Ok(Vec::new())
+        } else {
+            tx.decode_with::<_, V>(stored, self.id())
+        }
     }
 }
 
@@ -218,7 +220,7 @@ impl<V: Serialize> Slot<V> {
         let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
         let stored = match entries.is_empty() {
             true => Value::default(),
-            false => tx.encode_over(&entries, Some(self.cell.var))?,
+            false => tx.encode_over(&entries, Some(self.cell.var))?.0,
         };
         Ok(tx.core.write(self.cell, stored)?)
     }

@@ -57,12 +57,11 @@ impl<T: Serialize> TMVar<T> {
 
     /// Fills it, in place of whatever it holds.
     pub fn write(&self, tx: &Tx, value: impl Borrow<T>) -> Attempt<()> {
-        let id = tx.admit(self)?;
-        Ok(tx.core.write(id.key(), tx.encode_over(value.borrow(), Some(id.var))?)?)
+        tx.overwrite::<T>(tx.admit(self)?, value.borrow())
     }
 }
 
-impl<T: DeserializeOwned> TMVar<T> {
+impl<T: Serialize + DeserializeOwned> TMVar<T> {
     /// Empties it and returns what it held, or [retries](Tx::retry) if it is empty.
     pub fn take(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
         tx.operation("`TMVar::take`", async move {

@@ -57,7 +57,7 @@ impl<T> TQueue<T> {
     /// Removes the item at the front, or [retries](Tx::retry) if the queue is empty.
     pub fn pop(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
-        T: DeserializeOwned,
+        T: Serialize + DeserializeOwned,
     {
         tx.operation("`TQueue::pop`", async move {
             Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
@@ -67,7 +67,7 @@ impl<T> TQueue<T> {
     /// As [`pop`](Self::pop), but leaves the item there.
     pub fn peek(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
-        T: DeserializeOwned,
+        T: Serialize + DeserializeOwned,
     {
         tx.operation("`TQueue::peek`", async move {
             Ok(tx.decode(&tx.core.peek(self.items(tx)?).await?, self.id())?)

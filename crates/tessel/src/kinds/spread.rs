@@ -54,7 +54,7 @@ pub struct TSpreadMap<K, V> {
 
 typed_handle!([K, V] TSpreadMap<K, V>, Kind::SpreadMap);
 
-impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
+impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::get`].
     pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TSpreadMap::get`", async move {
@@ -75,20 +75,14 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
         tx: &Tx,
         key: impl AsKey<K>,
         value: impl Borrow<V>,
-    ) -> impl Future<Output = Attempt<Option<V>>>
-    where
-        V: Serialize,
-    {
+    ) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TSpreadMap::insert`", async move {
             self.part_for(tx, &key).await?.insert(tx, key, value).await
         })
     }
 
     /// See [`TMap::remove`].
-    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>>
-    where
-        V: Serialize,
-    {
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TSpreadMap::remove`", async move {
             self.part_for(tx, &key).await?.remove(tx, key).await
         })
@@ -113,7 +107,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     }
 }
 
-impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
+impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::len`]. It involves every host of the map.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
         tx.listing("`TSpreadMap::len`", move || async move {
@@ -125,7 +119,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::entries`]. It involves every host of the map.
     pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>>
     where
-        K: DeserializeOwned,
+        K: Serialize + DeserializeOwned,
     {
         tx.listing("`TSpreadMap::entries`", move || async move {
             let parts = self.parts(tx).await?;
@@ -137,7 +131,7 @@ impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::page`]. A page is from one host, and may be empty though it is not the last.
     pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>>
     where
-        K: DeserializeOwned,
+        K: Serialize + DeserializeOwned,
     {
         tx.operation("`TSpreadMap::page`", async move {
             let parts = self.parts(tx).await?;

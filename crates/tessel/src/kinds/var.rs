@@ -41,7 +41,7 @@ impl<T> TVar<T> {
     /// Its value, with this transaction's own writes taken into account.
     pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
-        T: DeserializeOwned,
+        T: Serialize + DeserializeOwned,
     {
         tx.operation("`TVar::read`", async move {
             let id = tx.admit(self)?;
@@ -54,8 +54,7 @@ impl<T> TVar<T> {
     where
         T: Serialize,
     {
-        let id = tx.admit(self)?;
-        Ok(tx.core.write(id.key(), tx.encode_over(value.borrow(), Some(id.var))?)?)
+        tx.overwrite::<T>(tx.admit(self)?, value.borrow())
     }
 
     /// Reads it, and writes what `change` makes of that.

@@ -109,7 +109,7 @@ impl<T> TWorkQueue<T> {
     /// there is none.
     pub fn claim(&self, tx: &Tx, duration: Duration) -> impl Future<Output = Attempt<Claim<T>>>
     where
-        T: DeserializeOwned,
+        T: Serialize + DeserializeOwned,
     {
         tx.operation("`TWorkQueue::claim`", async move {
             let worker::Claim { job, tries, lease } =

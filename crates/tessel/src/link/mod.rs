@@ -13,6 +13,7 @@ pub(crate) mod anchor;
 mod detour;
 mod dial;
 mod keeper;
+mod makers;
 mod shm;
 mod socket;
 pub(crate) mod task;
@@ -30,6 +31,7 @@ use anchor::Anchor;
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
 use keeper::Duty;
+use makers::Makers;
 use parking_lot::Mutex;
 use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
@@ -38,7 +40,7 @@ use tessel_base::Time;
 use tessel_server::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
-use tessel_wire::{HostId, Secret, SessionId, frame};
+use tessel_wire::{HostId, Secret, SessionId, VarId, frame};
 use tessel_worker::{self as worker, Driver, Worker};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, broadcast};
@@ -96,8 +98,10 @@ impl Link {
         let (seed, started) = (random(), Instant::now());
         let session = Secret(seed).session();
         let (process, liveness) = tessel_server::worker_process(session);
-        Arc::new_cyclic(|link| Self {
-            worker: Worker::new(seed, Arc::new(Hooks { link: link.clone(), started, process })),
+        let makers = Makers::of_this_process();
+        let hooks = |link| Arc::new(Hooks { link, started, process, makers: makers.clone() });
+        let link = Arc::new_cyclic(|link| Self {
+            worker: Worker::new(seed, hooks(link.clone())),
             session,
             liveness: liveness.map(Arc::new),
             started,
@@ -109,7 +113,9 @@ impl Link {
             idle_runtime: OnceLock::new(),
             task: Mutex::default(),
             anchor: OnceLock::new(),
-        })
+        });
+        makers.add(&link);
+        link
     }
 
     pub(crate) fn address(&self) -> Option<String> {
@@ -288,6 +294,7 @@ struct Hooks {
     link: Weak<Link>,
     started: Instant,
     process: Process,
+    makers: Arc<Makers>,
 }
 
 impl Driver for Hooks {
@@ -313,6 +320,10 @@ impl Driver for Hooks {
 
     fn anchor(&self) -> Option<worker::Anchor> {
         Some(self.link.upgrade()?.anchor.get()?.upgrade()?)
+    }
+
+    fn maker_of(&self, var: VarId) -> Option<Worker> {
+        self.makers.find(var)
     }
 }
 

@@ -71,7 +71,10 @@ async fn work<S: Subject>(tessel: &Tessel, it: &S, log: &TQueue<Vec<(Op, Seen)>>
     }
 }
 
-async fn drain<T: DeserializeOwned>(tessel: &Tessel, queue: &TQueue<T>) -> Vec<T> {
+async fn drain<T: serde::Serialize + DeserializeOwned>(
+    tessel: &Tessel,
+    queue: &TQueue<T>,
+) -> Vec<T> {
     let body = async |tx: &Tx| {
         let mut items = Vec::new();
         for _ in 0..queue.len(tx).await? {

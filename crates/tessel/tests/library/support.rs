@@ -114,7 +114,7 @@ pub async fn parked(tessel: &Tessel, count: u64) {
     eventually(async || tessel.status().await.unwrap().gateway.parked == count).await;
 }
 
-pub async fn get<T: DeserializeOwned>(tessel: &Tessel, var: &TVar<T>) -> T {
+pub async fn get<T: serde::Serialize + DeserializeOwned>(tessel: &Tessel, var: &TVar<T>) -> T {
     tessel.atomically(async |tx| var.read(tx).await).await.unwrap()
 }
 

@@ -1,11 +1,12 @@
 //! An older type reads a newer record, however `serde` is told to shape it, and cannot drop its fields.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel::{Dynamic, Error, TVar, Tessel};
+use tessel::{Dynamic, Error, TVar, Tessel, Tx};
 
 use crate::support::*;
 
@@ -101,8 +102,7 @@ async fn another_type_that_shares_a_field_may_be_written_elsewhere() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_that_is_written_by_a_later_call_keeps_its_unknown_fields() {
+async fn a_record_that_is_written_by_a_later_call_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let var = t.var(newer()).await.unwrap();
     let typed: TVar<Old> = var.erase().cast().unwrap();
@@ -161,7 +161,7 @@ async fn a_type_that_recovers_from_errors_cannot_drop_a_field() {
 }
 
 #[tokio::test]
-async fn a_value_with_no_unknown_fields_is_decoded_only_once_more() {
+async fn a_value_with_no_unknown_fields_is_not_decoded_again() {
     static DECODED: AtomicUsize = AtomicUsize::new(0);
 
     fn counted<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Sparse>, D::Error> {
@@ -189,7 +189,7 @@ async fn a_value_with_no_unknown_fields_is_decoded_only_once_more() {
         var.write(tx, list)?;
         Ok(DECODED.load(Ordering::Relaxed))
     });
-    assert_eq!(decoded.await.unwrap(), 1);
+    assert_eq!(decoded.await.unwrap(), 0);
 }
 
 #[tokio::test]
@@ -213,8 +213,7 @@ async fn a_record_of_over_1024_fields_keeps_its_unknown_fields() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_record_that_is_decoded_by_hand_keeps_its_unknown_fields() {
+async fn a_record_that_is_decoded_by_hand_keeps_its_unknown_fields() {
     #[derive(Serialize, Deserialize)]
     #[serde(from = "BTreeMap<String, Dynamic>")]
     struct ByHand {
@@ -277,8 +276,7 @@ async fn a_record_among_many_that_are_removed_keeps_its_unknown_fields() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the field was dropped")]
-async fn known_issue_a_flattened_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
+async fn a_flattened_record_that_moves_and_gains_a_field_keeps_its_unknown_fields() {
     let (t, _folder) = alone().await;
     let var: TVar<Flat> = t.var(newer()).await.unwrap().erase().cast().unwrap();
     let moved = t.atomically(async |tx| {
@@ -289,8 +287,7 @@ async fn known_issue_a_flattened_record_that_moves_and_gains_a_field_keeps_its_u
 }
 
 #[tokio::test]
-#[should_panic(expected = "the write was refused")]
-async fn known_issue_another_type_with_just_the_fields_that_were_read_may_be_written() {
+async fn another_type_with_just_the_fields_that_were_read_may_be_written() {
     #[derive(Serialize, Deserialize)]
     struct Total {
         count: i64,
@@ -303,8 +300,7 @@ async fn known_issue_another_type_with_just_the_fields_that_were_read_may_be_wri
 }
 
 #[tokio::test]
-#[should_panic(expected = "the write was refused")]
-async fn known_issue_a_type_may_leave_out_a_field_that_it_writes_and_never_reads() {
+async fn a_type_may_leave_out_a_field_that_it_writes_and_never_reads() {
     #[derive(Serialize, Deserialize)]
     struct Computing {
         count: i64,
@@ -393,4 +389,145 @@ async fn a_record_beside_a_type_that_never_reads_a_field_keeps_that_field() {
     let noted = record([("count", 1.into()), ("note", "new".into())]);
     let pair = Dynamic::Array(vec![noted.clone(), noted]);
     assert!(is_refused::<(Computing, Flat)>(&t, pair, |_| ()).await, "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_field_is_found_under_an_alias_in_a_set_and_beside_a_changing_default() {
+    #[derive(Serialize, Deserialize)]
+    struct Renamed {
+        #[serde(alias = "before")]
+        after: Old,
+    }
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Member {
+        count: i64,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Stamped {
+        count: i64,
+        #[serde(default = "stamp")]
+        stamp: u64,
+    }
+    fn stamp() -> u64 {
+        fastrand::u64(..)
+    }
+    let (t, _folder) = alone().await;
+    assert!(is_refused::<Renamed>(&t, record([("before", newer())]), |_| ()).await);
+    let counted = |count: i64| record([("count", count.into())]);
+    let set = Dynamic::Array(vec![counted(9), counted(1), newer(), counted(0)]);
+    assert!(is_refused::<BTreeSet<Member>>(&t, set, |_| ()).await);
+    assert!(is_refused::<Stamped>(&t, newer(), |_| ()).await);
+}
+
+#[tokio::test]
+async fn a_decoder_may_rename_a_field_or_respell_every_key() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, i64>")]
+    struct Cents {
+        cents: i64,
+    }
+    impl From<BTreeMap<String, i64>> for Cents {
+        fn from(fields: BTreeMap<String, i64>) -> Self {
+            Self { cents: fields.get("cents").copied().unwrap_or_else(|| 100 * fields["euros"]) }
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, i64>")]
+    struct Lowered(BTreeMap<String, i64>);
+    impl From<BTreeMap<String, i64>> for Lowered {
+        fn from(all: BTreeMap<String, i64>) -> Self {
+            Self(all.into_iter().map(|(key, it)| (key.to_lowercase(), it)).collect())
+        }
+    }
+    let (t, _folder) = alone().await;
+    assert!(!is_refused::<Cents>(&t, record([("euros", 2.into())]), |_| ()).await);
+    let upper = Dynamic::Map((0..5000).map(|n| (format!("K{n}").into(), n.into())).collect());
+    assert!(!is_refused::<Lowered>(&t, upper, |_| ()).await);
+}
+
+#[tokio::test]
+async fn another_variant_may_be_written_elsewhere_but_not_in_place() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Event {
+        Open { count: i64 },
+        Shipped { count: i64 },
+    }
+    let (t, _folder) = alone().await;
+    let var: TVar<Event> = t.var(newer()).await.unwrap().erase().cast().unwrap();
+    let make = async |event: fn() -> Event| {
+        t.atomically(async |tx| var.read(tx).await.and_then(|_| tx.var(Arc::new(event())))).await
+    };
+    make(|| Event::Shipped { count: 1 }).await.unwrap();
+    assert!(matches!(make(|| Event::Open { count: 7 }).await, Err(Error::Misuse(_))));
+    assert!(is_refused::<Event>(&t, newer(), |it| *it = Event::Shipped { count: 1 }).await);
+}
+
+#[tokio::test]
+async fn a_later_write_is_refused_only_if_it_stands_and_its_target_has_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Later {
+        count: i64,
+    }
+    let (t, _folder) = alone().await;
+    let typed = async |stored: Dynamic| -> TVar<Later> {
+        t.var(stored).await.unwrap().erase().cast().unwrap()
+    };
+    let (var, text) = (typed(newer()).await, typed("text".into()).await);
+    get(&t, &var).await;
+
+    let abandoned = async |tx: &Tx| var.write(tx, Later { count: 2 }).and_then(|()| tx.retry());
+    t.atomically(async |tx| tx.or_else(abandoned, async |_| Ok(())).await).await.unwrap();
+    t.atomically(async |tx| text.write(tx, Later { count: 2 })).await.unwrap();
+    t.atomically(async |tx| tx.var(Later { count: 2 })?.write(tx, Later { count: 3 }))
+        .await
+        .unwrap();
+
+    let unread = typed(record([("count", 5.into()), ("another", Dynamic::Nil)])).await;
+    let error = t.atomically(async |tx| unread.write(tx, Later { count: 2 })).await.unwrap_err();
+    assert!(matches!(&error, Error::Misuse(why) if why.contains("\"another\"")), "{error}");
+}
+
+#[tokio::test]
+async fn a_number_is_not_rounded_in_an_enum_or_a_flattened_struct() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Event<T> {
+        Paid {
+            #[serde(alias = "sum")]
+            amount: T,
+        },
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Number {
+        Real(f64),
+        Whole(i64),
+    }
+    /// Why `stored` cannot be read as a `T`.
+    async fn refusal<T: Serialize + DeserializeOwned>(
+        t: &Tessel,
+        stored: Dynamic,
+    ) -> Option<String> {
+        let var: TVar<T> = t.var(stored).await.unwrap().erase().cast().unwrap();
+        match t.atomically(async |tx| var.read(tx).await).await.err()? {
+            Error::WrongType { reason, .. } => Some(reason),
+            other => panic!("{other}"),
+        }
+    }
+    const ODD: i64 = (1 << 53) + 1;
+    let (t, _folder) = alone().await;
+    let paid =
+        |name, it: Dynamic| record([("kind", "Paid".into()), ("count", 1.into()), (name, it)]);
+    let why = refusal::<Event<f64>>(&t, paid("amount", ODD.into())).await.unwrap();
+    assert!(why.contains("\"amount\"") && why.contains("as an integer"), "{why}");
+    assert!(refusal::<Event<f64>>(&t, paid("sum", (-ODD).into())).await.is_some());
+    assert!(refusal::<Event<f32>>(&t, paid("amount", ((1 << 24) + 1).into())).await.is_some());
+    assert!(refusal::<Event<f32>>(&t, paid("amount", 1e300.into())).await.is_some());
+    assert!(refusal::<With<Event<f64>>>(&t, paid("amount", u64::MAX.into())).await.is_some());
+    assert!(refusal::<Number>(&t, ODD.into()).await.is_some());
+
+    assert_eq!(refusal::<Event<i64>>(&t, paid("sum", ODD.into())).await, None);
+    assert_eq!(refusal::<Event<f64>>(&t, paid("amount", (ODD + 1).into())).await, None);
+    assert_eq!(refusal::<Event<f32>>(&t, paid("amount", 0.1.into())).await, None);
 }

@@ -10,7 +10,7 @@ const RUN: u64 = u64::BITS as u64;
 pub struct Names {
     pub session: SessionId,
     pub secret: Secret,
-    maker: u64,
+    pub maker: u64,
     /// Each host's variables are numbered in runs, so that they fill their blocks. No two hosts get
     /// the same number, since a restore may merge them.
     next_numbers: FxHashMap<HostId, u64>,

@@ -9,7 +9,6 @@ import java.util.function.Function;
 final class Attempt {
   final int number;
   final String reason;
-  final UnknownFields unknown = new UnknownFields();
 
   private final Connection connection;
   private final long call;
@@ -31,16 +30,42 @@ final class Attempt {
 
   /** Makes a request in the innermost scope. */
   <T> T ask(Type result, String verb, Object... arguments) {
+    UnknownFields unknown = new UnknownFields();
+    T reply;
+    try {
+      reply = send(unknown, result, verb, arguments);
+    } catch (TesselException e) {
+      // An insert that cannot decode the value which it replaces has stored its own all the same.
+      if (e.kind() == TesselException.Kind.WRONG_TYPE) {
+        unknown.report(this);
+      }
+      throw e;
+    }
+    unknown.report(this);
+    return reply;
+  }
+
+  /** Makes a request whose own records are not reported. */
+  void tell(String verb, Object... arguments) {
+    send(new UnknownFields(), Object.class, verb, arguments);
+  }
+
+  /** Decodes a reply that came inside another. */
+  <T> T decode(byte[] reply, Type result) {
+    UnknownFields unknown = new UnknownFields();
+    T value = Decoder.reply(reply, result, unknown);
+    unknown.report(this);
+    return value;
+  }
+
+  private <T> T send(UnknownFields unknown, Type result, String verb, Object[] arguments) {
     refuseOtherThreads();
     Object[] request = new Object[3 + arguments.length];
     request[0] = verb;
     request[1] = call;
     request[2] = scope;
     System.arraycopy(arguments, 0, request, 3, arguments.length);
-    unknown.written.clear();
-    T reply = connection.askNoting(unknown, call, connection.newToken(), result, request);
-    // This follows the request because an insert reads the value that it replaces.
-    return unknown.objection() instanceof String why ? ask(Object.class, "refuse", why) : reply;
+    return connection.askNoting(unknown, call, connection.newToken(), result, request);
   }
 
   /** Returns the next attempt, or null if this one's result stands. */

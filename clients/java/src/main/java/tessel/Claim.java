@@ -15,11 +15,11 @@ public final class Claim<T> {
   private TesselException undecodable;
 
   /** {@code reply} is the native library's {@code [lease, tries, job]}. */
-  Claim(List<Object> reply, Type type, UnknownFields unknown) {
+  Claim(List<Object> reply, Type type, Tx tx) {
     lease = (Lease) reply.get(0);
     tries = (int) Math.min((Long) reply.get(1), Integer.MAX_VALUE);
     try {
-      job = Decoder.reply((byte[]) reply.get(2), type, unknown);
+      job = tx.decode((byte[]) reply.get(2), type);
     } catch (TesselException e) {
       undecodable = e;
     }

@@ -12,7 +12,6 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,7 +42,7 @@ final class Decoder {
   interface Unknown {}
 
   private final Unpacker unpacker;
-  private final Map<Class<?>, Object> skipped = new HashMap<>();
+  private final List<UnknownFields.Loss> losses = new ArrayList<>();
 
   private Decoder(byte[] bytes) {
     unpacker = new Unpacker(bytes);
@@ -59,7 +58,9 @@ final class Decoder {
     }
     T value = (T) decoder.value(type);
     // Had that failed, the program would have no record that it could write back.
-    unknown.skipped.putAll(decoder.skipped);
+    if (!decoder.losses.isEmpty()) {
+      unknown.losses.addAll(decoder.losses);
+    }
     return value;
   }
 
@@ -185,13 +186,14 @@ final class Decoder {
     Map<Object, Object> found = new LinkedHashMap<>();
     Map<Object, Object> unknown = new LinkedHashMap<>();
     found.put(Field.UNKNOWN, unknown);
+    String skipped = null;
     for (int i = 0; i < count; i++) {
       Object name = value(String.class);
       int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
       if (index < 0 && shape.names().contains(Field.UNKNOWN)) {
         unknown.put(name, value(Object.class));
       } else if (index < 0) {
-        skipped.put(raw(type), name);
+        skipped = String.valueOf(name);
         unpacker.skip();
       } else {
         found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
@@ -210,7 +212,11 @@ final class Decoder {
       values[i] = found.getOrDefault(name, Optional.empty());
     }
     try {
-      return shape.constructor().newInstance(values);
+      Record record = (Record) shape.constructor().newInstance(values);
+      if (skipped != null) {
+        losses.add(new UnknownFields.Loss(record, skipped));
+      }
+      return record;
     } catch (ReflectiveOperationException | IllegalArgumentException e) {
       throw (TesselException) mismatch(found.toString(), type).initCause(e);
     }

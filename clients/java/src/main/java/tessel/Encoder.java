@@ -33,15 +33,15 @@ final class Encoder {
   private final Packer packer = new Packer();
   private boolean isInKey;
 
-  /** Gets the class of each record that is not part of a key. It may be null. */
-  private final Set<Class<?>> records;
+  /** Gets each record that is not part of a key. It may be null. */
+  private final List<Record> records;
 
-  private Encoder(Set<Class<?>> records) {
+  private Encoder(List<Record> records) {
     this.records = records;
   }
 
-  /** As {@link #request}, and adds to {@code records} the classes of those that it stores. */
-  static byte[] storing(Set<Class<?>> records, Object[] items) {
+  /** As {@link #request}, and adds to {@code records} those that it stores. */
+  static byte[] storing(List<Record> records, Object[] items) {
     return encode(Arrays.asList(items), 0, records);
   }
 
@@ -49,7 +49,7 @@ final class Encoder {
     return encode(Arrays.asList(items), 0, null);
   }
 
-  private static byte[] encode(Object value, int depth, Set<Class<?>> records) {
+  private static byte[] encode(Object value, int depth, List<Record> records) {
     Encoder encoder = new Encoder(records);
     encoder.value(value, depth);
     return encoder.packer.toBytes();
@@ -140,7 +140,7 @@ final class Encoder {
 
   private void fields(Record fields, int depth) {
     if (records != null && !isInKey) {
-      records.add(fields.getClass());
+      records.add(fields);
     }
     RecordShape shape = RecordShape.of(fields.getClass());
     Map<Object, Object> stored = new LinkedHashMap<>();

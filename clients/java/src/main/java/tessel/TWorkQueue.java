@@ -29,7 +29,7 @@ public final class TWorkQueue<T> extends Handle {
   /** Claims the oldest free job until {@code duration} after the commit, or retries if none is. */
   public Claim<T> claim(Tx tx, Duration duration) {
     List<Object> reply = tx.ask(List.class, "work-queue.claim", this, Tessel.seconds(duration));
-    return new Claim<>(reply, content(0), tx.unknownFields());
+    return new Claim<>(reply, content(0), tx);
   }
 
   /** How many jobs can be claimed now. This conflicts with every put and claim. */

@@ -106,14 +106,16 @@ public final class Tx {
   /**
    * Lets the rest of this attempt drop the stored fields that its records do not have.
    *
-   * <p>A newer program may have added fields to a record. An attempt can read it without them, but
-   * if it then writes a record of that class, here or elsewhere, the call fails with {@code
-   * MISUSE}. Call this first to remove a field on purpose. To keep such fields, see {@link
+   * <p>A newer program may have added fields to a record. A program can read it without them, but a
+   * write that would drop them fails the call with {@code MISUSE}. In the same attempt, that is any
+   * write of the record's class. In a later one, it is a write of that very record, or one of that
+   * class over a value that has such fields.
+   *
+   * <p>Call this first to remove a field on purpose. To keep such fields, see {@link
    * Field#UNKNOWN}.
    */
   public void dropUnknownFields() {
-    ask(Object.class, "admit");
-    attempt.unknown.mayDrop = true;
+    ask(Object.class, "drop_unknown_fields");
   }
 
   /** Reads variables in one round, whichever hosts they are on. All must hold the same type. */
@@ -270,8 +272,8 @@ public final class Tx {
     return ask(Map.class, "name.names", prefix);
   }
 
-  UnknownFields unknownFields() {
-    return attempt.unknown;
+  <T> T decode(byte[] reply, Type result) {
+    return attempt.decode(reply, result);
   }
 
   <T> T ask(Type result, String verb, Object... arguments) {

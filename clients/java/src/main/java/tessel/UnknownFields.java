@@ -1,31 +1,103 @@
 package tessel;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import static tessel.TesselException.Kind.BAD_VALUE;
+import static tessel.TesselException.Kind.TOO_LARGE;
+import static tessel.TesselException.Kind.WRONG_TYPE;
+
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The stored fields that an attempt has read a record without, and so must not write it without.
+ * The records that one request stores, and those of its reply that lack a stored field.
+ *
+ * <p>Only this package knows a record's components. So it reports these, and the native library
+ * decides what to refuse. See docs/abi.md.
  */
 final class UnknownFields {
-  /** The name of one such field, for each class of record. */
-  final Map<Class<?>, Object> skipped = new HashMap<>();
+  /** A record that was read without a stored field. */
+  record Loss(Record record, String field) {}
 
-  /** The classes of the records that the latest request stores. */
-  final Set<Class<?>> written = new HashSet<>();
+  private static final String OBJECTION =
+      "this would drop the stored field \"%s\", which a %s does not have; keep it in a"
+          + " @Field(Field.UNKNOWN) Map<String, Object>, or call tx.dropUnknownFields() first";
 
-  boolean mayDrop;
+  /** How many classes this process has read with a loss. */
+  private static final AtomicLong LOSSY = new AtomicLong();
 
-  /** Why the latest request must not be applied, or null. */
-  String objection() {
-    for (Class<?> type : written) {
-      if (!mayDrop && skipped.containsKey(type)) {
-        return ("this would drop the stored field \"%s\", which a %s does not have; keep it in a"
-                + " @Field(Field.UNKNOWN) Map<String, Object>, or call tx.dropUnknownFields() first")
-            .formatted(skipped.get(type), type.getSimpleName());
+  /** What the native library knows each class by. It is 0 until one is read with a loss. */
+  private static final ClassValue<AtomicLong> NUMBERS =
+      new ClassValue<>() {
+        @Override
+        protected AtomicLong computeValue(Class<?> type) {
+          return new AtomicLong();
+        }
+      };
+
+  final List<Loss> losses = new ArrayList<>();
+  final List<Record> written = new ArrayList<>();
+
+  /** This follows the request, because an insert reads the value that it replaces. */
+  void report(Attempt attempt) {
+    for (Loss loss : losses) {
+      Class<?> type = loss.record.getClass();
+      long number = NUMBERS.get(type).updateAndGet(it -> it > 0 ? it : LOSSY.incrementAndGet());
+      String why = OBJECTION.formatted(loss.field, type.getSimpleName());
+      try {
+        attempt.tell("has_read", Long.toString(number), identified(loss.record), why);
+      } catch (TesselException e) {
+        if (e.kind() != BAD_VALUE && e.kind() != TOO_LARGE) {
+          throw e;
+        }
+        // It can be stored only once it has been changed.
+        attempt.tell("has_read", Long.toString(number), null, why);
       }
     }
-    return null;
+    for (Record record : written) {
+      if (numberOf(record) > 0) {
+        attempt.tell("stores", Long.toString(numberOf(record)), identified(record));
+      }
+    }
+  }
+
+  /** Whether a value has a record of a class that has been read with a loss. */
+  static boolean mayHaveLost(Object value) {
+    if (LOSSY.get() == 0) {
+      return false;
+    }
+    List<Record> records = new ArrayList<>();
+    Encoder.storing(records, new Object[] {value});
+    return records.stream().anyMatch(it -> numberOf(it) > 0);
+  }
+
+  /**
+   * Reads what {@code value} is about to replace. If that loses a field, the write is then refused.
+   */
+  static void readTarget(Tx tx, String verb, Handle target, Object value) {
+    Type type = target.content(0);
+    if (Decoder.raw(type).isInterface() || Decoder.raw(type) == Object.class) {
+      type = value instanceof Record ? value.getClass() : type;
+    }
+    try {
+      tx.ask(type, verb, target);
+    } catch (TesselException e) {
+      // A value that cannot be read is not one that the program has read and changed. If the
+      // attempt
+      // itself has been misused, the write fails too.
+      if (e.kind() != WRONG_TYPE && e.kind() != TesselException.Kind.MISUSE) {
+        throw e;
+      }
+    }
+  }
+
+  /** A Java record has an identity, so an equal one that is new need not be taken for it. */
+  private static List<Object> identified(Record record) {
+    return List.of(System.identityHashCode(record), record);
+  }
+
+  /** It is 0 unless a record of this class has been read with a loss. */
+  private static long numberOf(Record record) {
+    return LOSSY.get() == 0 ? 0 : NUMBERS.get(record.getClass()).get();
   }
 }

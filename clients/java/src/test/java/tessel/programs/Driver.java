@@ -42,6 +42,7 @@ import tessel.TArray;
 import tessel.TBag;
 import tessel.TBoundedBag;
 import tessel.TCounter;
+import tessel.TMVar;
 import tessel.TMap;
 import tessel.TQueue;
 import tessel.TSpreadArray;
@@ -232,10 +233,9 @@ public final class Driver {
       case "increase" -> ((TVar<Object>) first).modify(tx, value -> (Long) value + (Long) args[1]);
       case "wrap" -> ((TVar<Object>) first).modify(tx, value -> List.of(value));
       case "drop_unknown_fields" -> tx.dropUnknownFields();
-      case "older" -> older(tx, (Handle) first, (Handle) args[1]);
-      case "older_record" -> {
-        return ((Handle) first).as(new TypeOf<TVar<Stock>>() {}).read(tx);
-      }
+      case "older" -> storeStock(tx, (Handle) args[1], readStock(tx, (Handle) first), 1);
+      case "keep_older" -> keptStock = readStock(tx, (Handle) first);
+      case "store_kept" -> storeStock(tx, (Handle) first, keptStock, (Long) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
@@ -245,15 +245,20 @@ public final class Driver {
   /** The record that {@code older} reads. */
   public record Stock(long count, List<Stock> parts) {}
 
-  static void older(Tx tx, Handle from, Handle to) {
-    Stock old =
-        switch (from) {
-          case TVar<?> _ -> from.as(new TypeOf<TVar<Stock>>() {}).read(tx);
-          case TMap<?, ?> _ -> from.as(new TypeOf<TMap<Long, Stock>>() {}).waitFor(tx, 0L);
-          default -> from.as(new TypeOf<TBag<Stock>>() {}).take(tx);
-        };
-    Stock stock = new Stock(old.count() + 1, old.parts());
+  static volatile Stock keptStock;
+
+  static Stock readStock(Tx tx, Handle from) {
+    return switch (from) {
+      case TVar<?> _ -> from.as(new TypeOf<TVar<Stock>>() {}).read(tx);
+      case TMap<?, ?> _ -> from.as(new TypeOf<TMap<Long, Stock>>() {}).waitFor(tx, 0L);
+      default -> from.as(new TypeOf<TBag<Stock>>() {}).take(tx);
+    };
+  }
+
+  static void storeStock(Tx tx, Handle to, Stock old, long more) {
+    Stock stock = more == 0 ? old : new Stock(old.count() + more, old.parts());
     switch (to) {
+      case TMVar<?> _ -> to.as(new TypeOf<TMVar<Stock>>() {}).write(tx, stock);
       case TVar<?> _ -> to.as(new TypeOf<TVar<Stock>>() {}).write(tx, stock);
       case TMap<?, ?> _ -> to.as(new TypeOf<TMap<Long, Stock>>() {}).insert(tx, 0L, stock);
       case TBag<?> _ -> to.as(new TypeOf<TBag<Stock>>() {}).put(tx, stock);

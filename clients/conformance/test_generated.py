@@ -1,0 +1,137 @@
+"""Seeded random values, which each language writes and each of the others writes again."""
+
+import math
+import random
+import struct
+from contextlib import ExitStack
+
+import pytest
+from clusters import PATIENCE, cluster_of
+from harness import Driver, exact
+from programs import LANGUAGES
+
+import tessel
+
+SEED, COUNT = 1, 200
+#: Where MessagePack, a float or JavaScript changes how it holds an integer.
+EDGES = [0, 5, 7, 8, 15, 16, 24, 31, 32, 53, 63, 64]
+FLOATS = [0.0, -0.0, 2.0, -7.0, 2.0**53, -(2.0**63), 1e300, 5e-324, math.inf, -math.inf, math.nan]
+NAMES = ["", "a", "0", "10", "__proto__", "constructor", "*", "secs", "größe", "𝄞\0"]
+
+
+def integer(draw):
+    near = draw.choice([1, -1]) * 2 ** draw.choice(EDGES) + draw.randint(-1, 1)
+    return max(-(2**63), min(near, 2**64 - 1))
+
+
+def text(draw):
+    return "".join(draw.choices('az \0\n"é✓𝄞\ufeff\uffff', k=draw.choice([0, 1, 8, 31, 32, 256])))
+
+
+def generate(draw, depth=3):
+    length = draw.choice([0, 1, 2, 3, 15, 16] if depth == 1 else [0, 1, 2, 3])
+    leaves = [
+        lambda: draw.choice([None, True, False]),
+        lambda: integer(draw),
+        lambda: draw.choice(FLOATS),
+        lambda: struct.unpack("d", draw.randbytes(8))[0],
+        lambda: text(draw),
+        lambda: draw.randbytes(draw.choice([0, 1, 16, 256])),
+    ]
+
+    def entries(key):
+        return {key(): generate(draw, depth - 1) for _ in range(length)}
+
+    nodes = [
+        lambda: [generate(draw, depth - 1) for _ in range(length)],
+        lambda: entries(lambda: draw.choice(NAMES)),
+        lambda: entries(lambda: draw.choice([integer, text])(draw)),
+    ]
+    return draw.choice(leaves + 3 * nodes if depth else leaves)()
+
+
+def to_wire(value):
+    match value:
+        case list():
+            return ["list", *map(to_wire, value)]
+        case dict():
+            return ["map", *(to_wire(part) for entry in value.items() for part in entry)]
+        case bytes():
+            return ["bytes", value.hex()]
+        case float():
+            return ["float", repr(value).replace("inf", "Infinity").replace("nan", "NaN")]
+        case int() if abs(value) >= 2**53:
+            return ["int", str(value)]
+    return value
+
+
+def as_written_by(language, value):
+    """TypeScript stores a whole number of its own as an integer, as docs/values.md says."""
+    match value:
+        case list():
+            return [as_written_by(language, item) for item in value]
+        case dict():
+            return {key: as_written_by(language, item) for key, item in value.items()}
+        case float() if language == "typescript" and value.is_integer() and abs(value) < 2**53:
+            return value if repr(value) == "-0.0" else int(value)
+    return value
+
+
+@pytest.fixture(scope="module")
+def everyone(tmp_path_factory):
+    """A connection of the test's own, and a driver for each language."""
+    with ExitStack() as stack:
+        cluster = stack.enter_context(cluster_of(1, tmp_path_factory.mktemp("generated")))
+        drivers = {language: stack.enter_context(Driver(language)) for language in LANGUAGES}
+        for driver in drivers.values():
+            driver.ask("connect", cluster.address)
+        yield stack.enter_context(tessel.connect(cluster.address)), drivers
+
+
+@pytest.mark.parametrize("writer", LANGUAGES)
+def test_a_value_is_the_same_after_each_language_has_rewritten_it(writer, everyone):
+    (t, drivers), draw = everyone, random.Random(f"{SEED} {writer}")
+    values = [[generate(draw)] for _ in range(COUNT)]
+    cells = t.atomically(lambda tx: tx.array(2 * COUNT, None))
+    t.register(writer, cells)
+
+    def write_all(language, start, expressions):
+        writes = (["var.write", cell(start + i), it] for i, it in enumerate(expressions))
+        body = ["do", ["let", "cells", ["name.lookup", writer]], *writes]
+        drivers[language].ask("atomically", body)
+        found = t.atomically(lambda tx: tx.read_many([cells[start + i] for i in range(COUNT)]))
+        for value, stored in zip(values, found, strict=True):
+            assert exact(stored) == exact(as_written_by(writer, value)), f"{language} changed it"
+
+    def cell(index):
+        return ["at", ["get", "cells"], index]
+
+    write_all(writer, 0, map(to_wire, values))
+    for rewriter in LANGUAGES:
+        t.atomically(lambda tx: [cells[COUNT + i].write(tx, None) for i in range(COUNT)])
+        write_all(rewriter, COUNT, (["var.read", cell(i)] for i in range(COUNT)))
+
+
+def stock(draw, depth=2):
+    """A record for `older`, and the names of the fields in it which that type lacks."""
+    parts = [stock(draw, depth - 1) for _ in range(draw.randint(0, depth))]
+    unknown = {f"new{draw.randrange(9)}": generate(draw, 1)} if draw.random() < 0.3 else {}
+    fields = [("count", draw.randrange(2**40)), ("parts", [part for part, _ in parts])]
+    fields += unknown.items()
+    draw.shuffle(fields)
+    return dict(fields), set(unknown).union(*(names for _, names in parts))
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_an_older_type_keeps_every_field_or_names_one_and_writes_nothing(language, everyone):
+    (t, drivers), draw = everyone, random.Random(SEED)
+    t.register(name := f"stock in {language}", var := t.var(None))
+    for stored, unknown in (stock(draw) for _ in range(COUNT // 4)):
+        t.atomically(var.write, stored)
+        older = ["older", ["name.lookup", name], ["name.lookup", name]]
+        reply = drivers[language].start(["atomically", older])[1].result(PATIENCE)
+        if unknown and language in ("rust", "go", "java"):
+            assert reply["error"] == "Misuse" and any(it in reply["message"] for it in unknown)
+        else:
+            stored["count"] += 1
+        assert exact(t.atomically(var.read)) == exact(stored), reply

@@ -1,0 +1,96 @@
+//! The records in a value: each map that it is stored with, and the Rust type that wrote that map.
+
+use std::cell::RefCell;
+use std::io;
+
+use serde::Serialize;
+
+use super::memory;
+use crate::key::marking::Marked;
+use crate::value::{self, Item};
+
+#[derive(Clone, Default)]
+pub(crate) struct Record {
+    /// The name of its type. Each variant of an enum that names its variants has a kind of its own.
+    pub(super) kind: String,
+    pub(super) digest: u64,
+    /// Its keys, as they are encoded.
+    pub(super) keys: Vec<Vec<u8>>,
+    /// The fields that its type has, and has left out.
+    pub(super) omitted: Vec<&'static str>,
+}
+
+thread_local! {
+    /// It is set only while [`of`] runs.
+    static STARTED: RefCell<Option<Vec<Record>>> = const { RefCell::new(None) };
+}
+
+/// The records of `value`, which is `encoded`, in the order in which they start.
+pub(super) fn of(value: &impl Serialize, encoded: &[u8]) -> Vec<Record> {
+    let outer = scopeguard::guard(STARTED.replace(Some(Vec::new())), |it| STARTED.set(it));
+    _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
+    let mut records = STARTED.take().unwrap_or_default();
+    drop(outer);
+    if !records.is_empty() {
+        value::outline(encoded).inspect(|item| describe(item, &mut records));
+    }
+    records
+}
+
+fn describe(item: &Item, records: &mut [Record]) {
+    if let Some(record) = item.map.and_then(|number| records.get_mut(number)) {
+        record.digest = memory::digest(item.bytes);
+        record.keys = item.entries().map(|(key, _)| key.bytes.to_vec()).collect();
+    }
+    item.parts.iter().for_each(|part| describe(part, records));
+}
+
+/// The serializer's way to describe a map that it has started. It does nothing outside [`of`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Started(Option<usize>);
+
+impl Started {
+    /// Notes that the type with this name has started a map, for `variant` unless that is empty.
+    pub(crate) fn by(type_name: &str, variant: &str) -> Self {
+        Self(STARTED.with_borrow_mut(|records| {
+            let records = records.as_mut()?;
+            let kind = [pointee(type_name), variant].join(" ");
+            records.push(Record { kind, ..Record::default() });
+            Some(records.len() - 1)
+        }))
+    }
+
+    /// Notes a value of the map. `serde` gives only the tag of an enum as a bare `str`.
+    pub(crate) fn note_value<T: Serialize + ?Sized>(self, value: &T) {
+        if std::any::type_name::<T>() == "str" {
+            self.change(|record| {
+                let tag = rmp_serde::to_vec(value).unwrap_or_default();
+                record.kind += &String::from_utf8_lossy(&tag);
+            });
+        }
+    }
+
+    pub(crate) fn note_omitted(self, field: &'static str) {
+        self.change(|record| record.omitted.push(field));
+    }
+
+    fn change(self, change: impl FnOnce(&mut Record)) {
+        if let Some(number) = self.0 {
+            STARTED.with_borrow_mut(|it| it.as_mut()?.get_mut(number).map(change));
+        }
+    }
+}
+
+/// The name of a type, or of what it points to or guards, since `serde` passes through those.
+fn pointee(name: &str) -> &str {
+    const WRAPPERS: [&str; 8] =
+        ["::Box", "::Rc", "::Arc", "::Cow", "::Cell", "::RefCell", "::Mutex", "::RwLock"];
+    let name = name.trim_start_matches("'_, ").trim_start_matches('&').trim_start_matches("mut ");
+    match name.split_once('<') {
+        Some((outer, inner)) if WRAPPERS.iter().any(|it| outer.ends_with(it)) => {
+            pointee(inner.strip_suffix('>').unwrap_or(inner))
+        }
+        _ if name.starts_with('&') => pointee(name),
+        _ => name,
+    }
+}
