@@ -81,7 +81,8 @@ These are nanoseconds for one operation on a value that the attempt has already 
 A write is cheaper because the first fix decoded again all that the attempt had read. A read of a type that needs the comparison is
 dearer by one encoding. The last rows are paid only by a process that has met a newer record.
 
-OTHERS
+A `modify` of that record in Go took 6.1, 6.2 and 8.4 µs before, and 6.1, 8.3 and 6.1 µs now. In Java it took 5.8, 5.6 and 8.0 µs
+before, and 5.7, 5.7 and 5.6 µs now. Those are the best batches of three alternating runs, with the tests' build of the native library.
 
 ## Tests
 
