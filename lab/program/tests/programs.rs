@@ -47,7 +47,8 @@ fn the_lab_answers_for_its_commands() {
 #[test]
 fn a_program_that_was_copied_alone_names_the_one_that_it_needs() {
     // A hard link, since a file that this process had just written could still be open in a fork.
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder =
+        tempfile::tempdir_in(fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap();
     let [server, lab] = ["new", "old-lab"].map(|name| folder.path().join(name));
     fs::hard_link(built::tessel(), &server).unwrap();
     fs::hard_link(LAB, &lab).unwrap();
