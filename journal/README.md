@@ -51,6 +51,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [unknown-fields](unknown-fields.md) | finding what a read has lost, remembering it, and why Rust's reads need `Serialize` | current |
 | [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
+| [manual](manual.md) | which document each fact belongs in | current |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
 
 | checking and measuring | about | status |

@@ -32,7 +32,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'The replicas of host {{ $labels.host }} hold different data'
-          description: 'See "Replace a diverged replica" in docs/operating.md.'
+          description: 'See "Replace a diverged replica" in docs/recovery.md.'
 
       - alert: TesselLogStalled
         expr: max by (job, host) (tessel_copy_stalled) > 0

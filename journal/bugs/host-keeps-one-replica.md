@@ -9,7 +9,7 @@ three replicas onto the remaining machines. But it was also applied to a host th
 
 **The fix.** Such a host now grows whenever three nodes are active, and spreads afterwards (`grow_anyway` in `placement/plan.rs`).
 In 200,000 random histories of up to eight nodes, 1,398 used to end with such a host, and none does now. Those histories leave out
-the [witnesses](../../docs/operating.md#old-folders): a real host grows only once every permanent node has saved the order. So if the third
+the [witnesses](../../docs/recovery.md#old-folders): a real host grows only once every permanent node has saved the order. So if the third
 machine is down, the move is now ordered, but it waits for that machine or for an override, as `tessel status` says.
 
 **The cost.** The host has [two replicas on one machine](host-on-two-of-three-machines.md) until a third machine runs, and is not served

@@ -1,4 +1,4 @@
-//! One node's status, as Prometheus reads it. `docs/operating.md` says what to alert on.
+//! One node's status, as Prometheus reads it. `docs/monitoring.md` says what to alert on.
 
 use std::fmt;
 

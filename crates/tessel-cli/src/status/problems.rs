@@ -140,7 +140,7 @@ fn divergence(survey: &Survey, host: HostId) -> Option<String> {
         _ => Some(format!(
             "The replicas of host {host} on {nodes} have diverged from each other, and serve \
              nothing. Start the host's other replicas, which may show which is right. Otherwise see \
-             \"Replace a diverged replica\" in docs/operating.md."
+             \"Replace a diverged replica\" in docs/recovery.md."
         )),
     }
 }

@@ -1,0 +1,44 @@
+# Cutting the documents to a manual
+
+**The problem.** At 0.2, `docs/` and the README had grown by one caveat for each bug that was fixed. The
+architecture took 7,100 words, mostly repeating module headers, and named files by paths that did not exist.
+One page for operators took 7,400 words, and the glossary had 121 rows.
+
+| option | verdict |
+| --- | --- |
+| Keep the pages, and shorten their sentences. | They were terse already, and some read as riddles. |
+| Delete whole topics. | An operator needs each procedure, however seldom. |
+| Give each fact one place, by who needs it. | Chosen. |
+
+| a fact for | is in |
+| --- | --- |
+| a new programmer | the guide |
+| someone who looks it up | a page with one topic |
+| someone who changes a protocol | that module's header. The architecture only leads there |
+| someone who checks Tessel | `lab/` |
+| someone who asks why, or what was once so | the journal, such as [the older figures](figures-of-0.2.md) and [words](words.md) |
+
+The architecture now names functions, which go stale sooner than prose. So `lab/checkers/docs` checks
+that each exists in the file that is named. It cannot check that they still call each other in that order.
+
+## Details that left the operators' pages
+
+These were true of 0.2, and none changes what an operator does.
+
+- With 30 million counters on 8 nodes, a node took up to 253 MB of memory and 35 MB of disk, at about `7b77e14`.
+- A silent node takes 3 s longer to notice for each further 80 nodes, and 33 s longer at most. If it comes back, so
+  does its host, once that puts no second replica on its machine.
+- A machine counts as slow if a flush, plus the average wait for a core, takes at least 4 ms and three times as long as on
+  another replica's machine. It hands over after about 3 s. Its wait to lead again doubles each time, up to about 5 minutes.
+- After a split, links are back within half a second, or later among over 100 nodes. Nodes that use a relay try their own
+  link again every 5 s. A link that loses large packets stalls for about half a second, and tries them again after 2 s,
+  and then at intervals of up to a minute.
+- A drained node may be given a follower that would otherwise share a machine with another replica. After `undrain` it
+  keeps the lead of any host that has not finished moving away, and the moves of its followers go on.
+- Comparing digests takes at most 1% of a core, and `tessel_copy_checks_passed` counts the checks. Their interval is three
+  times `--reclaim-every`.
+- A handshake on P-384 takes a node's event loop 6 ms. Keys are exchanged by X25519.
+- A call that has waited eight times its limit for locks of its own connection's calls also goes to the back of the queue.
+- Calls that wait for their first lock may use half of a connection's open requests. At most 256 MiB of answers and
+  64 MiB of requests wait to be sent to one node, and the rest are sent again in a moment. A node sends a host about
+  4 MiB of large commits at a time, except those that store references.
