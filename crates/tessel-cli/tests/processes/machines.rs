@@ -22,7 +22,7 @@ fn succeed(rig: &Rig, args: &[&str]) {
     eventually(args[0], || rig.tessel(args).output().status.success().then_some(()));
 }
 
-/// Destroys machine `a`, and follows "Recover from a lost majority" in `docs/operating.md`.
+/// Destroys machine `a`, and follows "Recover from a lost majority" in `docs/recovery.md`.
 fn lose_machine_a(rig: &mut Rig) {
     for index in [0, 1] {
         rig.node_mut(index).kill();
