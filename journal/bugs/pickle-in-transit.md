@@ -22,6 +22,13 @@ so its processes share one keeper without having agreed on anything. Whoever bin
 the keeper. It takes only references and addresses, never pickles, and only from its own user. It takes the
 program to have gone when the sender's process group has no process as young as the program's first.
 
+**What the first keeper got wrong.** A queue sends from a thread of its own, so `put` and then `Process.start`
+forked in the middle of the first send. The child waited for ever for a half-imported module, or kept the pipe
+that `subprocess` was waiting on. A fork now waits for those two steps. A child that had called `setsid` was not
+counted as a receiver, so the groups now include any that the sender's children or siblings could start. One that
+is started after the send, and leaves the group, is still missed if all the others are killed. And a program that
+embeds Python was itself run as the keeper, so only an executable that is named as an interpreter is run.
+
 **Cost.** One more Python process, which ends 30 s after its last pickle, or with the program. A send
 waits for the keeper and for the hosts, once for all the handles in a pickle. In an outage it waits 5 s,
 and the sender then holds the handles until the keeper does. So it does for the rest of its life if no

@@ -38,6 +38,9 @@ addresses: dict[int, list[str]] = {}
 identity: str | None = None
 #: The connections that were made for such handles.
 _own: list[Any] = []
+#: A queue's own thread does the sending, and the program may fork meanwhile. A child would wait for
+#: ever for a module that was half imported, and `subprocess` for a pipe that the child had too.
+no_fork = _thread.RLock()
 
 
 class Departure:
@@ -53,10 +56,15 @@ DEPARTURE = Departure()
 def departure_for(reference: Reference, routes: list[str], caller: FrameType | None) -> object:
     """What goes into a pickle with this handle, and is unpickled as an `Arrival`."""
     if routes and caller and caller.f_globals.get("__name__") == "multiprocessing.reduction":
-        from ._transit import parcel_for
-
-        return parcel_for(reference, routes, caller)
+        return _transit().parcel_for(reference, routes, caller)
     return DEPARTURE
+
+
+@functools.cache
+def _transit() -> Any:
+    with no_fork:
+        from . import _transit
+    return _transit
 
 
 class Batch:
@@ -97,9 +105,7 @@ class Arrival:
             for reference, routes in self.batch.later:
                 _enrol(reference, routes, may_fail=False)
             if self._receipt and not self.batch.has_failed:
-                from ._transit import acknowledge
-
-                acknowledge(*self._receipt)
+                _transit().acknowledge(*self._receipt)
         except BaseException as stop:
             return raising_when_dropped(stop)
         return None

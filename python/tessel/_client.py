@@ -288,3 +288,8 @@ atexit.register(_AfterExitHooks())
 os.register_at_fork(
     before=_native.before_fork, after_in_parent=_native.after_fork, after_in_child=_disown
 )
+os.register_at_fork(
+    before=_arrival.no_fork.acquire,
+    after_in_parent=_arrival.no_fork.release,
+    after_in_child=_arrival.no_fork.release,
+)

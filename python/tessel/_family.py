@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import multiprocessing
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -11,8 +12,8 @@ from typing import NamedTuple
 class Family(NamedTuple):
     """The processes in some process groups that are no older than the program's first.
 
-    Children stay in their parent's group, even once they are orphans. The limit on age leaves out
-    whatever started the program.
+    Children stay in their parent's group, even once they are orphans, unless they start one that
+    has their own id. The limit on age leaves out whatever started the program.
     """
 
     groups: list[int]
@@ -26,12 +27,31 @@ class Family(NamedTuple):
         # Nothing says which process is the first if it is a grandparent, or has gone.
         is_first = len(multiprocessing.current_process()._identity) < 2
         groups = {os.getpgrp(), first.group if first else os.getpgrp()}
+        groups.update(_children_of(os.getpid()), _children_of(parent.pid or 0) if parent else ())
         return cls(sorted(groups), first.started if first and is_first else 0)
 
-    def is_alive(self) -> bool:
-        # A process may fork and exit during one listing, which then shows neither.
-        found = (_status(int(it)) for _ in range(2) for it in os.listdir("/proc") if it.isdigit())
-        return any(it and it.group in self.groups and it.started >= self.since for it in found)
+    def is_alive(self, youngest: dict[int, int]) -> bool:
+        """`youngest` is from `youngest_by_group`."""
+        return any(youngest.get(it, -1) >= self.since for it in self.groups)
+
+
+def youngest_by_group() -> dict[int, int]:
+    """For each of the machine's process groups, when its youngest process started."""
+    found = {it: _status(it) for it in _pids()}
+    # A process may fork and exit during one listing, which then shows neither.
+    found |= {it: _status(it) for it in _pids() if it not in found}
+    return dict(sorted(filter(None, found.values())))
+
+
+def _pids() -> list[int]:
+    return [int(it) for it in os.listdir("/proc") if it.isdigit()]
+
+
+def _children_of(pid: int) -> Iterator[int]:
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError), open(f"/proc/{pid}/task/{thread}/children", "rb") as file:
+                yield from map(int, file.read().split())
 
 
 class _Status(NamedTuple):

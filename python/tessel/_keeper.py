@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from . import _arrival
 from ._errors import Error
-from ._family import Family
+from ._family import Family, youngest_by_group
 from ._native import Reference
 
 #: How often it looks for programs that have gone.
@@ -88,13 +88,12 @@ class _Keeper:
     def is_needed(self) -> bool:
         """Drops the parcels that no one is left to receive."""
         self._received.clear()
-        is_alive: dict[str, bool] = {}
-        for ticket, parcel in self._parcels.copy().items():
-            if (key := repr(parcel.family)) not in is_alive:
-                is_alive[key] = parcel.family.is_alive()
-            if not is_alive[key]:
+        # A parcel that comes during the listing may be from a process that the listing lacks.
+        parcels, last, youngest = self._parcels.copy(), self._last_family, youngest_by_group()
+        for ticket, parcel in parcels.items():
+            if not parcel.family.is_alive(youngest):
                 self._parcels.pop(ticket, None)
-        has_gone = bool(self._last_family and not self._last_family.is_alive())
+        has_gone = bool(last and not last.is_alive(youngest))
         with self._lock:
             is_idle = has_gone or time.monotonic() - self._last_used > _IDLE_SECONDS
             self._is_ending = is_idle and not self._parcels

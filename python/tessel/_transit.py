@@ -39,8 +39,6 @@ _START_SECONDS = 30.0
 _parcels: weakref.WeakValueDictionary[int, Parcel] = weakref.WeakValueDictionary()
 #: The handles that the sender goes on holding, as the keeper has not said that it does.
 _unconfirmed: dict[str, list[tuple[Reference, list[str]]]] = {}
-#: The socket of a keeper that is being started. A forked child must not keep its address in use.
-_listeners: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 #: It forks, so that the keeper is no child for the program to wait for.
 _START_KEEPER = """
@@ -150,10 +148,8 @@ def _send_once(address: str, message: bytes) -> socket.socket:
 
 def _start_keeper(address: str) -> None:
     """Whoever can bind the address starts the keeper. Others may connect at once."""
-    if getattr(sys, "frozen", False):
-        raise OSError("a frozen program has no interpreter to run a keeper")
-    with socket.socket(socket.AF_UNIX) as listener:
-        _listeners.add(listener)
+    python, paths = _interpreter(), map(os.path.abspath, sys.path)
+    with _arrival.no_fork, socket.socket(socket.AF_UNIX) as listener:
         try:
             listener.bind(address)
         except OSError as error:
@@ -161,7 +157,6 @@ def _start_keeper(address: str) -> None:
                 return
             raise
         listener.listen(socket.SOMAXCONN)
-        python, paths = multiprocessing.spawn.get_executable(), map(os.path.abspath, sys.path)
         subprocess.call(
             [python, "-c", _START_KEEPER, str(listener.fileno()), *paths],
             stdin=subprocess.DEVNULL,
@@ -173,10 +168,12 @@ def _start_keeper(address: str) -> None:
         )
 
 
-def _disown() -> None:
-    _unconfirmed.clear()
-    for listener in _listeners:
-        listener.close()
+def _interpreter() -> str:
+    """In a program that embeds Python, as uWSGI does, the executable is that program itself."""
+    python = os.fsdecode(multiprocessing.spawn.get_executable() or "")
+    if getattr(sys, "frozen", False) or "python" not in os.path.basename(python).lower():
+        raise OSError("no interpreter can run a keeper; see `multiprocessing.set_executable`")
+    return python
 
 
-os.register_at_fork(after_in_child=_disown)
+os.register_at_fork(after_in_child=_unconfirmed.clear)

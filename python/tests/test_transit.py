@@ -4,10 +4,14 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import pytest
 from conftest import PATIENCE, eventually
+from test_interpreter import output_of
+
+import tessel._keeper
 
 #: The parent has not imported the package by the time that it is sent a handle.
 PROGRAM = """
@@ -100,3 +104,97 @@ def test_a_pools_result_is_kept_while_its_caller_is_paused(lone):
         finally:
             program.send_signal(signal.SIGCONT)
         assert program.communicate(timeout=PATIENCE)[0] == "kept\n"
+
+
+#: It forks while the queue's thread is at one step of its first send.
+FORKING = """
+import multiprocessing, sys, threading, time, tessel
+address, step = sys.argv[1:]
+t, context = tessel.connect(address), multiprocessing.get_context("fork")
+line, is_at_step = context.Queue(), threading.Event()
+
+def pause(frame, _, called):
+    if step in (frame.f_globals["__name__"], getattr(called, "__name__", None)):
+        sys.setprofile(None)
+        is_at_step.set()
+        time.sleep(0.5)
+
+threading.setprofile(pause)
+line.put(t.var("kept"))
+is_at_step.wait()
+child = context.Process(target=lambda: print(t.atomically(line.get().read)), daemon=True)
+child.start()
+child.join(30)
+"""
+
+
+@pytest.mark.parametrize("step", ["tessel._family", "fork_exec"])
+def test_a_child_that_is_forked_during_the_first_send_receives_it(lone, step):
+    assert output_of(FORKING, lone.address, step) == "kept\n"
+
+
+EMBEDDED = """
+import sys
+import time
+sys.executable = sys.argv[2] or None
+import logging, multiprocessing, tessel
+logging.disable()
+t, (near, far) = tessel.connect(sys.argv[1]), multiprocessing.Pipe()
+near.send(t.var("kept"))
+print(t.atomically(far.recv().read))
+"""
+
+
+@pytest.mark.parametrize("name", ["", "server"])
+def test_a_program_that_embeds_python_is_not_started_again_as_a_keeper(lone, tmp_path, name):
+    (server := tmp_path / "server").write_text(f"#!/bin/sh\ntouch {tmp_path}/started")
+    server.chmod(0o755)
+    assert output_of(EMBEDDED, lone.address, server if name else "") == "kept\n"
+    assert not (tmp_path / "started").exists()
+
+
+DETACHED = """
+import multiprocessing, os, signal, sys
+context = multiprocessing.get_context("fork")
+line, is_detached, given = context.SimpleQueue(), context.Event(), os.dup(0)
+
+def receive():
+    os.setsid()
+    is_detached.set()
+    os.read(given, 1)
+    import tessel
+    print(tessel.connect(sys.argv[1]).atomically(line.get().read))
+
+def start():
+    context.Process(target=receive).start()
+    is_detached.wait()
+
+def send():
+    import tessel
+    with tessel.connect(sys.argv[1]) as t:
+        line.put(t.var("kept"))
+
+for step in sys.argv[2:]:
+    globals()[step]()
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def received_by_detached_child(lone, *steps):
+    command = [sys.executable, "-c", DETACHED, lone.address, *steps]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, **pipes, start_new_session=True) as program:
+        program.wait()
+        time.sleep(2 * tessel._keeper._CHECK_SECONDS)
+        lone.outlast_garbage()
+        return program.communicate("\n", timeout=PATIENCE)[0]
+
+
+def test_a_child_in_a_session_of_its_own_may_receive_what_its_dead_parent_sent(lone):
+    assert received_by_detached_child(lone, "start", "send") == "kept\n"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_so_may_one_that_was_started_after_the_send(lone):
+    if received_by_detached_child(lone, "send", "start") != "kept\n":
+        pytest.fail("the variable was reclaimed")
