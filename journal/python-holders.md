@@ -29,7 +29,10 @@ variables that an error tracker shows, and still refused a body whose exception 
 over `tx`, since a cleared frame keeps its function. So `_is_only_in_tracebacks` instead subtracts the
 references that come from tracebacks, as the collector does for cycles, and changes nothing.
 
-An asyncio branch gets a twin of its own, which stops counting if the branch is abandoned.
+An asyncio branch gets a twin of its own, so that an abandoned branch's coroutines may be dropped. That twin
+first stopped counting as well. But a branch may store it in a service, and work that was then given the service
+was half applied. Nothing shows whose work holds a twin, so it counts. An abandoned task that runs for
+over a second now fails the attempt, as it does if it holds the body's own `tx`.
 
 **Wrong guesses.** I listed the tracebacks with iterators that are written in C, so that no other thread
 could run while the collector's list existed. But `tee` allocates, a collection then ran a callback,
@@ -41,7 +44,8 @@ that reads a context variable. Any coroutine that an asyncio body drops fails it
 that is given `tx`. `tx.unchecked()` is the way out. On a busy machine, an empty call took 12 µs of CPU and
 not 17, and 23 and not 29 in asyncio. A blocking call that left `tx` in a cycle took 63 µs and not 10, and one
 whose exception a log kept took 364 and not 127. Importing the package takes 5.0 MB and not 6.3.
-A cycle that has grown old takes a full collection, after 20 ms.
+A cycle that has grown old takes a full collection, after 20 ms. With 20 asyncio tasks that each left `tx` in a cycle,
+beside a million other objects, a call took 0.1 ms of CPU in one run and 3.8 ms in another, and had taken 0.6 ms.
 
 **What no design can catch.** Work that holds no `tx` at the commit, and has asked for nothing, leaves
 the same trace as a correct body. A generator that is dropped before it runs is one case. Another is a

@@ -3,7 +3,8 @@
 Work that cannot reach `tx` cannot add to the attempt, whichever thread, queue or task runs it. So
 the body gets a twin of the library's `tx`, and the library keeps only a weak reference to that. The
 twin is nearly always freed as the body returns. Otherwise the attempt waits for about a second. A
-use of `tx` meanwhile fails the attempt, and so does a holder that outlasts the wait.
+use of `tx` meanwhile fails the attempt, and so does a holder that outlasts the wait. That goes for
+an abandoned branch's `tx` too, since any of the body's work may have been given it.
 
 Garbage and tracebacks can hold `tx` but can never use it, so they do not count.
 """

@@ -252,9 +252,8 @@ class Tx(Attempt):
                     raise error
                 return True, result
             del self._actions[kept:]
-            while len(self._lent) > lent:  # Nothing waits for an abandoned branch's work.
-                if twin := self._lent.pop()():
-                    twin._is_lent = False
+            for twin in filter(None, (weak() for weak in self._lent[lent:])):
+                twin._is_lent = False  # Its coroutines may now be dropped unawaited.
             scope.abandon(error)
             return False, error
         finally:

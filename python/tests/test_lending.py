@@ -369,7 +369,7 @@ async def test_a_coroutine_stored_before_an_abandoned_branch_applies_nothing(t, 
 
 
 @asynchronous
-async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cluster):
+async def test_a_body_commits_beside_the_unchecked_coroutines_of_an_abandoned_branch(t, cluster):
     source, is_abandoned, has_made, may_end = await t.counter(10), *(asyncio.Event() for _ in "123")
 
     async def straggle(tx):
@@ -380,7 +380,8 @@ async def test_a_body_commits_beside_the_coroutines_of_an_abandoned_branch(t, cl
         take.close()
 
     async def branch(tx):
-        STORED.extend([take_later(tx, source), asyncio.create_task(straggle(tx))])
+        kept = tx.unchecked()
+        STORED.extend([take_later(kept, source), asyncio.create_task(straggle(kept))])
         gc.collect()
         tx.retry()
 
@@ -792,3 +793,52 @@ def test_the_package_patches_no_thread_pool_queue_or_future():
         import tessel.aio
         print(state() == before)"""
     assert output_of(program) == "True\n"
+
+
+@asynchronous
+async def test_a_tx_that_an_abandoned_branch_has_stored_applies_nothing(t, cluster):
+    source, early, service = await t.counter(10), await t.counter(0), Service()
+
+    def branch(tx):
+        service.tx = tx
+        tx.retry()
+
+    async def body(tx):
+        await tx.or_else(branch, early.add)
+        STORED.append(asyncio.create_task(take_later(service.tx, source)))
+
+    with pytest.raises(tessel.Misuse):
+        await t.atomically(body)
+    await asyncio.gather(*STORED, return_exceptions=True)
+    assert await t.atomically(early.get) == 0
+
+
+@asynchronous
+async def test_a_body_commits_once_an_abandoned_branchs_work_has_ended(t, cluster):
+    source, empty = await t.counter(10), await t.counter(0)
+
+    async def in_turn(tx):
+        for step in (empty.take(tx), take_later(tx, source)):
+            gc.collect()
+            await step
+
+    async def in_a_group(tx):
+        await asyncio.gather(take_later(tx, source), empty.take(tx))
+
+    await t.atomically(lambda tx: tx.or_else(in_turn, in_a_group, source.add))
+    assert await t.atomically(source.get) == 11
+
+
+@asynchronous
+async def test_what_an_older_futures_callback_would_do_applies_nothing(t, cluster):
+    count, future = await t.counter(0), asyncio.Future()
+    gc.collect()
+
+    def body(tx):
+        count.add(tx)
+        future.add_done_callback(lambda _: count.add(tx))
+        tx.after_commit(future.cancel)
+
+    with pytest.raises(tessel.Misuse, match="still held"):
+        await t.atomically(body)
+    assert await t.atomically(count.get) == 0
