@@ -45,7 +45,9 @@ The row with `__post_init__` shows what caching gains by itself, and the row abo
 integer that came back as a float. I also had a strict model that could not be read try again without
 strictness. Eight stored shapes that had been errors were then misread, so only a strict part is tried in that way.
 The project's own generated tests then found that a `timedelta`
-could not be read as a dict's key, and that a NaN key was taken for a lost field.
+could not be read as a dict's key, and that a NaN key was taken for a lost field. Every enum was
+taken to be simple, but a mixed-in `float` or `tuple`, or a `str` that is not the member's value, decides how
+one is stored. The comparison also refused NumPy's floats in a union or as NaN, which had always read back.
 
 ## Unknown fields
 
@@ -53,6 +55,12 @@ The loss is certain only at the read. To refuse the read would fail every rollin
 succeeds, and the class is remembered (`unknown.py`). A later write of that class first reads its target
 (`overwriting.py`). An asyncio write cannot be awaited. To block the loop for the read could wait on a
 lock that another of its tasks holds, so the write is put off until the attempt next waits (`_deferred.py`).
+
+That read first covered only a whole value, so a fresh `Address` inside an `Order` still dropped fields. Old and
+new records are now paired by their places. To refuse any list that has lost a newer item and gained a fresh
+one would refuse a plain log of recent events. Pairing alone refused a sort, and a removal from a list of
+older and newer items. So a record counts as replaced only if it is gone from the value, a new one has
+its place, and the value has fewer of its unknown fields than before.
 
 A model has lost a key if it would be stored without it. That alone refused models whose validator
 renames a key. So a key is lost only if the model is the same when it is read without it (`losses.py`).
@@ -69,5 +77,14 @@ A merge can be wrong by itself: an old `version` beside a new `amount` may chang
 So the merged value is used only if it reads as the new one does. Only a reading that ran a validator,
 made a set or met another spelling is merged, so a plain dataclass pays nothing.
 
-A 32-bit float is still stored again with 64 bits, and the same value. A time that is both copied deeply
-and written to another variable loses its nanoseconds, since it is then a new Python value.
+The first merge missed several ordinary cases. An enum whose `_missing_` reads a newer member as "unknown"
+stored that in its place, since the reading did not count as inexact. A map's `items` and an mvar's `take` and
+`put` were not merged at all. Keys in another spelling and items that had moved in a list were not paired. And
+a changed set was paired by position, which made the whole merge wrong, so every other field lost its form.
+
+A 32-bit float is still stored again with 64 bits. That is exact, so no reader gets another number.
+
+`deepcopy` makes a new time, which had no note. So once a time with nanoseconds has been read, `deepcopy` is told
+to return times as they are, as it does numbers. An unpickled time is still a new value, which cannot be told from one
+that the program made. Only a pickle that named this package could carry the note, and a receiver without the
+package could then not load an ordinary `datetime`.

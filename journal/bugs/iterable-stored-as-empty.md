@@ -3,7 +3,7 @@
 **How it showed.** A model had a field of the type `Iterable[int]`, with a serializer that made a list of it. The model was
 written with `[1, 2]` through a handle of its type. The variable then held `[]`, and there was no error.
 
-**Cause.** Pydantic keeps such a field as an iterator that can be used once. `check_unions` serializes the model to test that
+**Cause.** Pydantic keeps such a field as an iterator that can be used once. The check of a write serializes the model to test that
 it can be read back, and the write then serializes it again.
 
 **Fix.** A transaction that runs again would find the iterator used up too. So to write a model that holds one fails with

@@ -10,10 +10,11 @@ from contextlib import suppress
 from types import CoroutineType, FunctionType, MethodType
 
 from . import _native
-from ._errors import Error, Misuse, Retry, WrongType
+from ._errors import BadValue, Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
-from ._values import check_unions, revive, unchanged
+from ._values import check_write, revive, unchanged
+from ._values.checking import stored_form
 from ._values.overwriting import Loss
 from ._values.parts import copied
 from ._variables import Variables
@@ -36,6 +37,17 @@ def _forward(verb: str) -> Callable[..., Any]:
     operation.__name__ = operation.__qualname__ = verb
     operation.__doc__ = f"The same as `target.{verb}(tx, ...)`."
     return operation
+
+
+def _encoded(operation: Callable[..., _native.Task], target: Any, verb: Any, args: Any) -> Any:
+    """Makes an operation's task. If a value in `args` cannot be stored, the error says where."""
+    try:
+        return operation(target, verb, args)
+    except BadValue:
+        for it in args:
+            if type(it) is not _native.Key:
+                stored_form(it)
+        raise
 
 
 class Attempt(Variables):
@@ -168,7 +180,7 @@ class Attempt(Variables):
 
     def _prepare(self, place: object, value: Any, hint: Any) -> Any:
         """What to store for `value` in a variable or an entry."""
-        check_unions(value, hint)
+        check_write(value, hint)
         if hint is None or not self._inexact or place not in self._inexact:
             return value
         return unchanged.merged(self._inexact[place], value, lambda it: revive(it, hint))
@@ -180,23 +192,23 @@ class Attempt(Variables):
     def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
         """An operation that sends no message."""
         self._admit()
-        self._native.apply(handle._reference, verb, args).now()
+        _encoded(self._native.apply, handle._reference, verb, args).now()
         return self._DONE
 
     def _make(self, handle: Handle, verb: str, *args: Any) -> Any:
         """An operation that sends no message, and whose result is a new handle."""
         self._admit()
-        return self._native.apply(handle._reference, verb, args).now()
+        return _encoded(self._native.apply, handle._reference, verb, args).now()
 
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
         """An operation that may have to wait."""
-        return self._wait(self._native.apply(handle._reference, verb, args), verb, then)
+        return self._wait(_encoded(self._native.apply, handle._reference, verb, args), verb, then)
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         self._admit()
         if kind in ("var", "mvar") and args:
-            check_unions(args[0], types[0], is_first=True)
-        handle = self._native.create(kind, host, args).now()
+            check_write(args[0], types[0], is_first=True)
+        handle = _encoded(self._native.create, kind, host, args).now()
         return handle.of(*types) if any(types) else handle
 
     def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:

@@ -14,8 +14,8 @@ from ._native import Key
 from ._running import in_body
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_unions, frozen, revive
-from ._values.overwriting import Loss, may_drop
+from ._values import check_write, frozen, revive
+from ._values.overwriting import possible_loss
 from ._values.simple import DEPTH
 
 if TYPE_CHECKING:
@@ -38,7 +38,7 @@ class _Holder(Handle):
         return revive(value, self._type())
 
     def _checked(self, value: Any) -> Any:
-        return check_unions(value, self._type())
+        return check_write(value, self._type())
 
 
 class _Cell(_Holder):
@@ -54,9 +54,9 @@ class _Cell(_Holder):
             return tx._do(self, "write", value)
         hint = self._type()
         stored = tx._prepare(self, value, hint)
-        if hint is None or not may_drop(value):
-            return tx._do(self, "write", stored)
-        return tx._replace(self, stored, may_be_empty, Loss(value, hint))
+        if loss := possible_loss(value, hint):
+            return tx._replace(self, stored, may_be_empty, loss)
+        return tx._do(self, "write", stored)
 
 
 class TVar(_Cell, Generic[T]):
@@ -291,13 +291,13 @@ class TMap(Handle, Generic[K, T]):
     @operation
     def insert(self, tx: Attempt, key: K, value: T) -> T | None:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
-        check_unions(key, self._type(0))
+        check_write(key, self._type(0))
         hint = self._type(1)
         stored = tx._prepare((self, repr(key)) if hint else None, value, hint)
 
         def replaced(found: list[Any]) -> Any:
             old = revive(found[0], hint) if found else None
-            if hint and may_drop(value) and (why := Loss(value, hint).if_it_replaces(old)):
+            if found and (loss := possible_loss(value, hint)) and (why := loss.if_it_replaces(old)):
                 tx._native.refuse(why)
             return old
 
@@ -319,7 +319,7 @@ class TMap(Handle, Generic[K, T]):
 
         One transaction can read about 200,000 entries. Go through more by `page`.
         """
-        return tx._ask(self, "entries", then=self._pairs)
+        return tx._ask(self, "entries", then=partial(self._pairs, tx))
 
     @operation
     def page(self, tx: Attempt, cursor: Any = None) -> tuple[list[tuple[K, T]], Any]:
@@ -328,7 +328,7 @@ class TMap(Handle, Generic[K, T]):
         Each page may be read in a transaction of its own. A key that is there throughout is then
         seen exactly once. A page of a spread map may be empty though it is not the last.
         """
-        return tx._ask(self, "page", cursor, then=lambda page: (self._pairs(page[0]), page[1]))
+        return tx._ask(self, "page", cursor, then=lambda it: (self._pairs(tx, it[0]), it[1]))
 
     def _or(self, tx: Attempt, key: K, default: Any) -> Callable[[list[Any]], Any]:
         return lambda found: self._revive_at(tx, key, found[0]) if found else default
@@ -337,9 +337,9 @@ class TMap(Handle, Generic[K, T]):
         hint = self._type(1)
         return value if hint is None else tx._revive_at((self, repr(key)), value, hint)
 
-    def _pairs(self, pairs: list[Any]) -> list[tuple[K, T]]:
-        keys, values = self._type(0), self._type(1)
-        return [(frozen(revive(key, keys)), revive(value, values)) for key, value in pairs]
+    def _pairs(self, tx: Attempt, pairs: list[Any]) -> list[tuple[K, T]]:
+        keyed = ((frozen(revive(key, self._type(0))), value) for key, value in pairs)
+        return [(key, self._revive_at(tx, key, value)) for key, value in keyed]
 
 
 class TMVar(_Cell, Generic[T]):
@@ -358,7 +358,7 @@ class TMVar(_Cell, Generic[T]):
     @operation
     def put(self, tx: Attempt, value: T) -> None:
         """Fills it, or retries if it is full."""
-        return tx._ask(self, "put", self._checked(value))
+        return tx._ask(self, "put", tx._prepare(self, value, self._type()))
 
     @operation
     def take(self, tx: Attempt) -> T:

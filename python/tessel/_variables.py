@@ -21,7 +21,7 @@ from ._kinds import (
     TVar,
 )
 from ._typing import Any, TypeVar, overload
-from ._values import check_unions, revive, type_of
+from ._values import check_write, revive, type_of
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -94,7 +94,7 @@ class Variables(ABC):
     ) -> TArray[TVar[Any]]:
         """Makes `length` variables that each hold `fill`, in the time that it takes to make one."""
         of = of or type_of(fill)
-        check_unions(fill, of, is_first=True)
+        check_write(fill, of, is_first=True)
         return self._create("array", host, [length, fill], of and TVar[of])
 
     def counters(self, length: int, fill: int = 0, *, host: int | None = None) -> TArray[TCounter]:
@@ -178,7 +178,7 @@ class Variables(ABC):
     ) -> TSpreadArray[TVar[Any]]:
         """As `array`, but spread over `hosts`."""
         of = of or type_of(fill)
-        check_unions(fill, of, is_first=True)
+        check_write(fill, of, is_first=True)
         return self._create("spread_array", None, [list(hosts), length, fill], of and TVar[of])
 
     def spread_counters(

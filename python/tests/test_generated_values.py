@@ -22,7 +22,7 @@ from typing_extensions import TypedDict
 
 import tessel
 from tessel._native import as_stored
-from tessel._values import check_unions, revive
+from tessel._values import check_write, revive
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -118,7 +118,7 @@ def described(it, by_value=False):
 
 def outcome(kind, value, hint):
     try:
-        check_unions(value, hint)
+        check_write(value, hint)
     except tessel.BadValue:
         return "refused"
     try:

@@ -2,10 +2,13 @@
 
 import asyncio
 import copy
+import enum
+import pickle
+from collections import defaultdict
 from dataclasses import dataclass, make_dataclass, replace
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
-from typing import Annotated
+from typing import Annotated, Literal
 from uuid import UUID
 
 import pydantic
@@ -127,7 +130,7 @@ def test_nanoseconds_follow_their_time_anywhere_but_into_a_key(t, style):
 
     table = t.map()
     t.atomically(table.insert, event.at, "found")
-    assert t.atomically(table.get, copy.deepcopy(event.at)) == "found"
+    assert t.atomically(table.get, event.at.replace()) == "found"
 
 
 def test_a_time_that_is_no_longer_in_use_is_forgotten(t):
@@ -273,3 +276,181 @@ def test_the_value_of_an_enum_does_not_become_another_member_of_its_union(t):
     for other in (float, Decimal):
         with pytest.raises(tessel.BadValue, match="`Box.it`"):
             t.var(create_model("Box", it=Speed | other, __config__=config)(it=Speed.RUSH))
+
+
+class Status(str, enum.Enum):
+    """It reads a newer program's members as unknown."""
+
+    PAID = "paid"
+    UNKNOWN = "unknown"
+
+    @classmethod
+    def _missing_(cls, _):
+        return cls.UNKNOWN
+
+
+class Lower(str):
+    def __new__(cls, text):
+        return super().__new__(cls, text.lower())
+
+
+@dataclass
+class Trimmed:
+    text: str
+
+    def __init__(self, text):
+        self.text = text.strip()
+
+
+TEXT_IDS = [str(UUID(int=it)) for it in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("hint", "stored"),
+    [
+        (Status, "refunded"),
+        (enum.Enum("Size", {"LARGE": 1, "BIG": 1}), "BIG"),
+        (Lower, "Mixed"),
+        (Trimmed, {"text": " padded "}),
+        (dict[UUID, int], {TEXT_IDS[0]: 1}),
+        (dict[datetime, UUID], {"2031-02-03T12:04:05Z": TEXT_IDS[0]}),
+    ],
+)
+def test_so_is_a_field_that_its_own_class_or_its_keys_respell(t, hint, stored):
+    test_a_field_that_the_body_did_not_change_is_stored_as_it_was(t, "dataclass", hint, stored)
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_so_is_one_that_is_read_in_a_listing_or_taken_and_put_back(t, style):
+    kind, first = record(style, count=int, id=UUID), {"count": 1, "id": TEXT_IDS[0]}
+    box, table = t.mvar(first).of(kind), t.map(of=(str, kind))
+    t.atomically(table.of().insert, "key", first)
+
+    def add_one(tx, listing):
+        box.put(tx, with_count(box.take(tx), 2))
+        for key, it in listing(tx):
+            table.insert(tx, key, with_count(it, 2))
+
+    for listing in (table.items, lambda tx: table.page(tx)[0]):
+        t.atomically(add_one, listing)
+        after = [t.atomically(box.of().read), t.atomically(table.of().get, "key")]
+        assert after == [first | {"count": 2}] * 2
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_so_are_the_items_that_stay_in_a_list_and_the_fields_beside_a_changed_set(t, style):
+    kind = record(style, ids=list[UUID], tags=set[int], owner=UUID)
+    var = t.var({"ids": TEXT_IDS, "tags": [3, 1, 2], "owner": TEXT_IDS[0]})
+
+    def change(it):
+        del it.ids[0]
+        it.tags ^= {3, 4}
+        return it
+
+    t.atomically(var.of(kind).modify, change)
+    assert t.atomically(var.read) == {"ids": TEXT_IDS[1:], "tags": [1, 2, 4], "owner": TEXT_IDS[0]}
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_a_deep_copy_of_a_time_keeps_its_nanoseconds(t, style):
+    first = {"at": NANOS, "span": {"secs": 1, "nanos": 5}}
+    read = t.atomically(t.var(first).of(record(style, at=datetime, span=timedelta)).read)
+    assert t.atomically(t.var(copy.deepcopy(read)).of().read) == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_pickled_time_keeps_its_nanoseconds(t):
+    read = t.atomically(t.var(NANOS).of(datetime).read)
+    assert t.atomically(t.var(pickle.loads(pickle.dumps(read))).of().read) == NANOS
+
+
+class Labelled(str, enum.Enum):
+    """Each member's text is the other's value."""
+
+    def __new__(cls, value, label):
+        member = str.__new__(cls, label)
+        member._value_ = value
+        return member
+
+    BUY = "buy", "sell"
+    SELL = "sell", "buy"
+
+
+@pytest.mark.parametrize("member", [Labelled.BUY, enum.Enum("Pair", {"A": (1, 2)}, type=tuple).A])
+def test_an_enum_that_would_not_read_back_is_refused(t, member):
+    with pytest.raises(tessel.BadValue, match="`Old.it`"):
+        t.var(record("dataclass", it=type(member))(member))
+
+
+def test_an_enum_of_floats_is_read_back(t):
+    rate = enum.Enum("Rate", {"LOW": 0.5}, type=float)
+    assert t.atomically(t.var(rate.LOW).read) is rate.LOW
+
+
+@pytest.mark.parametrize(("hint", "part"), [(int, 2**64), (str, "\ud800")])
+def test_the_refusal_of_a_simple_record_names_the_field_too(t, hint, part):
+    kind, table, bag = record("dataclass", it=hint), t.map(), t.bag()
+    for write in (
+        lambda tx, it: tx.var(it),
+        t.var(None, of=kind).write,
+        t.mvar().put,
+        lambda tx, it: table.insert(tx, date.min, it),
+        lambda tx, it: bag.put_later(tx, it, 1),
+    ):
+        with pytest.raises(tessel.BadValue, match="`Old.it`"):
+            t.atomically(write, kind(part))
+
+
+@pytest.mark.parametrize(
+    ("hint", "around"),
+    [
+        (lambda it: record("dataclass", part=it), lambda it: {"part": it}),
+        (lambda it: record("model", part=it), lambda it: {"part": it}),
+        (lambda it: list[it], lambda it: [{"count": 0}, it]),
+        (lambda it: dict[str, it | None], lambda it: {"a": it}),
+        (lambda it: it, lambda it: it),
+    ],
+)
+def test_a_fresh_record_does_not_replace_a_newer_one_inside_a_value(t, hint, around):
+    line = record("dataclass", count=int)
+    kind = hint(line)
+    var, table = t.var(around(NEWER)).of(kind), t.map(of=(int, kind))
+    t.atomically(table.of().insert, 0, around(NEWER))
+    t.atomically(var.read)
+    for count in (1, 2):
+        plain = around({"count": count})
+        for fresh in (t.atomically(t.var(plain).of(kind).read), plain):
+            for write in (var.write, lambda tx, it: table.insert(tx, 0, it)):
+                with pytest.raises(tessel.Misuse, match=r"Old lacks \(`note`\)"):
+                    t.atomically(write, fresh)
+    assert t.atomically(var.of().read) == t.atomically(table.of().get, 0) == around(NEWER)
+
+
+def test_but_newer_records_in_a_list_may_be_changed_moved_and_removed(t):
+    line = record("dataclass", count=int)
+    var = t.var([NEWER | {"count": it} for it in (1, 2, 3)]).of(list[line])
+    t.atomically(var.modify, lambda lines: [replace(it, count=it.count * 10) for it in lines])
+    t.atomically(var.modify, lambda lines: [*lines[1:], line(4)])
+    t.atomically(var.modify, lambda lines: [line(5), *lines])
+    stored = [{"count": 5}, NEWER | {"count": 20}, NEWER | {"count": 30}, {"count": 4}]
+    assert t.atomically(var.of().read) == stored
+    t.atomically(var.modify, lambda lines: [lines[0], lines[3], lines[2]])
+    assert t.atomically(var.of().read) == [stored[0], stored[3], stored[2]]
+
+
+class Float64(float):
+    """As NumPy's is."""
+
+
+@pytest.mark.parametrize(
+    ("hint", "part", "read"),
+    [
+        (float, Float64("nan"), float("nan")),
+        (int | float, Float64(1.5), 1.5),
+        (int | str, Status.PAID, "paid"),
+        (Literal["paid", "due"], Status.PAID, "paid"),
+        (dict, defaultdict(list, a=[(1, 2)]), {"a": [[1, 2]]}),
+    ],
+)
+def test_a_subclass_may_stand_for_the_built_in_type_that_is_declared(t, hint, part, read):
+    assert repr(t.atomically(t.var(record("dataclass", it=hint)(part)).read).it) == repr(read)

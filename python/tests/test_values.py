@@ -51,7 +51,7 @@ class Order:
     "value",
     [None, True, 0, -(2**63), 2**64 - 1, 1.5, "", "żółw", b"\0\xff", [1, [2.0]], {"a": {1: None}}]
     + [{(1, (2, 3)): 4}, (1, 2), {3, 1}, frozenset("ab"), Colour.RED, Spot(1, Colour.RED)],
-    ids=repr,
+    ids=lambda it: type(it).__name__,  # A set's text differs between the processes of one run.
 )
 def test_a_value_comes_back_as_it_was(t, value):
     read = t.atomically(t.var(value).read)

@@ -10,9 +10,12 @@ Three rules keep a value from changing by accident:
 - A field that the body did not change is stored as it was (`unchanged`).
 """
 
-from .checking import check_unions
+from .checking import check_write
 from .parts import frozen
 from .reading import revive
 from .storing import mark_of, simplify, type_of
 
-__all__ = ["check_unions", "frozen", "mark_of", "revive", "simplify", "type_of"]
+__all__ = ["check_write", "frozen", "mark_of", "revive", "simplify", "type_of"]
+
+#: Its name in 0.2, by which a script that compares releases finds it in either.
+check_unions = check_write

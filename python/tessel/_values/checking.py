@@ -41,7 +41,7 @@ _CONTAINERS = (dict, *COLLECTIONS)
 _PLAIN = (*SCALARS, *_CONTAINERS)
 
 
-def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
+def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
     """Returns `value`, unless reading it as `hint` would fail or give another value.
 
     Where `hint` names no type, each record in `value` is read back as its own class. A variable's
@@ -49,7 +49,7 @@ def check_unions(value: Any, hint: Any, *, is_first: bool = False) -> Any:
     """
     if is_simple(value, hint):
         return value
-    stored, trial = _stored(value), Trial()
+    stored, trial = stored_form(value), Trial()
     try:
         kind = split(hint)[0]
         if is_first and is_record(kind) and origin_of(kind) is not origin_of(class_of(value)):
@@ -71,7 +71,7 @@ def _name(value: Any, error: Exception) -> str:
     return f"`{class_of(value).__qualname__}{path}`" if (path := path_of(error)) else "the value"
 
 
-def _stored(value: Any) -> Any:
+def stored_form(value: Any) -> Any:
     """What would be stored. If a part cannot be, the error names the innermost such part."""
     try:
         return _native.as_stored(value)
@@ -108,13 +108,15 @@ def _steps(value: Any) -> abc.Iterable[tuple[str, Any]]:
 def _require_same(written: Any, read: Any, hint: Any, by_value: bool) -> None:
     """Fails unless `read` is `written`. With `by_value`, an enum may have become its value."""
     if type(written) is type(read) and type(read) in SCALARS:
-        if written != read and (written == written or read == read):  # NaN is not equal to itself.
+        if not _is_equal(written, read):
             raise _misread(written, read)
         return
     kind, parts = split(hint)
     if is_any(kind):
         return _require_records_same(written)
     actual, made = class_of(written), class_of(read)
+    if kind is loaded("typing", "Literal") and written == read:
+        return
     if kind is types.UnionType:
         return _require_same(written, read, _member(parts, actual, made), by_value)
     if actual is not made and origin_of(actual) is not origin_of(made):
@@ -138,10 +140,14 @@ def _require_same(written: Any, read: Any, hint: Any, by_value: bool) -> None:
 
 
 def _member(members: tuple[Any, ...], actual: type, made: type) -> Any:
-    """The member of a union that a value was written as. A list or dict may become another."""
+    """The member of a union that a value was written as.
+
+    A list or dict may become another, and a subclass of `float`, say, may become a `float`.
+    """
     if len(members := tuple(it for it in members if it is not type(None))) == 1:
         return members[0]
-    for kind in (actual, made) if actual in _CONTAINERS else (actual,):
+    may_become = actual in _CONTAINERS or (made in _PLAIN and issubclass(actual, made))
+    for kind in (actual, made) if may_become else (actual,):
         if found := [it for it in members if origin_of(split(it)[0]) is origin_of(kind)]:
             return found[0] if len(found) == 1 else _EXACT
     return _EXACT
@@ -151,9 +157,15 @@ def _is_conversion(written: Any, read: Any) -> bool:
     """Whether the program gave plain data for its declared type, such as text for a date."""
     if type(written) in _PLAIN and type(read) not in SCALARS:
         return True
+    if type(read) in _CONTAINERS and isinstance(written, type(read)):
+        return True  # The caller goes on to compare the items.
     if codec_for(type(read)) and isinstance(written, type(read)):
         return bool(_native.as_stored(written) == _native.as_stored(read))
-    return bool(written == read)
+    return _is_equal(written, read)
+
+
+def _is_equal(written: Any, read: Any) -> bool:
+    return bool(written == read or (written != written and read != read))  # NaN.
 
 
 def _require_fields_same(written: Any, read: Any, parts: tuple[Any, ...], by_value: bool) -> None:

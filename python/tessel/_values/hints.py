@@ -13,8 +13,8 @@ from .caches import per_type, remembered
 from .codecs import codec_for
 
 COLLECTIONS = (list, tuple, set, frozenset)
-
-
+#: A member of an enum that is also one of these is stored as that, and any other by its name.
+BY_VALUE = (int, float, str, bytes)
 SCALARS = frozenset((bool, int, float, str, bytes, type(None)))
 _CONCRETE: dict[Any, type] = {
     **dict.fromkeys((abc.Sequence, abc.MutableSequence, abc.Collection, abc.Iterable), list),

@@ -1,50 +1,109 @@
 """Keeping a record from replacing a stored one that has fields which its type lacks.
 
-Only a type that this process has seen to lack some is checked, since that takes a read.
+Only a class that this process has seen to lack some is checked, since that takes a read.
 """
 
 from __future__ import annotations
 
-from .._running import is_from_signal
+from collections import Counter
+from collections.abc import Iterator
+
+from .. import _native
+from .._running import is_from_signal, running
 from .._typing import Any
-from .hints import fields_of
-from .parts import walk
+from .hints import fields_of, is_dataclass, is_plain_type
+from .parts import attributes_of, walk
 from .reading import revive
-from .unknown import Trial, class_of, lacking, layout_of, marked_kinds, outdated_kinds, refusal
-
-
-def may_drop(value: Any) -> bool:
-    """Whether what `value` replaces must first be read."""
-    if class_of(value) in outdated_kinds:
-        return True
-    return bool(marked_kinds) and not marked_kinds.isdisjoint(map(class_of, walk(value)))
+from .unknown import class_of, lacking, layout_of, marked_kinds, outdated_kinds, refusal
 
 
 class Loss:
     """What a value's write could drop. The value may be changed once this has been made."""
 
-    def __init__(self, value: Any, hint: Any) -> None:
-        self._hint, self._kind, self._layout = hint, class_of(value), layout_of(value)
-        self._marked = marked_kinds & set(map(class_of, walk(value))) if marked_kinds else ()
+    def __init__(self, new: Any, hint: Any, kinds: set[type]) -> None:
+        self._new, self._hint, self._marked = new, hint, kinds & marked_kinds
 
     def if_written_over(self, stored: Any) -> str | None:
         """Why the value may not replace a stored one, if there is a reason."""
-        trial = Trial()
-        try:
-            return self.if_it_replaces(revive(stored, self._hint))
-        except Exception as error:
-            if is_from_signal(error):
-                raise
-            return None  # The stored value is of another type, which the program means to replace.
-        finally:
-            trial.discard()
+        return self.if_it_replaces(_read_aside(stored, self._hint))
 
     def if_it_replaces(self, old: Any) -> str | None:
         """The same, for a value that has been read."""
-        if class_of(old) is self._kind and layout_of(old):
-            kept = fields_of(self._kind) | self._layout
-            if names := [it for it in layout_of(old) if it not in kept]:
-                return refusal(self._kind, names)
-        parts = walk(old) if self._marked else ()
-        partial = (it for it in parts if class_of(it) in self._marked and lacking(it))
-        return next((refusal(class_of(it), lacking(it)) for it in partial), None)
+        for it in walk(old) if self._marked else ():
+            if class_of(it) in self._marked and lacking(it):
+                return refusal(class_of(it), lacking(it))
+        return _overwritten(old, self._new)
+
+
+def possible_loss(value: Any, hint: Any) -> Loss | None:
+    """Gives a `Loss` if what `value` replaces must first be read."""
+    if hint is None or not (outdated_kinds or marked_kinds) or is_plain_type(hint):
+        return None
+    new = _read_aside(value, hint)  # Plain data may stand for a record.
+    kinds = {
+        kind for it in walk(new) if (kind := class_of(it)) in outdated_kinds or kind in marked_kinds
+    }
+    return Loss(new, hint, kinds) if kinds else None
+
+
+def _read_aside(value: Any, hint: Any) -> Any:
+    """What `value` is read as, outside the attempt. That is None if it is of another type."""
+    token = running.set(None)
+    try:
+        return revive(_native.as_stored(value), hint)
+    except Exception as error:  # A class's own constructor may raise anything.
+        if is_from_signal(error):
+            raise
+        return None
+    finally:
+        running.reset(token)
+
+
+def _overwritten(old: Any, new: Any) -> str | None:
+    """The refusal for a dataclass in `old` whose place has been taken by one with fewer fields.
+
+    Records may also have been moved, removed or changed. So the value must have fewer of those
+    fields than it had, the old record must be gone from it, and the other must be new to it.
+    """
+    if not (suspects := [it for it in _pairs(old, new) if _dropped(*it)]):
+        return None
+    lost = _unknown_fields(old) - _unknown_fields(new)
+    before, after = (Counter(map(_text, _dataclasses(it))) for it in (old, new))
+    for record, other in suspects:
+        names = [it for it in _dropped(record, other) if lost[class_of(record), it]]
+        was, now = _text(record), _text(other)
+        if names and after[was] < before[was] and after[now] > before[now]:
+            return refusal(class_of(record), names)
+    return None
+
+
+def _pairs(old: Any, new: Any) -> Iterator[tuple[Any, Any]]:
+    """Each dataclass in `old` that has unknown fields, with that of its class in its place."""
+    if class_of(old) is not class_of(new):
+        return
+    if layout_of(old):
+        yield old, new
+    old, new = attributes_of(old), attributes_of(new)
+    if isinstance(old, dict) and isinstance(new, dict):
+        for key in filter(new.__contains__, old):
+            yield from _pairs(old[key], new[key])
+    elif isinstance(old, (list, tuple)) and isinstance(new, (list, tuple)):
+        for items in zip(old, new, strict=False):
+            yield from _pairs(*items)
+
+
+def _dropped(record: Any, other: Any) -> list[Any]:
+    kept = fields_of(class_of(other)) | layout_of(other)
+    return [it for it in layout_of(record) if it not in kept]
+
+
+def _dataclasses(value: Any) -> Iterator[Any]:
+    return (it for it in walk(value) if is_dataclass(type(it)))
+
+
+def _unknown_fields(value: Any) -> Counter[Any]:
+    return Counter((class_of(it), name) for it in _dataclasses(value) for name in layout_of(it))
+
+
+def _text(record: Any) -> str:
+    return repr((class_of(record), layout_of(record), attributes_of(record)))

@@ -13,6 +13,7 @@ from .._typing import Any
 from .caches import per_type
 from .codecs import Codec, codec_for, has_nanoseconds
 from .hints import (
+    BY_VALUE,
     COLLECTIONS,
     SCALARS,
     UNCHECKED,
@@ -33,6 +34,7 @@ from .losses import lost_keys
 from .models import revive_model
 from .parts import add_step, as_dict, copied, frozen
 from .rounding import unrounded
+from .simple import is_simple_dataclass
 from .unchanged import note_inexact, note_precise
 from .unions import best_fits, revive_union
 from .unknown import mark_model, with_unknown
@@ -102,7 +104,7 @@ def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
     if hasattr(kind, "__pydantic_validator__"):
         made = _validate_dataclass(kind, stored, found)
     else:
-        if hasattr(kind, "__post_init__"):
+        if not is_simple_dataclass(kind):
             note_inexact()
         try:
             made = construct(kind, found)
@@ -163,18 +165,23 @@ def _revive_collection(items: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
 
 
 def _revive_enum(value: Any, kind: Any) -> Any:
-    """An enum that is also an int or a str was stored as that, and any other by its name."""
+    by_value = issubclass(kind, BY_VALUE)
     try:
-        by_value = issubclass(kind, (int, str))
-        return kind(value) if by_value else kind[value]
+        member = kind(value) if by_value else kind[value]
     except (KeyError, TypeError, ValueError):
         raise WrongType(f"{value!r} is not a {kind.__qualname__}") from None
+    if (member._value_ if by_value else member._name_) != value:
+        note_inexact()  # It is an alias, or the enum's `_missing_` has chosen a member.
+    return member
 
 
 def _revive_other(value: Any, kind: Any) -> Any:
     """Reads a class that has no stored form of its own, such as a subclass of `str`."""
     if is_made_from(kind, value):
-        return unrounded(value, _make(kind, value))
+        made = unrounded(value, _make(kind, value))
+        if _native.as_stored(made) != value:
+            note_inexact()
+        return made
     # Pydantic makes its own types, such as `EmailStr`, from whatever is stored.
     if kind in type(value).__mro__ or hasattr(kind, "__get_pydantic_core_schema__"):
         return value

@@ -18,6 +18,7 @@ from .aliases import parts_of as schema_parts
 from .caches import per_type
 from .codecs import codec_for
 from .hints import (
+    BY_VALUE,
     SCALARS,
     fields_of,
     hints_of,
@@ -130,7 +131,8 @@ def _make_test(hint: Any, within: tuple[Any, ...]) -> _Test:
     if codec := codec_for(kind):
         return (lambda it: type(it) is kind) if codec.is_standard else _never
     if is_enum(kind):
-        names = set(vars(kind)["_member_map_"])  # A flag may have no name.
+        named = vars(kind)["_member_map_"]  # A flag may have no name.
+        names = {name for name, it in named.items() if _is_found_as_stored(it)}
         return lambda it: type(it) is kind and vars(it)["_name_"] in names
     if kind in SCALARS:
         return lambda it: type(it) is kind
@@ -139,6 +141,12 @@ def _make_test(hint: Any, within: tuple[Any, ...]) -> _Test:
     if is_dataclass(kind) or is_model(kind):
         return _record_test(kind, parts, within)
     return _collection_test(kind, parts, within)
+
+
+def _is_found_as_stored(member: Any) -> bool:
+    """A mixed-in class decides how a member is stored, and that need not be as its value."""
+    expected = member._value_ if issubclass(type(member), BY_VALUE) else member._name_
+    return bool(_native.as_stored(member) == expected)
 
 
 def _collection_test(kind: type, parts: tuple[Any, ...], within: tuple[Any, ...]) -> _Test:
@@ -173,7 +181,7 @@ def _items_test(hint: Any, within: tuple[Any, ...], is_key: bool = False) -> _Te
 
 
 def _record_test(kind: Any, parts: tuple[Any, ...], within: tuple[Any, ...]) -> _Test:
-    if not (_runs_no_code_as_a_model(kind) if is_model(kind) else _runs_no_code(kind)):
+    if not (_runs_no_code_as_a_model(kind) if is_model(kind) else is_simple_dataclass(kind)):
         return _never
     hints = hints_of(kind, parts)
     tests = [(name, _make_test(hints.get(name), within)) for name in fields_of(kind)]
@@ -203,7 +211,8 @@ def _runs_no_code_as_a_model(kind: Any) -> bool:
     return is_simple_model(kind) and all(it.__module__ == "pydantic.main" for it in methods)
 
 
-def _runs_no_code(kind: Any) -> bool:
+@per_type
+def is_simple_dataclass(kind: Any) -> bool:
     """Whether a dataclass is made by a generated `__init__` that only sets each of its fields."""
     code, fields = getattr(kind.__init__, "__code__", None), fields_of(kind)
     if not code or code.co_filename != "<string>" or hasattr(kind, "__post_init__"):

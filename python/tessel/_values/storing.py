@@ -13,7 +13,7 @@ from .codecs import codec_for, mark_of_codec
 from .hints import fields_of, is_dataclass, is_enum, is_model
 from .parts import holds_iterator
 from .simple import is_simple
-from .unchanged import precise_form
+from .unchanged import note_set, precise_form
 from .unknown import check_models, check_unmarked, class_of, layout_of
 
 
@@ -61,7 +61,8 @@ def _simplify_other(value: Any, _: bool) -> Any:
     if isinstance(value, (set, frozenset)):
         # In order, so that the same set is always the same bytes. A map finds the entries of
         # earlier versions by this order, so it must not change.
-        return sorted(value, key=lambda item: repr(_in_order(item)))
+        note_set(items := sorted(value, key=lambda item: repr(_in_order(item))))
+        return items
     if isinstance(value, (bytearray, memoryview)):
         return bytes(value)
     kind = type(value)

@@ -11,12 +11,14 @@ was read, so that they follow it to any variable and into any later transaction.
 from __future__ import annotations
 
 import sys
+from collections import defaultdict, deque
 from collections.abc import Callable
 from contextvars import ContextVar
 
 from .. import _native
 from .._running import is_from_signal
 from .._typing import Any
+from .caches import per_type
 from .unknown import Trial
 
 #: This changes with each inexact reading, in any thread.
@@ -26,7 +28,9 @@ inexact_readings = 0
 #: no weak reference, so those that only this refers to are removed whenever it has doubled.
 _precise: dict[int, tuple[Any, Any]] = {}
 _sweep_at = 1024
-_is_merging = ContextVar("is_merging", default=False)
+#: During a merge, the text of each set that has been stored. Its items cannot be paired with the
+#: old ones, which may be in another order.
+_merging: ContextVar[set[str] | None] = ContextVar("merging", default=None)
 
 
 def note_inexact() -> None:
@@ -34,9 +38,14 @@ def note_inexact() -> None:
     inexact_readings += 1
 
 
+def note_set(items: list[Any]) -> None:
+    if (sets := _merging.get()) is not None:
+        sets.add(repr(_native.as_stored(items)))
+
+
 def note_precise(time: Any, stored: Any) -> None:
     global _sweep_at
-    if _is_merging.get():
+    if _merging.get() is not None:
         return
     if len(_precise) >= _sweep_at:
         unused = _count_references((object(), None))
@@ -45,6 +54,16 @@ def note_precise(time: Any, stored: Any) -> None:
                 _precise.pop(key, None)
         _sweep_at = 1024 + 2 * len(_precise)
     _precise[id(time)] = time, stored
+    _copy_as_itself(type(time))
+
+
+@per_type
+def _copy_as_itself(kind: type) -> None:
+    """Has `deepcopy` treat times as it does other immutable values, and so keep their notes."""
+    import copy
+
+    if kind.__module__ == "datetime":
+        getattr(copy, "_deepcopy_dispatch", {}).setdefault(kind, lambda time, _: time)
 
 
 def _count_references(entry: tuple[Any, Any]) -> int:
@@ -58,7 +77,7 @@ def precise_form(time: Any) -> Any:
 
 def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
     """What to store for `value` in place of the stored value `old`. `read` revives either."""
-    new, trial, token = _native.as_stored(value), Trial(), _is_merging.set(True)
+    new, trial, token = _native.as_stored(value), Trial(), _merging.set(set())
 
     def again(stored: Any) -> Any:
         return _native.as_stored(read(_native.as_stored(stored)))
@@ -72,23 +91,48 @@ def merged(old: Any, value: Any, read: Callable[[Any], Any]) -> Any:
             raise
         return value
     finally:
-        _is_merging.reset(token)
+        _merging.reset(token)
         trial.discard()
 
 
 def _merge(old: Any, again: Any, new: Any) -> Any:
     """`new`, with the parts of `old` wherever it is the same as `again`, the reading of `old`."""
     if type(old) is type(again) is type(new) is dict:
-        shared = old.keys() & again.keys()
+        keys = _old_keys(old, again)
         return {
-            key: _merge(old[key], again[key], it) if key in shared else it
+            keys.get(key, key): _merge(old[keys[key]], again[key], it) if key in keys else it
             for key, it in new.items()
         }
     if _is_same(again, new):
         return old
     if type(old) is type(again) is type(new) is list and len(old) == len(again):
-        return [*map(_merge, old, again, new), *new[len(old) :]]
+        return new if repr(again) in (_merging.get() or ()) else _merge_items(old, again, new)
     return new
+
+
+def _old_keys(old: dict[Any, Any], again: dict[Any, Any]) -> dict[Any, Any]:
+    """For each key of `again`, the one in `old` that it was read from, such as a UUID's text."""
+    keys = {key: key for key in again if key in old}
+    if len(old) == len(again):
+        for before, key in zip(old, again, strict=True):
+            is_field = all(type(it) is str and it.isidentifier() for it in (before, key))
+            if key not in old and before not in again and not is_field:  # Those may be renamed.
+                keys[key] = before
+    return keys
+
+
+def _merge_items(old: list[Any], again: list[Any], new: list[Any]) -> list[Any]:
+    """An item that is unchanged may have moved. The others are paired in their order."""
+    places: dict[str, deque[int]] = defaultdict(deque)
+    for place, it in enumerate(again):
+        places[repr(it)].append(place)
+    found = [same.popleft() if (same := places.get(repr(it))) else None for it in new]
+    left = iter(sorted(set(range(len(old))).difference(found)))
+    found = [next(left, None) if place is None else place for place in found]
+    return [
+        it if place is None else _merge(old[place], again[place], it)
+        for place, it in zip(found, new, strict=True)
+    ]
 
 
 def _is_same(stored: Any, other: Any) -> bool:
