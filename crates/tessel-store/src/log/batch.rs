@@ -87,6 +87,19 @@ pub fn encode(number: u64, batch: &Batch, out: &mut Vec<u8>) -> Header {
     header
 }
 
+/// Adds a batch to `out` with no padding.
+pub fn append_packed(number: u64, batch: &Batch, salt: u64, out: &mut Vec<u8>) {
+    let body = frame::encode(batch);
+    out.extend(Header::of(number, &body).to_bytes(salt));
+    out.extend(body);
+    out.resize(out.len().next_multiple_of(HEADER_BYTES), 0);
+}
+
+/// The room that a batch takes with no padding.
+pub fn packed_len(batch: &Batch) -> u64 {
+    (HEADER_BYTES + frame::encoded_len(batch)).next_multiple_of(HEADER_BYTES) as u64
+}
+
 /// Decodes a body, without the time that it would take to decode its padding.
 pub fn decode(body: &[u8]) -> Result<Batch, FrameError> {
     let (count, mut rest) = postcard::take_from_bytes::<usize>(body)?;

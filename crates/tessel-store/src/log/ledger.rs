@@ -9,8 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tessel_wire::log::{Ballot, Point, Record};
 use tessel_wire::{HostId, Term, frame};
 
-use super::batch::Batch;
+use super::batch::{self, Batch};
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use super::packing::{self, Run};
 use crate::snapshot::Saved;
 
 #[derive(Clone)]
@@ -41,13 +42,23 @@ struct Used {
     first_batch: u64,
     /// Where its last batch ends.
     end: u64,
+    /// The room that its batches would take with no padding.
+    content: u64,
     /// Each host's last entry in this segment that has not been replaced since.
     tops: BTreeMap<HostId, Point>,
 }
 
 impl Used {
     fn new(segment: Segment, first_batch: u64) -> Self {
-        Self { segment, first_batch, end: FIRST_OFFSET, tops: BTreeMap::new() }
+        Self { segment, first_batch, end: FIRST_OFFSET, content: 0, tops: BTreeMap::new() }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.end.max(self.segment.size)
+    }
+
+    fn is_packed(&self) -> bool {
+        self.segment.slot >= packing::FIRST_SLOT
     }
 }
 
@@ -122,6 +133,7 @@ impl Ledger {
         }
         self.next_batch += 1;
         self.last().end = end;
+        self.last().content += batch::packed_len(batch);
     }
 
     fn note_record(&mut self, host: HostId, record: &Record) {
@@ -197,7 +209,39 @@ impl Ledger {
 
     /// The size of the segments that snapshots could free.
     pub fn closed_bytes(&self) -> u64 {
-        self.used.iter().rev().skip(1).map(|used| used.end.max(used.segment.size)).sum()
+        self.used.iter().rev().skip(1).map(Used::bytes).sum()
+    }
+
+    pub fn packed_bytes(&self) -> u64 {
+        self.used.iter().filter(|used| used.is_packed()).map(Used::bytes).sum()
+    }
+
+    /// The oldest run of closed segments that are each worth packing, going by their content and
+    /// their size. It has at most `most` segments, and at most `room` bytes of content.
+    pub fn to_pack(&self, is_worth: impl Fn(u64, u64) -> bool, most: usize, room: u64) -> Run {
+        let is_loose = |used: &Used| !used.is_packed() && is_worth(used.content, used.bytes());
+        let mut content = 0;
+        (self.used.iter().zip(self.used.iter().skip(1)))
+            .skip_while(|(used, _)| !is_loose(used) || used.content > room)
+            .take_while(|(used, _)| {
+                content += used.content;
+                is_loose(used) && content <= room
+            })
+            .take(most)
+            .map(|(used, next)| (used.segment, used.first_batch..next.first_batch))
+            .collect()
+    }
+
+    /// Puts a packed segment, whose last batch ends at `end`, in the place of its run.
+    pub fn note_packed(&mut self, run: &Run, segment: Segment, end: u64) {
+        let (first, numbers) = &run[0];
+        let at = self.used.iter().position(|used| used.segment == *first).expect("it is listed");
+        let mut packed = Used { end, ..Used::new(segment, numbers.start) };
+        for used in self.used.drain(at..at + run.len()) {
+            packed.content += used.content;
+            packed.tops.extend(used.tops);
+        }
+        self.used.insert(at, packed);
     }
 
     pub fn snapshot_bytes(&self) -> u64 {

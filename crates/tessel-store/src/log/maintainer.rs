@@ -1,5 +1,6 @@
-//! The log's slow background work: preparing the next segment, retiring old ones, and asking for
-//! the snapshots that allow that. While the log runs, only the maintainer writes the manifest.
+//! The log's slow background work: preparing the next segment, packing or retiring old ones, and
+//! asking for the snapshots that allow that. While the log runs, only the maintainer writes the
+//! manifest.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,14 +9,17 @@ use std::time::{Duration, Instant};
 use tessel_wire::HostId;
 
 use super::ledger::{Ledger, SharedLedger};
-use super::manifest::SMALLEST_SEGMENT;
-use crate::error::{Doing, Result};
+use super::manifest::{FIRST_OFFSET, SMALLEST_SEGMENT};
+use super::packing::{self, Run};
+use crate::error::{Doing, Result, survivable};
 use crate::file::{self, OwnedDir};
 use crate::snapshot::{self, Saved};
 
 const LARGEST_SEGMENT: u64 = 8 << 20;
 /// Files kept for reuse beyond those that the limit fills, since the log grows during a snapshot.
 const SPARE_SLOTS: u64 = 8;
+/// The most segments that are packed at once, since the maintainer's other work waits meanwhile.
+const LONGEST_RUN: usize = 8;
 
 /// How large the log may grow before snapshots are asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,16 +50,19 @@ pub struct Maintainer {
     ledger: SharedLedger,
     limit: Limit,
     asked: BTreeMap<HostId, Instant>,
+    /// A segment could not be read for packing. Only snapshots can now make it needless.
+    has_damage: bool,
 }
 
 impl Maintainer {
     pub fn new(dir: OwnedDir, ledger: SharedLedger, limit: Limit) -> Self {
-        Self { dir, ledger, limit, asked: BTreeMap::new() }
+        Self { dir, ledger, limit, asked: BTreeMap::new(), has_damage: false }
     }
 
     pub fn tidy(&mut self) -> Result<()> {
         self.retire()?;
-        self.extend()
+        self.extend()?;
+        self.pack()
     }
 
     /// Records where the log ends, so that the loss of any of it will be noticed.
@@ -75,15 +82,22 @@ impl Maintainer {
     }
 
     pub fn is_over_limit(&self) -> bool {
+        self.is_over_limit_by(0)
+    }
+
+    fn is_over_limit_by(&self, segments: u64) -> bool {
         let ledger = self.ledger.lock();
+        let limit = self.limit.bytes(&ledger) + segments * self.limit.full_segment(&ledger);
         // Rewritten entries are not asked for again until more than their size has been logged.
-        ledger.closed_bytes() > self.limit.bytes(&ledger) + 2 * ledger.rewritten_bytes()
+        ledger.closed_bytes() > limit + 2 * ledger.rewritten_bytes()
     }
 
     /// The hosts to ask for a snapshot now. No host is asked twice within `gap` about the same
     /// segment.
     pub fn snapshot_requests(&mut self, gap: Duration) -> Vec<HostId> {
-        if !self.is_over_limit() {
+        // Packing is waited for, unless the log outgrows it.
+        let slack = if self.to_pack().is_some() { SPARE_SLOTS / 2 } else { 0 };
+        if !self.is_over_limit_by(slack) {
             return Vec::new();
         }
         self.asked.retain(|_, asked| asked.elapsed() < gap);
@@ -94,18 +108,58 @@ impl Maintainer {
     }
 
     fn retire(&mut self) -> Result<()> {
-        let (retired, slots) = {
-            let mut ledger = self.ledger.lock();
-            let filled = self.limit.bytes(&ledger) / self.limit.full_segment(&ledger);
-            (ledger.retire(), filled + SPARE_SLOTS)
-        };
-        if retired.is_empty() {
+        if self.ledger.lock().retire().is_empty() {
             return Ok(());
         }
         self.asked.clear();
-        self.save_manifest()?;
-        for surplus in retired.iter().filter(|segment| segment.slot >= slots) {
-            let path = self.dir.path.join(surplus.name());
+        self.has_damage = false;
+        self.unlist()
+    }
+
+    /// The segments to pack now, if that is a cheaper way than snapshots to get under the limit.
+    fn to_pack(&self) -> Option<Run> {
+        if self.has_damage || !self.is_over_limit() {
+            return None;
+        }
+        let ledger = self.ledger.lock();
+        let (limit, full) = (self.limit.bytes(&ledger), self.limit.full_segment(&ledger));
+        // Each byte that stays in the log brings the next snapshots nearer by this much of a byte.
+        let price = ledger.snapshot_bytes() as f64 / limit as f64;
+        let is_worth = |content: u64, bytes: u64| {
+            (content + FIRST_OFFSET) as f64 * (1.0 + price) < bytes as f64 * price
+        };
+        let has_room = ledger.packed_bytes() + full <= limit;
+        Some(ledger.to_pack(is_worth, LONGEST_RUN, full)).filter(|run| has_room && !run.is_empty())
+    }
+
+    fn pack(&mut self) -> Result<()> {
+        let Some(run) = self.to_pack() else { return Ok(()) };
+        let slot = self.ledger.lock().manifest().free_slot(packing::FIRST_SLOT);
+        match survivable(packing::pack(&self.dir, &run, slot))? {
+            Ok((segment, end)) => {
+                self.ledger.lock().note_packed(&run, segment, end);
+                self.unlist()
+            }
+            Err(damage) => {
+                tracing::warn!("{damage}; taking snapshots, so that it is no longer needed");
+                self.has_damage = true;
+                Ok(())
+            }
+        }
+    }
+
+    /// Saves the manifest, and deletes the files that it no longer lists unless they will be reused.
+    fn unlist(&self) -> Result<()> {
+        let (manifest, slots) = {
+            let ledger = self.ledger.lock();
+            let room = self.limit.bytes(&ledger).saturating_sub(ledger.packed_bytes());
+            let slots = room / self.limit.full_segment(&ledger) + SPARE_SLOTS;
+            (ledger.manifest(), slots.min(packing::FIRST_SLOT))
+        };
+        manifest.save(&self.dir)?;
+        let unlisted = manifest.unlisted(&self.dir)?;
+        for (surplus, _) in unlisted.iter().filter(|(_, slot)| *slot >= Some(slots)) {
+            let path = self.dir.path.join(surplus);
             let file = file::private().open(&path).doing("open", &path)?;
             fs::remove_file(&path).doing("remove", &path)?;
             file::free(file);

@@ -54,23 +54,36 @@ impl Manifest {
 
     /// Prepares one more segment, and saves the manifest with that at its end.
     pub fn extend(mut self, dir: &OwnedDir, size: u64) -> Result<Segment> {
-        let is_free = |slot: &u64| self.segments.iter().all(|segment| segment.slot != *slot);
-        let slot = (0..).find(is_free).expect("the list is finite");
-        let segment = Segment::prepare(dir, slot, size)?;
+        let segment = Segment::prepare(dir, self.free_slot(0), size)?;
         self.segments.push(segment);
         self.save(dir).map(|()| segment)
+    }
+
+    /// The first slot from `least` on that no listed segment has.
+    pub fn free_slot(&self, least: u64) -> u64 {
+        let is_free = |slot: &u64| self.segments.iter().all(|segment| segment.slot != *slot);
+        (least..).find(is_free).expect("the list is finite")
+    }
+
+    /// The names and slots of the segments' files that are not listed.
+    pub fn unlisted(&self, dir: &OwnedDir) -> Result<Vec<(String, Option<u64>)>> {
+        let mut names = file::names(&dir.path)?;
+        names.retain(|name| self.segments.iter().all(|listed| listed.name() != *name));
+        let with_slot = |name: String| {
+            let slot = name.strip_prefix(SEGMENT_PREFIX)?.parse().ok();
+            Some((name, slot))
+        };
+        Ok(names.into_iter().filter_map(with_slot).collect())
     }
 
     /// Fails if a segment that is not listed holds `next_batch` or a later one, as when an older
     /// manifest has been put back. Otherwise such a segment is empty, or has only dropped batches.
     pub fn expect_latest(&self, dir: &OwnedDir, next_batch: u64) -> Result<()> {
-        let mut names = file::names(&dir.path)?;
-        names.retain(|name| name.starts_with(SEGMENT_PREFIX));
-        names.retain(|name| self.segments.iter().all(|listed| listed.name() != *name));
-        let goes_on = |name: &&String| {
+        let goes_on = |name: &String| {
             first_header(dir, name).is_some_and(|header| header.number >= next_batch)
         };
-        let Some(name) = names.iter().find(goes_on) else { return Ok(()) };
+        let mut names = self.unlisted(dir)?.into_iter().map(|(name, _)| name);
+        let Some(name) = names.find(goes_on) else { return Ok(()) };
         Err(StoreError::damaged(&dir.path.join(MANIFEST), format!("it is older than {name}")))
     }
 }
@@ -90,13 +103,21 @@ impl Segment {
     /// file already has.
     pub fn prepare(dir: &OwnedDir, slot: u64, size: u64) -> Result<Self> {
         let segment = Self { slot, size, salt: file::draw_for(&dir.path)? };
-        let path = dir.path.join(segment.name());
+        segment.create_with(dir, &[]).map(|()| segment)
+    }
+
+    /// Makes its file durable, with these batches at its start.
+    pub fn create_with(self, dir: &OwnedDir, batches: &[u8]) -> Result<()> {
+        let path = dir.path.join(self.name());
         let file = file::private().open(&path).doing("create", &path)?;
-        resize(&file, &path, size)?;
-        Writer::start(&file, &path, dir.owner, dir.format())?.put(&frame::encode(&segment))?;
+        for (offset, step) in (FIRST_OFFSET..).step_by(STEP_BYTES).zip(batches.chunks(STEP_BYTES)) {
+            file.write_all_at(step, offset).doing("write", &path)?;
+            file::flush(&file, &path, File::sync_data)?;
+        }
+        resize(&file, &path, self.size)?;
+        Writer::start(&file, &path, dir.owner, dir.format())?.put(&frame::encode(&self))?;
         file::flush(&file, &path, File::sync_all)?;
-        file::sync_folder(&dir.path)?;
-        Ok(segment)
+        file::sync_folder(&dir.path)
     }
 
     /// All of its bytes.

@@ -14,12 +14,15 @@
 //!
 //! - A block that holds a durable batch is never written again until its segment is reused.
 //! - Whatever vouches for a batch, be it a later batch, the seal or the manifest, is in another block.
+//!
+//! The padding that this takes is later [packed](packing) away, if that saves snapshots.
 
 mod appender;
 mod batch;
 mod ledger;
 mod maintainer;
 mod manifest;
+mod packing;
 mod replay;
 mod seal;
 
@@ -31,5 +34,7 @@ pub use replay::{History, Replay, read};
 
 #[cfg(test)]
 mod packed_tests;
+#[cfg(test)]
+mod packing_tests;
 #[cfg(test)]
 mod tests;
