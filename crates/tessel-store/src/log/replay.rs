@@ -8,7 +8,7 @@ use tessel_wire::log::Record;
 use super::batch;
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
-use super::seal::Seal;
+use super::seal::{self, Seal};
 use crate::error::{Result, StoreError};
 use crate::file::OwnedDir;
 
@@ -33,20 +33,28 @@ pub fn read(dir: &OwnedDir) -> Result<Replay> {
     let manifest = Manifest::load(dir)?;
     let mut replay = Replay::new(&manifest);
     // Every batch before this one is known to have been durable.
-    let mut witnessed = manifest.next_batch.max(Seal::read(dir, &manifest.segments).unwrap_or(0));
+    let mut witnessed = manifest.next_batch;
     for &segment in &manifest.segments {
         let bytes = segment.read(dir)?;
         let rest = replay.take_batches(dir, segment, &bytes)?;
         witnessed = witnessed.max(batch::highest_number(rest, segment.salt).unwrap_or(0));
     }
     let next = replay.ledger.next_batch();
-    if witnessed > next {
+    let sealed = Seal::read(dir, &manifest.segments).unwrap_or(0);
+    if witnessed.max(sealed) > next {
         let path = dir.path.join(replay.ledger.tail().0.name());
-        let problem = format!("the log breaks off at batch {next}, which had been flushed");
+        let mut problem = format!("the log breaks off at batch {next}, which had been flushed");
+        if witnessed <= next {
+            problem += &format!(
+                " (a copy of a running node's folder can end so; to accept the loss of the later \
+                 commits, delete {})",
+                dir.path.join(seal::NAME).display()
+            );
+        }
         return Err(StoreError::damaged(&path, problem));
     }
     manifest.expect_latest(dir, next)?;
-    if witnessed == next {
+    if witnessed.max(sealed) == next {
         replay.unsealed.clear();
     }
     Ok(replay)

@@ -107,7 +107,7 @@ fn after_a_kill_the_loss_of_any_run_of_blocks_that_holds_a_batch_is_noticed() {
     (2..=4).for_each(|index| running.append(BUSY, index, 20));
     let killed = contents(&root);
     let blocks = killed["segment-0"].len() / 4096;
-    for (first, end) in (1..blocks).flat_map(|it| (it + 1..=blocks).map(move |end| (it, end))) {
+    for (first, end) in (0..blocks).flat_map(|it| (it + 1..=blocks).map(move |end| (it, end))) {
         let lose = |files: &mut Files| {
             files.get_mut("segment-0").unwrap()[first * 4096..end * 4096].fill(0);
         };
@@ -214,4 +214,19 @@ fn a_file_that_the_disk_cannot_read_is_damaged() {
     let lone = unreadable(1, "snapshot-0");
     assert!(matches!(read_back(&lone), Err(StoreError::OnlyReplica { .. })));
     assert!(stored_file(&lone, "snapshot-0").exists());
+}
+
+#[test]
+fn a_copy_whose_seal_is_newer_than_its_segments_is_refused_with_the_way_to_accept_it() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    running.append(BUSY, 2, 20);
+    let mut files = contents(&root);
+    running.append(BUSY, 3, 20);
+    files.insert("seal".into(), contents(&root).remove("seal").unwrap());
+    let copy = restore(&files);
+    let (refusal, seal) = (read_back(&copy).err().unwrap(), stored_file(&copy, "seal"));
+    assert!(refusal.to_string().contains(&format!("delete {}", seal.display())), "{refusal}");
+    fs::remove_file(seal).unwrap();
+    assert_eq!(read_back(&copy).unwrap()[&BUSY].entries, [entry(2, 20)]);
 }
