@@ -3,7 +3,7 @@
 //! A line's meaning can depend on a later line. A bag holds jobs only if a work queue is made of it,
 //! for example. So the outline is drawn up first, and each line is then judged against it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ pub struct Outline {
     variables: HashMap<VarId, (u64, Room)>,
     /// The parts of the spread map that a map is a part of.
     spread_maps: HashMap<VarId, Arc<[Id]>>,
+    vouched_for: HashSet<VarId>,
 }
 
 /// What a variable can hold.
@@ -48,17 +49,18 @@ pub enum Room {
 impl Outline {
     /// It skips the lines that cannot be read, since the second reading will report the first.
     pub fn of(lines: &mut Lines, values: Values) -> Self {
-        let (mut outline, mut spread_maps) = (Self::default(), Vec::new());
+        let (mut outline, mut handles) = (Self::default(), HashSet::new());
         while let Some(line) = lines.next() {
-            let handles = line.and_then(|line| outline.note(lines.number, line, values));
-            spread_maps
-                .extend(handles.into_iter().flatten().filter(|id| id.kind() == Kind::SpreadMap));
+            let found = line.and_then(|line| outline.note(lines.number, line, values));
+            handles.extend(found.into_iter().flatten());
         }
-        for id in spread_maps {
+        for id in handles.iter().filter(|id| id.kind() == Kind::SpreadMap) {
             if let Some((_, Room::Parts(parts))) = outline.variables.get(&id.variable()) {
                 outline.spread_maps.extend(parts.iter().map(|it| (it.variable(), parts.clone())));
             }
         }
+        handles.retain(|&id| outline.check(id).is_ok() && !outline.is_element(id));
+        outline.vouched_for = handles.into_iter().map(Id::variable).collect();
         outline
     }
 
@@ -90,6 +92,17 @@ impl Outline {
     pub fn home_of(&self, map: VarId, index: u64) -> VarId {
         let Some(parts) = self.spread_maps.get(&map) else { return map };
         parts[binding::part_of_spread_map(index, parts.len())].variable()
+    }
+
+    /// Whether some handle in the dump fits the whole of this variable. If so, the variable is as
+    /// it was meant to be, and a handle that does not fit may have been stored so, from text.
+    pub fn is_vouched_for(&self, var: VarId) -> bool {
+        self.vouched_for.contains(&var)
+    }
+
+    fn is_element(&self, id: Id) -> bool {
+        let is_cell = matches!(id.kind(), Kind::Var | Kind::MVar | Kind::Counter | Kind::Sem);
+        is_cell && matches!(self.get(id.variable()), Some((_, Room::Array { .. })))
     }
 
     /// Fails if a handle would not work on the variable that it refers to.

@@ -44,6 +44,8 @@ pub struct Reader {
     lengths: HashMap<VarId, i64>,
     /// The variables that are referred to and never created, each with the first such line.
     dangling: HashMap<VarId, u64>,
+    /// What is wrong with the first handle that does not fit, and is kept as it is.
+    misfit: Option<String>,
     /// The names that share each index, with their handles.
     names: BTreeMap<u64, BTreeMap<String, Id>>,
     /// The version of the latest item. An item's index is its version.
@@ -70,6 +72,7 @@ impl Reader {
             elements: HashMap::new(),
             lengths: HashMap::new(),
             dangling: HashMap::new(),
+            misfit: None,
             names: BTreeMap::new(),
             clock: FIRST,
         })
@@ -109,7 +112,7 @@ impl Reader {
             self.fill(variable(&var)?, line, part)?;
         } else if let Some(name) = line.remove("name") {
             let (name, id) = (text(&name)?, text(&field(line, "is")?)?.parse::<Id>()?);
-            self.outline.check(id)?;
+            self.check_handle(id)?;
             self.refer_to(&[id.variable()]);
             let sharers = self.names.entry(binding::index_of_name(name)?).or_default();
             ensure!(sharers.insert(name.into(), id).is_none(), "that name is given twice");
@@ -200,12 +203,23 @@ impl Reader {
         Ok(item)
     }
 
-    fn check_handles(&self, value: &Value) -> Result<()> {
+    fn check_handles(&mut self, value: &Value) -> Result<()> {
         let refs = BTreeSet::from_iter(value.refs());
         handles_in(value).into_iter().try_for_each(|id| {
             ensure!(refs.contains(&id.variable()), "it holds the handle {id}, which `refs` lacks");
-            self.outline.check(id)
+            self.check_handle(id)
         })
+    }
+
+    fn check_handle(&mut self, id: Id) -> Result<()> {
+        match self.outline.check(id) {
+            Err(why) if self.outline.is_vouched_for(id.variable()) => {
+                let line = self.lines.number;
+                self.misfit.get_or_insert(format!("On line {line}, {why}. It is kept as it is."));
+                Ok(())
+            }
+            checked => checked,
+        }
     }
 
     fn refer_to(&mut self, vars: &[VarId]) {
@@ -214,9 +228,16 @@ impl Reader {
         }
     }
 
-    /// A sentence about references that lead nowhere, once the dump has been read. They are no
-    /// error, since a cluster can hold such a reference too.
+    /// What is odd about the dump's references, once it has been read. That is no error, since a
+    /// cluster can hold such references too.
     pub fn warning(&self) -> Option<String> {
+        [self.dangling_warning(), self.misfit.clone()]
+            .into_iter()
+            .flatten()
+            .reduce(|first, second| format!("{first} {second}"))
+    }
+
+    fn dangling_warning(&self) -> Option<String> {
         let (var, line) = self.dangling.iter().min_by_key(|&(var, line)| (line, var))?;
         let missing = counted(self.dangling.len() as u64, "variable");
         Some(format!(

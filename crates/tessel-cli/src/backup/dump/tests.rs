@@ -173,6 +173,27 @@ fn a_handle_must_fit_its_variable_whichever_comes_first() {
 }
 
 #[test]
+fn a_mistyped_handle_that_a_cluster_has_stored_is_kept_with_a_warning() {
+    let with = |create: &str, right: &str, mistyped: &str| {
+        dump(&[
+            &format!(r#"{{"create":"1.a.2","kind":"cell","value":{{"$ref":"{mistyped}"}}}}"#),
+            &format!(r#"{{"create":"1.a.1",{create}}}"#),
+            &format!(r#"{{"name":"a","is":"{right}"}}"#),
+        ])
+    };
+    for (create, right, mistyped) in [
+        (r#""kind":"cell","count":600"#, "counter:1.a.1", "var:1.a.1"),
+        (r#""kind":"queue","capacity":3"#, "queue:1.a.1:3", "queue:1.a.1"),
+    ] {
+        let warning = read(with(create, right, mistyped).as_bytes()).unwrap().1.unwrap();
+        assert!(warning.starts_with(&format!("On line 2, the handle {mistyped} does not fit")));
+    }
+    // An element's handle does not show that its array has the length that was meant.
+    let shortened = with(r#""kind":"array","len":2,"value":0"#, "var:1.a.1:1", "var-array:1.a.1:3");
+    assert!(refusal(shortened).contains("does not fit line 3"));
+}
+
+#[test]
 fn a_dump_that_is_cut_short_or_badly_edited_is_refused_with_the_line() {
     let start = dump(&[
         r#"{"create":"1.a.1","kind":"array","len":2,"count":0}"#,
