@@ -49,8 +49,8 @@ The old files are in `0be3218e`. `git diff -M 0be3218e -- lab/checkers` shows th
 
 ## What differs
 
-- **It needs root to deal faults.** Without root, `scripts/test` skips this run, as it does the usual
-  load's. `--address` and `tessel torture` need no root.
+- **It needs root to deal faults.** Without root, `scripts/test` runs this load with `--address`, so
+  only its workers meet faults, where a node used to be paused and given an old disk. `--address` and `tessel torture` need no root.
 - **It is stricter in three ways.** A node must exit within 8.5 s of SIGTERM, where it had 120 s. An
   order to drain is retried for 20 s, and only if it changed nothing. A panic, a traceback or a
   divergence in a node's log fails the run.
