@@ -46,6 +46,10 @@ on the data.
   the one that sorts JSON fields as `jq -S` does kept that index and reordered the key, so no lookup
   would have matched it. The key is now made canonical again. No other rewriting was misread, nor was
   any of 29 of a settings file.
+- We first refused every handle that does not fit. But `tessel set x '{"$ref": "var:ID"}'` stores a handle
+  unchecked, so one slip, such as `var` for `counter` or a capacity left out, made every later dump of that
+  cluster unusable. Now a handle that fits the whole variable shows that its line is as it was meant, and
+  the others are kept with a warning. Only warning in every case would let the counter with a `value` through again.
 
 ## The cost
 
@@ -56,6 +60,6 @@ build. Backups are read as before.
 ## What is left
 
 - A set, a time or a decimal in a new key must be typed in its canonical form, since JSON cannot mark one.
-- A handle that was made from text is not checked when it is stored. If one does not fit its variable, the
-  cluster's dump is refused with that line until the handle is corrected. Its backup is restored as ever.
+- If a variable's *only* stored handles were mistyped, its dump looks exactly like one whose `create` line
+  was edited, and is refused with the line until a handle is corrected. Its backup is restored as ever.
 - The links of a channel are ordinary values, so an edit can break a channel as a program could.

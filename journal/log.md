@@ -96,14 +96,46 @@ A flush always wrote whole
 blocks, and a packed batch often lay across two. What does grow is the log. In three runs on a quieter
 machine, it grew 10 times as fast at 3,000 commits a second, and a batch took 2.4 times the room flat out. So a
 node at that low rate reaches a limit of 64 MiB in about 12 s, where it took 2 minutes, and takes its snapshots
-that much more often. Padding adds less than 4 KiB a flush, which is at most about 20 MB a second here. We left
-the limit as it is, since operators have sized disks by it. A node with large snapshots and small commits
-should be given a higher `--log-limit`.
+that much more often. Padding adds less than 4 KiB a flush, which is at most about 20 MB a second here. For large
+snapshots that was too dear, so the padding is [packed away](#packing-the-padding-away).
 
 **How it is tested.** The tests' disk can now also turn any block that has been written since its last flush
 into zeros or noise, even if the write changed no byte. The old layout loses reported batches in all three
 tests that use this, and so does a start that always rewrites the last batch. A start that never does fails
 two tests.
+
+## Packing the padding away
+
+**The problem.** A snapshot is asked for when the log passes its limit, which is at most 256 MiB by default,
+however large the snapshot is. So padding multiplied the snapshots of a large host that has small commits.
+
+| option | |
+| --- | --- |
+| Tell operators to raise `--log-limit` | This was the first answer. It leaves the default much worse than in 0.2. |
+| Count only the unpadded bytes | The snapshots are as before, but the log takes up to ten times the disk that was planned for it. |
+| Let the limit grow to four times the snapshots | The bytes written are bounded, but a snapshot of 1 GiB needs a log of 4 GiB. |
+| **Copy old segments without their padding** | Each record is written once more. The disk and the snapshots are about as before, and 0.2 reads the copies, which have its own layout. |
+
+Only the last was built. With snapshots of S bytes and a limit of L, a byte that stays in the log costs S / L
+bytes of snapshots. So a segment is packed if its records fill less than S / (S + L) of it, and a node with
+small snapshots never packs. Packing stops one segment short of the limit, so snapshots come at most a
+seventh sooner than in 0.2 wherever it pays. If a segment turns out to be damaged, the node takes snapshots
+instead, which makes that segment needless.
+
+These are single runs of `tessel bench dispatch` for five minutes, against a lone node that also held 2 million
+values (a snapshot of 107 MiB). Its folder was in memory, so batches were smaller than a disk would make them.
+
+| calls a second | | 0.2 | padded | padded and packed |
+| --- | --- | --- | --- | --- |
+| 500 | snapshots | 0 | 1 | 0 |
+| | MiB of snapshots and copies | 0 | 107 | 13 |
+| | the log's files at their largest, MiB | 34 | 304 | 317 |
+| 3,000 | snapshots | 0 | 6 | 0 |
+| | MiB of snapshots and copies | 0 | 658 | 116 |
+| | the log's files at their largest, MiB | 130 | 312 | 326 |
+
+The log still reaches its full size sooner than in 0.2. Both releases then opened the packed folders after a kill.
+What packing does to the time of a flush was not measured; it writes in the same small steps as a snapshot.
 
 ## What is noticed
 
@@ -125,4 +157,4 @@ These are not noticed. Each looks like an old disk, which a host with three repl
 
 The log assumes that writing one block of 4 KiB cannot harm another, and that Linux drops a file's clean
 pages when it is told to. If the disk cannot read a torn block at all, the log counts as damaged. A copy of a
-running node's folder may count as damaged too, if its seal was copied after its segments.
+running node's folder may count as damaged too, if its seal was copied after its segments. The error then says to delete the seal.
