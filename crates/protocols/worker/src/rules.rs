@@ -19,6 +19,8 @@ tessel_base::rules! {
 
     /// A call whose read is in doubt after a failover looks again, before it reruns its body.
     DoubtsGetASecondLook,
+    /// A call is parked while it waits for the enrolment that its pins need.
+    ParksAwaitNoEnrolment,
 
     // Batches.
 

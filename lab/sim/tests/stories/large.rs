@@ -619,3 +619,26 @@ fn known_issue_a_large_commit_crosses_a_link_that_keeps_breaking() {
     assert!(ends(20_000));
     assert!(ends(3000), "the large call never ended");
 }
+
+/// A call waits for a missing entry at a host whose log is full of large commits, or for a flag
+/// elsewhere. Its worker has not used that host before, and the flag is set at once.
+#[test]
+fn a_wakeup_does_not_wait_for_its_calls_enrolment() {
+    let delay_of_wakeup = || {
+        let mbit_per_second = Some(50);
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(6, 6) }, 1);
+        world.run_for(ms(1000));
+        let (entry, flag) = (VarId::names(HostId(1)).at(7), VarId::root(HostId(4)).at(0));
+        world.complete(3, [Set(flag)]).unwrap();
+        world.complete(0, [Set(A)]).unwrap();
+        world.call(0, largest(A, 0));
+        world.run_for(ms(50));
+        let parked = world.call(4, [OrElse(vec![AwaitChange(entry)], vec![AwaitChange(flag)])]);
+        world.run_for(ms(50));
+        let writer = world.call(3, [Set(flag)]);
+        world.run_for(ms(4000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    let delays = [delay_of_wakeup(), rules::ParksAwaitNoEnrolment.broken_in(delay_of_wakeup)];
+    assert!(delays[0] < ms(1000) && delays[1] > ms(1000), "{delays:?}");
+}

@@ -8,6 +8,9 @@
 //! - Every park has the versions that the body read. So any later commit reruns the body, even one that
 //!   puts back what the body saw, and a second look never delays that by more than a prefetch.
 
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::{Park, Parked, Reason, Request, Response};
 use tessel_wire::{Answer, Ask, Bounds, Content, Found, Lock, Seen, Timestamp, Want};
@@ -28,9 +31,11 @@ impl Call {
         if reads.is_empty() {
             return Err(Error::EmptyRetry);
         }
-        let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
-        let &mut Locks { priority, attempt: number, .. } = self.locks();
-        self.worker.enrol_for_pins(pinned.collect(), priority, number).await?;
+        if reads.iter().any(Parked::needs_pin)
+            && Box::pin(self.wakes_while_enrolling(&reads)).await?
+        {
+            return Ok(Finish::Rerun);
+        }
         let mut repeated = false;
         loop {
             let next = self.next.insert(self.draw_priority());
@@ -46,6 +51,27 @@ impl Call {
                 Some(unchanged) => (reads, repeated) = (unchanged, true),
                 None => return Ok(Finish::Rerun),
             }
+        }
+    }
+
+    /// Enrols the connection wherever the park needs a pin. An enrolment is logged, and so may wait behind
+    /// large commits. The call is therefore parked meanwhile. Returns whether a change woke it.
+    async fn wakes_while_enrolling(&mut self, reads: &[Parked]) -> Result<bool, Error> {
+        let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
+        let (worker, &mut Locks { priority, attempt, .. }) = (self.worker.clone(), self.locks());
+        let enrolling = pin!(worker.enrol_for_pins(pinned.collect(), priority, attempt));
+        let woken = pin!(async {
+            if !rules::ParksAwaitNoEnrolment.kept() {
+                return Ok(false);
+            }
+            self.next = Some(self.draw_priority());
+            (self.reason, _) = self.sleep(reads.to_vec(), None, false).await?;
+            Ok(self.reason == Reason::Woken)
+        });
+        match select(enrolling, woken).await {
+            Either::Right((Ok(false), enrolling)) => enrolling.await.map(|()| false),
+            Either::Right((woken, _)) => woken,
+            Either::Left((enrolled, _)) => enrolled.map(|()| false),
         }
     }
 
