@@ -55,4 +55,6 @@ build_released() {
 
 clippy() {
     cargo clippy --quiet --target-dir "$target/clippy" --workspace --all-targets --locked -- -D warnings
+    # A program that only connects builds without the server.
+    cargo clippy --quiet --target-dir "$target/clippy" --package tessel --no-default-features --locked -- -D warnings
 }

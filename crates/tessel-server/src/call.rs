@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tessel_process::with_advice;
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Founding, Greeting, Hello, Rejection};
@@ -36,18 +37,6 @@ pub enum CallError {
 impl From<io::Error> for CallError {
     fn from(error: io::Error) -> Self {
         Self::Unreachable(error)
-    }
-}
-
-/// Describes why a node could not be dialled, and adds advice where the system's message gives
-/// none.
-pub fn with_advice(error: &io::Error) -> String {
-    match error.kind() {
-        ErrorKind::ConnectionRefused => {
-            "nothing listens there; check the address, and that the node is running".to_owned()
-        }
-        ErrorKind::InvalidInput => format!("{error}; write it as HOST:PORT"),
-        _ => error.to_string(),
     }
 }
 

@@ -19,7 +19,7 @@ use tessel_wire::{ClusterMap, NodeId};
 use crate::acceptor::Acceptor;
 use crate::mailbox::Mail;
 use crate::network::Network;
-use crate::process::{Machine, ProcessChecker};
+use crate::process::{ProcessChecker, machine_of};
 use crate::reactor::Reactor;
 use crate::stalls::Stalls;
 use crate::succession::Tenure;
@@ -55,7 +55,7 @@ impl Driver {
         if map.has_dismissed(id) {
             return Err(NodeError::Dismissed(id));
         }
-        let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
+        let (machine, mailbox) = (machine_of(&folder)?, reactor.mailbox.clone());
         let address = map.members.get(&id).map(|me| me.address.clone()).unwrap_or_default();
         let tenure = Tenure::begin(&folder, &address)?;
         let (runs, predecessors) = (folder.runs()?, folder.predecessors()?.unwrap_or_default());

@@ -98,7 +98,7 @@ impl Listener {
         let local = tcp.local_addr()?.as_socket().expect("a TCP socket has an IP address");
         let host = match address.rsplit_once(':') {
             Some((host, _)) if !local.ip().is_unspecified() => host.to_owned(),
-            _ => system::host_name(),
+            _ => tessel_process::host_name(),
         };
         let unix_name = format!("tessel-{:016x}", system::random());
         let unix = listen(&SockAddr::unix(format!("\0{unix_name}"))?, false)?;

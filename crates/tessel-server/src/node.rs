@@ -152,7 +152,7 @@ fn run(
     let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
-        let machine = machine.unwrap_or_else(system::machine_identity);
+        let machine = machine.unwrap_or_else(crate::machine_identity);
         let candidate = Member {
             address: address.clone(),
             machine,

@@ -21,10 +21,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tessel_node::Origin;
+use tessel_process::LivenessLock;
 use tessel_store::{Folder, LockIdentity, Mark, StoreError};
 use tessel_wire::reclaim::Holder;
 
-use crate::LivenessLock;
 use crate::process::Machine;
 
 /// The number of the [`LivenessLock`] that a process holds while it uses the folder with this lock. Every
@@ -122,7 +122,7 @@ mod tests {
     /// The last start was on machine `a`, under boot 1, with file 1 on device 1.
     fn origin(is_clean: bool, here: &Site, boots: &[u64]) -> Origin {
         let (site, session) = (site("a", 1, 1, 1), tessel_wire::SessionId(1));
-        let process = crate::worker_process(session).0.into();
+        let process = tessel_process::worker_process(session).0.into();
         let holder = Holder { session, connection: 0, node: Default::default(), process };
         let occupant = Occupant { holder, address: "a:1".into(), lock: site.lock };
         LastStart { site, occupant: (!is_clean).then_some(occupant) }.origin_at(here, boots, false)
@@ -150,7 +150,7 @@ mod tests {
     fn another_device_in_the_same_boot_is_in_place_only_while_no_original_runs() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::open(dir.path()).unwrap();
-        let machine = Machine::of(&folder).unwrap();
+        let machine = crate::process::machine_of(&folder).unwrap();
         let mut site = Site::here(&folder, &machine).unwrap();
         site.lock.device += 1;
         let last = LastStart { site, occupant: None };

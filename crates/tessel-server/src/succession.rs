@@ -17,13 +17,14 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use tessel_node::{Origin, add_predecessors};
+use tessel_process::{LivenessLock, worker_process};
 use tessel_store::{Folder, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
 use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
 
-use crate::process::Machine;
+use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};
-use crate::{LivenessLock, NodeError, relocation, system, worker_process};
+use crate::{NodeError, relocation, system};
 
 /// This process's use of a folder.
 pub struct Tenure {
@@ -50,7 +51,7 @@ impl Tenure {
         if Mark::Superseded.path(&path).exists() {
             return Err(replaced(&path, node, address, &rival));
         }
-        let (machine, last) = (Machine::of(folder)?, LastStart::read(&path)?);
+        let (machine, last) = (machine_of(folder)?, LastStart::read(&path)?);
         if let Some(occupant) = last.as_ref().and_then(|last| last.occupant.as_ref()) {
             check_lone_replicas(folder, &machine, occupant, address, has_siblings)?;
         }

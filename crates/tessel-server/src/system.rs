@@ -12,23 +12,6 @@ use tessel_wire::status::ProcessStatus;
 
 use crate::NodeError;
 
-/// A name for this machine that survives a reboot.
-///
-/// Cloned machines often share a machine id, and unconfigured ones often share a host name, so the
-/// name includes both. The machine id is meant to stay private, so only a little of it is used.
-///
-/// A container has a host name of its own, so `$TESSEL_MACHINE_ID` can give the machine's instead.
-pub fn machine_identity() -> String {
-    if let Some(name) = std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty()) {
-        return name;
-    }
-    let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
-    match id.get(..8) {
-        Some(id) => format!("{}-{id}", host_name()),
-        None => host_name(),
-    }
-}
-
 /// Lets this process open as many files as the system allows it.
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
@@ -81,10 +64,6 @@ pub(crate) fn machine_time(at: Time) -> MachineTime {
 
 pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-pub(crate) fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 pub(crate) fn random() -> u64 {

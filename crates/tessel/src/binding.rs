@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-pub use tessel_server::LivenessLock;
+pub use tessel_process::LivenessLock;
 use tessel_wire::{Key, Value, VarId};
 use tessel_worker::{self as worker, Forking, Stop};
 

@@ -23,7 +23,6 @@
 use std::cell::RefCell;
 use std::error::Error as StdError;
 use std::ops::Deref;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -36,11 +35,13 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Notify;
 
+#[cfg(feature = "open")]
+use crate::NodeOptions;
 use crate::link::Link;
 use crate::{
-    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, NodeOptions, Outcome,
-    Result, TArray, TBag, TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray,
-    TSpreadMap, TTimer, TVar, TWorkQueue,
+    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, TArray,
+    TBag, TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap,
+    TTimer, TVar, TWorkQueue,
 };
 
 thread_local! {
@@ -82,11 +83,13 @@ impl Tessel {
     }
 
     /// See [`crate::Tessel::open`].
-    pub fn open(folder: impl Into<PathBuf>) -> Result<Self> {
+    #[cfg(feature = "open")]
+    pub fn open(folder: impl Into<std::path::PathBuf>) -> Result<Self> {
         Self::open_with(NodeOptions::new(folder))
     }
 
     /// See [`NodeOptions::open`].
+    #[cfg(feature = "open")]
     pub fn open_with(options: NodeOptions) -> Result<Self> {
         Self::start(options.open())
     }

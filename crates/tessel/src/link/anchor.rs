@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, mem, process, thread};
 
 use parking_lot::Mutex;
-use tessel_server::LivenessLock;
+use tessel_process::LivenessLock;
 
 use super::Link;
 
@@ -38,7 +38,7 @@ pub(crate) struct Anchor {
 
 impl Anchor {
     pub(crate) fn new(link: &Arc<Link>) -> Arc<Self> {
-        tessel_server::at_exit(end_all);
+        tessel_process::at_exit(end_all);
         let anchor = Arc::new(Self {
             link: AssertUnwindSafe(link.clone()),
             process: process::id(),

@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tessel_server::{Node, with_advice};
+use tessel_process::with_advice;
 use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::detour::dial_reaching;
 use super::random;
 use super::socket::Connection;
+use crate::own_node::Node;
 use crate::{Error, Result};
 
 /// The head start on the first connection, when using the preferred node matters more than speed.
@@ -98,6 +99,7 @@ impl Routes {
         Self { given, ..Self::default() }
     }
 
+    #[cfg(feature = "open")]
     pub(crate) fn inside(own: Weak<Node>, own_address: Option<String>) -> Self {
         Self { own, own_address, given: Vec::new() }
     }

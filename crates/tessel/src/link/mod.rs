@@ -37,7 +37,7 @@ use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
 use socket2::Socket;
 use tessel_base::Time;
-use tessel_server::LivenessLock;
+use tessel_process::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
 use tessel_wire::{HostId, Secret, SessionId, VarId, frame};
@@ -97,7 +97,7 @@ impl Link {
     pub(crate) fn new() -> Arc<Self> {
         let (seed, started) = (random(), Instant::now());
         let session = Secret(seed).session();
-        let (process, liveness) = tessel_server::worker_process(session);
+        let (process, liveness) = tessel_process::worker_process(session);
         let makers = Makers::of_this_process();
         let hooks = |link| Arc::new(Hooks { link, started, process, makers: makers.clone() });
         let link = Arc::new_cyclic(|link| Self {

@@ -1,0 +1,45 @@
+//! What workers and nodes both need of the operating system: which machine and process this is, and
+//! proof that another process has gone.
+
+mod liveness;
+mod machine;
+
+use std::fs;
+use std::io::{self, ErrorKind};
+
+pub use self::liveness::{LivenessLock, at_exit};
+pub use self::machine::{Machine, worker_process};
+
+/// A name for this machine that survives a reboot.
+///
+/// Cloned machines often share a machine id, and unconfigured ones often share a host name, so the
+/// name includes both. The machine id is meant to stay private, so only a little of it is used.
+///
+/// A container has a host name of its own, so `$TESSEL_MACHINE_ID` can give the machine's instead.
+pub fn machine_identity() -> String {
+    if let Some(name) = std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty()) {
+        return name;
+    }
+    let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    match id.get(..8) {
+        Some(id) => format!("{}-{id}", host_name()),
+        None => host_name(),
+    }
+}
+
+/// The machine's host name.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// Describes why a node could not be dialled, and adds advice where the system's message gives
+/// none.
+pub fn with_advice(error: &io::Error) -> String {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => {
+            "nothing listens there; check the address, and that the node is running".to_owned()
+        }
+        ErrorKind::InvalidInput => format!("{error}; write it as HOST:PORT"),
+        _ => error.to_string(),
+    }
+}
