@@ -25,9 +25,15 @@ program to have gone when the sender's process group has no process as young as 
 **What the first keeper got wrong.** A queue sends from a thread of its own, so `put` and then `Process.start`
 forked in the middle of the first send. The child waited for ever for a half-imported module, or kept the pipe
 that `subprocess` was waiting on. A fork now waits for those two steps. A child that had called `setsid` was not
-counted as a receiver, so the groups now include any that the sender's children or siblings could start. One that
-is started after the send, and leaves the group, is still missed if all the others are killed. And a program that
+counted as a receiver, so the groups now include any that the sender's children or siblings could start.
+And a program that
 embeds Python was itself run as the keeper, so only an executable that is named as an interpreter is run.
+
+**A child that starts after the send.** If it called `setsid`, and all the others were killed, it got `NotFound`. A pipe of
+the keeper's own would reach only the sender's forks, since `spawn` passes on no other descriptor, and the child's parent may
+never have imported the package. But any receiver must hold the channel that the pickle was sent on. So the keeper is also told of
+the pipes and sockets of the sender and its parent, and looks for their holders once the groups have gone. The pickler does not know its
+channel, so a send lists them all. That takes 0.2 ms for 20 descriptors, 11 ms for 1,000 and 73 ms for 10,000, on a busy machine.
 
 **Cost.** One more Python process, which ends 30 s after its last pickle, or with the program. A send
 waits for the keeper and for the hosts, once for all the handles in a pickle. In an outage it waits 5 s,

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from . import _arrival
 from ._errors import Error
-from ._family import Family, youngest_by_group
+from ._family import Census, Family
 from ._native import Reference
 
 #: How often it looks for programs that have gone.
@@ -73,7 +73,9 @@ class _Keeper:
                 return
             if _user_of(line) != os.geteuid():
                 return
-            parcel = _Parcel(Family(*request["family"]))
+            # A sender's parcels share one family, since that may list thousands of channels.
+            family, last = Family(*request["family"]), self._last_family
+            parcel = _Parcel(last if last and last == family else family)
             with self._lock:
                 if self._is_ending:
                     return
@@ -89,11 +91,11 @@ class _Keeper:
         """Drops the parcels that no one is left to receive."""
         self._received.clear()
         # A parcel that comes during the listing may be from a process that the listing lacks.
-        parcels, last, youngest = self._parcels.copy(), self._last_family, youngest_by_group()
+        parcels, last, census = self._parcels.copy(), self._last_family, Census()
         for ticket, parcel in parcels.items():
-            if not parcel.family.is_alive(youngest):
+            if not parcel.family.is_alive(census):
                 self._parcels.pop(ticket, None)
-        has_gone = bool(last and not last.is_alive(youngest))
+        has_gone = bool(last and not last.is_alive(census))
         with self._lock:
             is_idle = has_gone or time.monotonic() - self._last_used > _IDLE_SECONDS
             self._is_ending = is_idle and not self._parcels

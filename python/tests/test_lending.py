@@ -842,3 +842,21 @@ async def test_what_an_older_futures_callback_would_do_applies_nothing(t, cluste
     with pytest.raises(tessel.Misuse, match="still held"):
         await t.atomically(body)
     assert await t.atomically(count.get) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=tessel.Misuse)
+@asynchronous
+async def test_known_issue_a_body_commits_beside_a_slow_task_of_an_abandoned_gather(t, cluster):
+    empty, has_ended = await t.counter(0), asyncio.Event()
+
+    async def slowly(tx):
+        await has_ended.wait()
+        await empty.get(tx)
+
+    async def branch(tx):
+        await asyncio.gather(slowly(tx), empty.take(tx))
+
+    try:
+        await t.atomically(lambda tx: tx.or_else(branch, empty.add))
+    finally:
+        has_ended.set()

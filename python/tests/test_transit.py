@@ -154,47 +154,62 @@ def test_a_program_that_embeds_python_is_not_started_again_as_a_keeper(lone, tmp
 
 
 DETACHED = """
-import multiprocessing, os, signal, sys
-context = multiprocessing.get_context("fork")
-line, is_detached, given = context.SimpleQueue(), context.Event(), os.dup(0)
+import multiprocessing, os, signal, sys, time
+address, method, channel, *steps = sys.argv[1:]
 
-def receive():
+def receive(get, is_detached):
     os.setsid()
     is_detached.set()
-    os.read(given, 1)
+    while not os.path.exists(__file__ + ".go"):
+        time.sleep(0.01)
     import tessel
-    print(tessel.connect(sys.argv[1]).atomically(line.get().read))
+    print(tessel.connect(address).atomically(get().read))
 
 def start():
-    context.Process(target=receive).start()
+    context.Process(target=receive, args=[get, is_detached]).start()
     is_detached.wait()
 
-def send():
+def put_one(put):
     import tessel
-    with tessel.connect(sys.argv[1]) as t:
-        line.put(t.var("kept"))
+    with tessel.connect(address) as t:
+        put(t.var("kept"))
 
-for step in sys.argv[2:]:
-    globals()[step]()
-os.kill(os.getpid(), signal.SIGKILL)
+def send():
+    put_one(put)
+
+def delegate():
+    (sender := context.Process(target=put_one, args=[put])).start()
+    sender.join()
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context(method)
+    line, (near, far), is_detached = context.SimpleQueue(), context.Pipe(), context.Event()
+    put, get = (line.put, line.get) if channel == "queue" else (near.send, far.recv)
+    for step in steps:
+        globals()[step]()
+    os.killpg(0, signal.SIGKILL)
 """
 
 
-def received_by_detached_child(lone, *steps):
-    command = [sys.executable, "-c", DETACHED, lone.address, *steps]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+def received_by_detached_child(lone, folder, *arguments):
+    (script := folder / "program.py").write_text(DETACHED)
+    command = [sys.executable, script, lone.address, *arguments]
+    pipes = {"stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, **pipes, start_new_session=True) as program:
-        program.wait()
-        time.sleep(2 * tessel._keeper._CHECK_SECONDS)
-        lone.outlast_garbage()
-        return program.communicate("\n", timeout=PATIENCE)[0]
+        try:
+            program.wait()
+            time.sleep(2 * tessel._keeper._CHECK_SECONDS)
+            lone.outlast_garbage()
+        finally:
+            (folder / "program.py.go").touch()
+        return program.communicate(timeout=PATIENCE)[0]
 
 
-def test_a_child_in_a_session_of_its_own_may_receive_what_its_dead_parent_sent(lone):
-    assert received_by_detached_child(lone, "start", "send") == "kept\n"
+def test_a_child_in_a_session_of_its_own_may_receive_what_its_dead_parent_sent(lone, tmp_path):
+    assert received_by_detached_child(lone, tmp_path, "fork", "queue", "start", "send") == "kept\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_issue_so_may_one_that_was_started_after_the_send(lone):
-    if received_by_detached_child(lone, "send", "start") != "kept\n":
-        pytest.fail("the variable was reclaimed")
+@pytest.mark.parametrize("channel, sending", [("queue", "send"), ("pipe", "delegate")])
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_so_may_one_that_was_started_after_the_send(lone, tmp_path, method, channel, sending):
+    assert received_by_detached_child(lone, tmp_path, method, channel, sending, "start") == "kept\n"
