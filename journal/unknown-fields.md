@@ -64,6 +64,22 @@ The plan was to delete `exact.rs`, which checks floats as they are decoded. It s
 a float that a type reads and never writes. And that wrapper sees whether a type has skipped or buffered anything, so an ordinary
 struct needs no comparison at all. The Rust code has grown from 705 lines to 844, with the memory that Go and Java now share. I had expected it to shrink.
 
+## Wrappers
+
+To know a record by the name of its Rust type had faults of its own, which other programs then showed.
+
+- `serde` passes through a transparent type, and through a variant that holds one struct, so the record got the wrapper's name. A
+  `Pick` that was taken out of `Job::Open(Pick)` and queued elsewhere lost its field. The name that `serde` gives the struct does pass
+  through. So a record of that name is refused too, if either is wrapped, and equal records are known by that name.
+- Any bare `str` was taken for a tag, but an encoder that is written by hand may give one for any text. To change the text then hid
+  the loss, and a list of 1,000 such records was decoded 2,001 times. A type that is decoded as a struct now has no tag, and one
+  read asks about at most 64 kinds apart.
+- Only a handle's own type was checked, or cleared a digest. So an `Order` could not be written back once any equal part had lost a
+  field elsewhere. Now each read in a process that has met a loss lists its records' types, at the cost of one more encoding.
+
+A flattened struct gives its fields to the outer map with no name. To store it elsewhere makes the same calls as to store
+another type with some of those fields, which must work. So that is not refused.
+
 ## What it costs
 
 These are nanoseconds for one operation on a value that the attempt has already fetched, in a release build. Each is the median of
@@ -86,4 +102,4 @@ before, and 5.7, 5.7 and 5.6 µs now. Those are the best batches of three altern
 
 ## Tests
 
-`unknown_fields.rs` in the library's tests, and `cases/records.yaml` and `test_generated.py` in `clients/conformance`.
+`unknown_fields.rs` and `unknown_fields_moved.rs` in the library's tests, and `cases/records.yaml` and `test_generated.py` in `clients/conformance`.

@@ -66,16 +66,17 @@ pub fn refuse(tx: &Tx, why: String) -> Abort {
 /// Notes that a record has been read. `kind` is any name for its type. If it lacks a stored field,
 /// `objection` names that field and the remedy.
 pub fn note_record(tx: &Tx, kind: &str, record: &Dynamic, objection: Option<String>) {
+    let fingerprint = tx.fingerprint(kind, digest(record));
     match objection {
-        Some(objection) => tx.remember_loss(kind, digest(record), &objection),
-        None => tx.forget_loss(kind, digest(record)),
+        Some(objection) => tx.remember_loss(kind, fingerprint, &objection),
+        None => tx.forget_loss(fingerprint),
     }
 }
 
 /// Fails the attempt if it has read a record of this `kind` with a loss, or if an earlier attempt
 /// has read an equal record with one. [`Tx::drop_unknown_fields`] prevents that.
 pub fn check_record(tx: &Tx, kind: &str, record: &Dynamic) -> Result<(), Error> {
-    tx.check_record(kind, digest(record))
+    tx.check_record(kind, tx.fingerprint(kind, digest(record)))
 }
 
 fn digest(record: &Dynamic) -> u64 {

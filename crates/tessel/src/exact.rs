@@ -7,16 +7,33 @@
 
 use std::any::type_name;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
+use parking_lot::RwLock;
 use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess,
+    VariantAccess, Visitor,
 };
 
 use crate::Dynamic;
 
 thread_local! {
     static NEEDS_COMPARING: Cell<bool> = const { Cell::new(false) };
+    static NOTES_STRUCTS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The names of the types that [`note_structs`] has seen decoded as structs.
+static STRUCTS: RwLock<BTreeSet<Name>> = RwLock::new(BTreeSet::new());
+
+/// Decodes `stored` to learn which of the types in a `T` are structs. An encoding cannot show that.
+pub(crate) fn note_structs<T: DeserializeOwned>(stored: &[u8]) {
+    let _outer = scopeguard::guard(NOTES_STRUCTS.replace(true), |it| NOTES_STRUCTS.set(it));
+    _ = watch(|| T::deserialize(Exact(&mut rmp_serde::Deserializer::from_read_ref(stored))));
+}
+
+pub(crate) fn is_struct(type_name: &str) -> bool {
+    STRUCTS.read().contains(type_name)
 }
 
 /// Runs `decode`, and tells whether that may have lost something where [`Exact`] cannot see.
@@ -88,8 +105,19 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
         deserialize_seq() deserialize_tuple(len: usize)
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, len: usize)
-        deserialize_struct(name: Name, fields: &'static [Name])
         deserialize_enum(name: Name, variants: &'static [Name])
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        name: Name,
+        fields: &'static [Name],
+        visitor: V,
+    ) -> Result<V::Value, D::Error> {
+        if NOTES_STRUCTS.get() && !is_struct(type_name::<V::Value>()) {
+            STRUCTS.write().insert(type_name::<V::Value>());
+        }
+        self.0.deserialize_struct(name, fields, Exact(visitor))
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {

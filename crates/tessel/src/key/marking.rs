@@ -121,7 +121,8 @@ impl<S: Serializer, const KEY: bool> Serializer for Marking<S, KEY> {
     }
 
     fn serialize_struct(self, name: Name, len: usize) -> Result<Self::SerializeStruct, S::Error> {
-        Ok(Parts(self.inner.serialize_struct(name, len)?, Started::by(self.type_name, "")))
+        let inner = self.inner.serialize_struct(name, len)?;
+        Ok(Parts(inner, Started::by(self.type_name, "").named(name)))
     }
 
     fn serialize_tuple_variant(

@@ -17,10 +17,13 @@ use crate::value::{self, Item};
 /// To ask about a field costs two decodings of the whole value, so one read asks about only this many
 /// for each kind of record. The rest count as ignored if any of those was.
 const QUESTIONS: usize = 64;
+/// Past this many kinds of record in one value, the rest of each type share their answers.
+const KINDS: usize = 64;
 /// How many fields an objection names. A newer program most often adds its own last.
 const NAMED: usize = 8;
 
 /// A record that was read without a stored field.
+#[derive(Clone)]
 pub(super) struct Loss {
     pub(super) record: Record,
     fields: Vec<String>,
@@ -38,11 +41,19 @@ impl Loss {
     /// Whether to store `records` in the same variable would drop a field. Another variant or type
     /// counts there too, if it shares a field with the record that was read.
     pub(super) fn is_replaced_by(&self, records: &[Record]) -> bool {
-        let has =
-            |it: &Record, field| rmp_serde::to_vec(field).is_ok_and(|key| it.keys.contains(&key));
-        let shares = |it: &Record| it.keys.iter().any(|key| self.record.keys.contains(key));
-        let is_cut = |it: &Record| shares(it) && !self.fields.iter().all(|field| has(it, field));
-        records.iter().any(|it| it.kind == self.record.kind || is_cut(it))
+        records.iter().any(|it| it.kind == self.record.kind || self.is_cut_by(it))
+    }
+
+    /// Whether `record` may be the struct that was read, since put into a wrapper or taken out of one.
+    pub(super) fn is_rewrapped_as(&self, record: &Record) -> bool {
+        record.name == self.record.name
+            && (record.is_wrapped() || self.record.is_wrapped())
+            && self.is_cut_by(record)
+    }
+
+    fn is_cut_by(&self, record: &Record) -> bool {
+        let has = |field| rmp_serde::to_vec(field).is_ok_and(|key| record.keys.contains(&key));
+        record.keys.iter().any(|key| self.record.keys.contains(key)) && !self.fields.iter().all(has)
     }
 }
 
@@ -56,11 +67,16 @@ pub(super) fn losses<T: Serialize + DeserializeOwned>(
     let outlines = again.as_ref().and_then(|it| value::outline(stored).zip(value::outline(it)));
     let Some((stored, again)) = outlines else { return Ok(Vec::new()) };
     check_numbers(&stored, &again)?;
+    let mut records = records::of(decoded, again.bytes);
+    if records.iter().any(Record::has_suffix) {
+        crate::exact::note_structs::<T>(stored.bytes);
+        records = records::of(decoded, again.bytes);
+    }
     let mut search = Search {
         stored: stored.bytes,
         again: again.bytes,
         round_trip: |bytes| rmp_serde::to_vec_named(&rmp_serde::from_slice::<T>(bytes).ok()?).ok(),
-        records: records::of(decoded, again.bytes),
+        records,
         answers: HashMap::new(),
         losses: Vec::new(),
     };
@@ -194,7 +210,11 @@ impl Search<'_> {
 
     /// Whether the record with this number has ignored `field`, which is this entry of `map`.
     fn ignores(&mut self, number: usize, field: &str, map: &Item, entry: (&Item, &Item)) -> bool {
-        let Some(Record { kind, omitted, .. }) = self.records.get(number) else { return false };
+        let Some(Record { kind, owner, omitted, .. }) = self.records.get(number) else {
+            return false;
+        };
+        let has_room = self.answers.len() < KINDS || self.answers.contains_key(kind);
+        let kind = if has_room { kind.as_str() } else { owner };
         let answers = self.answers.get(kind);
         match answers.and_then(|it| it.get(field)) {
             _ if omitted.contains(&field) => false,
@@ -204,7 +224,7 @@ impl Search<'_> {
             }
             None => {
                 let is_ignored = [2, 0].iter().all(|&times| self.overlooks(map, entry, times));
-                self.answers.entry(kind.clone()).or_default().insert(field.into(), is_ignored);
+                self.answers.entry(kind.into()).or_default().insert(field.into(), is_ignored);
                 is_ignored
             }
         }

@@ -1,7 +1,7 @@
 //! Which records were read without some of their fields. Rust, Go and Java all keep that here.
 //!
 //! A record is known by its *kind*, which is any name for its type that the language chooses, and by
-//! a digest of the bytes that it would be stored as.
+//! a *fingerprint* of such a name and the bytes that it would be stored as.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem;
@@ -57,33 +57,33 @@ impl OfProcess {
 
 impl Tx {
     /// Notes that a record was read without some field. `objection` names the field and the remedy.
-    pub(crate) fn remember_loss(&self, kind: &str, digest: u64, objection: &str) {
-        let objection = PROCESS.lock().insert(self.fingerprint(kind, digest), objection);
+    pub(crate) fn remember_loss(&self, kind: &str, fingerprint: u64, objection: &str) {
+        let objection = PROCESS.lock().insert(fingerprint, objection);
         self.notes.lock().unknown.memory.kinds.insert(kind.into(), objection);
     }
 
     /// Notes that a record was read with all its fields, so that it can be written back.
-    pub(crate) fn forget_loss(&self, kind: &str, digest: u64) {
-        let (fingerprint, mut process) = (self.fingerprint(kind, digest), PROCESS.lock());
+    pub(crate) fn forget_loss(&self, fingerprint: u64) {
+        let mut process = PROCESS.lock();
         process.newer.remove(&fingerprint);
         process.older.remove(&fingerprint);
     }
 
     /// Fails the attempt if this record, which it is to store, may be one that has lost a field.
-    pub(crate) fn check_record(&self, kind: &str, digest: u64) -> Result<()> {
+    pub(crate) fn check_record(&self, kind: &str, fingerprint: u64) -> Result<()> {
         let in_attempt = match &self.notes.lock().unknown.memory {
             OfAttempt { may_drop: true, .. } => return Ok(()),
             OfAttempt { kinds, .. } => kinds.get(kind).cloned(),
         };
         let objection = in_attempt.map(|it| it.to_string()).or_else(|| {
-            let objection = PROCESS.lock().get(self.fingerprint(kind, digest))?;
+            let objection = PROCESS.lock().get(fingerprint)?;
             Some(format!("an earlier attempt read this record, or an equal one, so {objection}"))
         });
         objection.map_or(Ok(()), |why| Err(self.refuse(why)))
     }
 
-    fn fingerprint(&self, kind: &str, digest: u64) -> u64 {
-        XxHash64::oneshot(digest ^ self.welcome.cluster.0, kind.as_bytes())
+    pub(crate) fn fingerprint(&self, name: &str, digest: u64) -> u64 {
+        XxHash64::oneshot(digest ^ self.welcome.cluster.0, name.as_bytes())
     }
 }
 

@@ -3,7 +3,7 @@
 //! A read that [loses a field](compare) succeeds, so that an older program can read a newer record.
 //! The [memory] of that loss then refuses three writes:
 //!
-//! 1. In the same attempt, any [record](records) of that type.
+//! 1. In the same attempt, any [record](records) of that type, in or out of a type that wraps it.
 //! 2. In a later one, a record that equals the one which was read, unless an equal record has been
 //!    read whole since.
 //! 3. In a later one, a record of that type over a value that has such fields. A write cannot wait,
@@ -32,8 +32,21 @@ use crate::{Attempt, Dynamic, Error, Id, Result, Tx, exact, value};
 /// Decodes a value as one type, and gives what that loses.
 type Reader = fn(&Value, Id) -> Option<Vec<Loss>>;
 
-/// The types that this process has read with a loss, by their names. It is unset until there is one.
-static READERS: OnceLock<RwLock<BTreeMap<&'static str, Reader>>> = OnceLock::new();
+/// Readers, by the names of their types.
+type Readers = BTreeMap<&'static str, Reader>;
+
+/// What this process has read with a loss.
+#[derive(Default)]
+struct Lossy {
+    /// Each type is listed under its own name, and under that of its outermost record, so that a
+    /// variable which was read as an `Option<T>` is checked when it is written as a `T`.
+    readers: BTreeMap<&'static str, Readers>,
+    /// The [families](Record::family) of the records that have lost a field.
+    families: BTreeSet<&'static str>,
+}
+
+/// It is unset until there is a loss.
+static LOSSY: OnceLock<RwLock<Lossy>> = OnceLock::new();
 
 /// What one attempt knows of unknown fields.
 #[derive(Default)]
@@ -41,8 +54,10 @@ pub(crate) struct Unknown {
     pub(crate) memory: memory::OfAttempt,
     /// One loss for each type of record in each variable.
     by_var: BTreeMap<VarId, BTreeMap<String, Loss>>,
+    /// One loss for each name that `serde` gives a struct, and for whether another type wrapped it.
+    by_name: BTreeMap<(&'static str, bool), Loss>,
     /// The latest write to each cell, if its target has yet to be read.
-    overwrites: BTreeMap<Key, (Id, Reader, Vec<Record>)>,
+    overwrites: BTreeMap<Key, (Id, Readers, Vec<Record>)>,
 }
 
 impl Tx {
@@ -62,17 +77,24 @@ impl Tx {
         Item: Serialize + DeserializeOwned,
     {
         let (decoded, losses) = self.holding_handles(value, || read(value, id))?;
-        if reader_of::<Item>().is_some() {
+        if may_have_lost(&decoded) {
             let lossy = BTreeSet::from_iter(losses.iter().map(|it| it.record.digest));
             let records =
                 records::of(&decoded, &rmp_serde::to_vec_named(&decoded).unwrap_or_default());
             for whole in records.iter().filter(|it| !lossy.contains(&it.digest)) {
-                self.forget_loss(&whole.kind, whole.digest);
+                self.forget_loss(self.fingerprint(whole.label(), whole.digest));
             }
         }
         if !losses.is_empty() {
             let reader: Reader = |value, id| Some(read::<Item>(value, id).ok()?.1);
-            READERS.get_or_init(RwLock::default).write().insert(type_name::<Item>(), reader);
+            let is_bare = type_name::<T>() == type_name::<Item>();
+            let outermost = records::types_in(&decoded).first().map(|it| it.owner);
+            let mut lossy = LOSSY.get_or_init(RwLock::default).write();
+            for name in outermost.filter(|_| is_bare).into_iter().chain([type_name::<Item>()]) {
+                lossy.readers.entry(name).or_default().insert(type_name::<Item>(), reader);
+            }
+            lossy.families.extend(losses.iter().map(|it| it.record.family()));
+            drop(lossy);
             self.note_losses(id.var, losses);
         }
         Ok(decoded)
@@ -91,7 +113,7 @@ impl Tx {
         over: Option<VarId>,
     ) -> Result<(Value, Vec<Record>)> {
         let encoded = value::encode(value, self.welcome.cluster)?;
-        if READERS.get().is_none() {
+        if LOSSY.get().is_none() {
             return Ok((encoded, Vec::new()));
         }
         let records = records::of(value, encoded.bytes());
@@ -103,12 +125,11 @@ impl Tx {
     pub(crate) fn overwrite<T: Serialize>(&self, id: Id, value: &T) -> Attempt<()> {
         let (encoded, records) = self.encode_over(value, Some(id.var))?;
         self.core.write(id.key(), encoded)?;
-        if !records.is_empty()
-            && let Some(reader) = reader_of::<T>()
-        {
+        let readers = readers_of::<T>(&records);
+        if !readers.is_empty() {
             let unknown = &mut self.notes.lock().unknown;
             if !unknown.memory.may_drop {
-                unknown.overwrites.insert(id.key(), (id, reader, records));
+                unknown.overwrites.insert(id.key(), (id, readers, records));
             }
         }
         Ok(())
@@ -116,15 +137,16 @@ impl Tx {
 
     /// The last step of a body that has returned, if it needs one: it reads what its writes replace.
     pub(crate) fn check_overwrites(&self) -> Option<impl Future<Output = Attempt<()>>> {
-        READERS.get()?;
+        LOSSY.get()?;
         let overwrites = mem::take(&mut self.notes.lock().unknown.overwrites);
         let check = async move {
             let keys = Vec::from_iter(overwrites.keys().copied());
             let replaced = self.core.read_replaced(&keys).await?;
-            for ((id, reader, records), stored) in overwrites.into_values().zip(replaced) {
+            for ((id, readers, records), stored) in overwrites.into_values().zip(replaced) {
+                let Some(stored) = stored else { continue };
                 // A value of quite another type is not one that the program has read and changed.
-                let losses = stored.and_then(|it| self.holding_handles(&it, || reader(&it, id)));
-                let mut losses = losses.iter().flatten();
+                let read = |reader: &Reader| self.holding_handles(&stored, || reader(&stored, id));
+                let mut losses = readers.values().filter_map(read).flatten();
                 if let Some(loss) = losses.find(|loss| loss.is_replaced_by(&records)) {
                     return Err(self.refuse(loss.objection()).into());
                 }
@@ -144,20 +166,30 @@ impl Tx {
 
     fn note_losses(&self, var: VarId, losses: Vec<Loss>) {
         for loss in losses {
-            let Record { kind, digest, .. } = &loss.record;
-            self.remember_loss(kind, *digest, &loss.objection());
-            self.notes.lock().unknown.by_var.entry(var).or_default().insert(kind.clone(), loss);
+            let record = &loss.record;
+            let fingerprint = self.fingerprint(record.label(), record.digest);
+            self.remember_loss(&record.kind, fingerprint, &loss.objection());
+            let unknown = &mut self.notes.lock().unknown;
+            if !record.name.is_empty() {
+                let name = (record.name, record.is_wrapped());
+                unknown.by_name.entry(name).or_insert_with(|| loss.clone());
+            }
+            unknown.by_var.entry(var).or_default().insert(record.kind.clone(), loss);
         }
     }
 
     fn check_records(&self, records: &[Record], over: Option<VarId>) -> Result<()> {
-        records.iter().try_for_each(|it| self.check_record(&it.kind, it.digest))?;
+        for record in records {
+            self.check_record(&record.kind, self.fingerprint(record.label(), record.digest))?;
+        }
         let objection = {
             let unknown = &self.notes.lock().unknown;
             let losses = over.and_then(|var| unknown.by_var.get(&var));
             let mut losses = losses.into_iter().flat_map(BTreeMap::values);
-            let loss = losses.find(|loss| !unknown.memory.may_drop && loss.is_replaced_by(records));
-            loss.map(Loss::objection)
+            let is_moved = |loss: &&Loss| records.iter().any(|it| loss.is_rewrapped_as(it));
+            let loss = losses.find(|loss| loss.is_replaced_by(records));
+            let loss = loss.or_else(|| unknown.by_name.values().find(is_moved));
+            loss.filter(|_| !unknown.memory.may_drop).map(Loss::objection)
         };
         objection.map_or(Ok(()), |why| Err(self.refuse(why)))
     }
@@ -169,8 +201,20 @@ impl Tx {
     }
 }
 
-fn reader_of<T>() -> Option<Reader> {
-    READERS.get()?.read().get(type_name::<T>()).copied()
+/// The types that may have read, with a loss, a variable to which a `T` of these records is written.
+fn readers_of<T>(records: &[Record]) -> Readers {
+    let Some((outermost, lossy)) = records.first().zip(LOSSY.get()) else { return Readers::new() };
+    let readers = &lossy.read().readers;
+    let listed = [type_name::<T>(), outermost.owner].map(|name| readers.get(name));
+    listed.into_iter().flatten().flat_map(Readers::clone).collect()
+}
+
+/// Whether `value` has a record of a family that has been read with a loss, through any type.
+fn may_have_lost(value: &impl Serialize) -> bool {
+    let Some(lossy) = LOSSY.get() else { return false };
+    let records = records::types_in(value);
+    let families = &lossy.read().families;
+    records.iter().any(|it| families.contains(it.family()))
 }
 
 /// Decodes a value, and finds the fields that this loses. It fails if a number would change.

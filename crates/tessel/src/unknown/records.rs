@@ -6,6 +6,7 @@ use std::io;
 use serde::Serialize;
 
 use super::memory;
+use crate::exact;
 use crate::key::marking::Marked;
 use crate::value::{self, Item};
 
@@ -13,11 +14,38 @@ use crate::value::{self, Item};
 pub(crate) struct Record {
     /// The name of its type. Each variant of an enum that names its variants has a kind of its own.
     pub(super) kind: String,
+    /// The name of its type alone.
+    pub(super) owner: &'static str,
+    /// The name that `serde` gives it, or else is empty. That passes through a type which only wraps it.
+    pub(super) name: &'static str,
     pub(super) digest: u64,
     /// Its keys, as they are encoded.
     pub(super) keys: Vec<Vec<u8>>,
     /// The fields that its type has, and has left out.
     pub(super) omitted: Vec<&'static str>,
+}
+
+impl Record {
+    /// What it shares with any equal record, whichever type wraps each of them.
+    pub(super) fn label(&self) -> &str {
+        if self.name.is_empty() { &self.kind } else { self.name }
+    }
+
+    /// What it shares with every record that could have the same [label](Self::label).
+    pub(super) fn family(&self) -> &'static str {
+        if self.name.is_empty() { self.owner } else { self.name }
+    }
+
+    /// Whether its kind names a variant, or has text that was taken for a tag.
+    pub(super) fn has_suffix(&self) -> bool {
+        self.kind.len() > self.owner.len() + 1
+    }
+
+    /// Whether it is a struct in a transparent type, or in a variant that adds no map of its own.
+    pub(super) fn is_wrapped(&self) -> bool {
+        let path = self.owner.split('<').next().unwrap_or_default();
+        !self.name.is_empty() && path.rsplit("::").next() != Some(self.name)
+    }
 }
 
 thread_local! {
@@ -27,14 +55,18 @@ thread_local! {
 
 /// The records of `value`, which is `encoded`, in the order in which they start.
 pub(super) fn of(value: &impl Serialize, encoded: &[u8]) -> Vec<Record> {
-    let outer = scopeguard::guard(STARTED.replace(Some(Vec::new())), |it| STARTED.set(it));
-    _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
-    let mut records = STARTED.take().unwrap_or_default();
-    drop(outer);
+    let mut records = types_in(value);
     if !records.is_empty() {
         value::outline(encoded).inspect(|item| describe(item, &mut records));
     }
     records
+}
+
+/// As [`of`], but quicker, since the records have no digests or keys.
+pub(super) fn types_in(value: &impl Serialize) -> Vec<Record> {
+    let _outer = scopeguard::guard(STARTED.replace(Some(Vec::new())), |it| STARTED.set(it));
+    _ = rmp_serde::encode::write_named(&mut io::sink(), &Marked::<_, false>(value));
+    STARTED.take().unwrap_or_default()
 }
 
 fn describe(item: &Item, records: &mut [Record]) {
@@ -51,21 +83,29 @@ pub(crate) struct Started(Option<usize>);
 
 impl Started {
     /// Notes that the type with this name has started a map, for `variant` unless that is empty.
-    pub(crate) fn by(type_name: &str, variant: &str) -> Self {
+    pub(crate) fn by(type_name: &'static str, variant: &str) -> Self {
         Self(STARTED.with_borrow_mut(|records| {
             let records = records.as_mut()?;
-            let kind = [pointee(type_name), variant].join(" ");
-            records.push(Record { kind, ..Record::default() });
+            let owner = pointee(type_name);
+            records.push(Record { kind: [owner, variant].join(" "), owner, ..Record::default() });
             Some(records.len() - 1)
         }))
     }
 
-    /// Notes a value of the map. `serde` gives only the tag of an enum as a bare `str`.
+    pub(crate) fn named(self, name: &'static str) -> Self {
+        self.change(|record| record.name = name);
+        self
+    }
+
+    /// Notes a value of the map. A bare `str` is the tag of an enum, unless it is a field of a struct
+    /// that is encoded by hand.
     pub(crate) fn note_value<T: Serialize + ?Sized>(self, value: &T) {
         if std::any::type_name::<T>() == "str" {
             self.change(|record| {
-                let tag = rmp_serde::to_vec(value).unwrap_or_default();
-                record.kind += &String::from_utf8_lossy(&tag);
+                if !exact::is_struct(record.owner) {
+                    let tag = rmp_serde::to_vec(value).unwrap_or_default();
+                    record.kind += &String::from_utf8_lossy(&tag);
+                }
             });
         }
     }

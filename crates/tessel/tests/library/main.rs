@@ -19,3 +19,4 @@ mod tasks;
 mod timers;
 mod toolbox;
 mod unknown_fields;
+mod unknown_fields_moved;

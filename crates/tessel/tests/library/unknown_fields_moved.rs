@@ -1,0 +1,226 @@
+//! A record that was read without a field is stored elsewhere, in or out of a type that wraps it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use serde::de::DeserializeOwned;
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize};
+use tessel::{Dynamic, Error, TVar, Tessel};
+
+use crate::support::*;
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Pick {
+    count: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Urgent(Pick);
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Job {
+    Open(Pick),
+    Done(Pick),
+    Dropped { count: i64 },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Either {
+    Pick(Pick),
+}
+
+fn newer(count: i64) -> Dynamic {
+    let fields = [("kind", "Open".into()), ("count", count.into()), ("note", "new".into())];
+    Dynamic::Map(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
+}
+
+async fn typed<T>(t: &Tessel, stored: Dynamic) -> TVar<T> {
+    t.var(stored).await.unwrap().erase().cast().unwrap()
+}
+
+fn is_refusal<T>(result: Result<T, Error>) -> bool {
+    let Err(error) = result else { return false };
+    assert!(matches!(&error, Error::Misuse(why) if why.contains("\"note\"")), "{error}");
+    true
+}
+
+/// Whether one attempt may not read `stored` as a `T`, and keep what `change` makes of it elsewhere.
+async fn cannot_move<T, U>(t: &Tessel, stored: Dynamic, change: fn(T) -> U) -> bool
+where
+    T: Serialize + DeserializeOwned,
+    U: Serialize,
+{
+    let var = typed::<T>(t, stored).await;
+    is_refusal(t.atomically(async |tx| tx.var(change(var.read(tx).await?))).await)
+}
+
+fn picked(job: Job) -> Pick {
+    let Job::Open(pick) = job else { unreachable!() };
+    Pick { count: pick.count + 1 }
+}
+
+#[tokio::test]
+async fn a_record_that_enters_or_leaves_a_wrapper_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let refused = [
+        cannot_move(&t, newer(10), |it: Urgent| Pick { count: it.0.count + 1 }).await,
+        cannot_move(&t, newer(20), |it: Pick| Urgent(Pick { count: it.count + 1 })).await,
+        cannot_move(&t, newer(30), picked).await,
+        cannot_move(&t, newer(40), |it| Job::Done(picked(it))).await,
+        cannot_move(&t, newer(50), Job::Done).await,
+        cannot_move(&t, newer(60), |Either::Pick(it)| it).await,
+    ];
+    assert_eq!(refused, [true; 6]);
+    assert!(!cannot_move(&t, newer(70), |it| Job::Dropped { count: picked(it).count }).await);
+}
+
+#[tokio::test]
+async fn so_does_one_that_leaves_a_transparent_wrapper_in_a_later_call() {
+    let (t, _folder) = alone().await;
+    let Urgent(pick) = get(&t, &typed(&t, newer(1)).await).await;
+    assert!(is_refusal(t.var(pick).await));
+}
+
+#[tokio::test]
+async fn another_instance_of_a_generic_type_may_be_written_elsewhere() {
+    #[derive(Serialize, Deserialize)]
+    struct Counted<T> {
+        count: T,
+    }
+    let (t, _folder) = alone().await;
+    let to_text = |it: Counted<i64>| Counted { count: it.count.to_string() };
+    assert!(!cannot_move(&t, newer(1), to_text).await);
+}
+
+#[tokio::test]
+async fn a_record_that_is_encoded_by_hand_keeps_its_unknown_fields_when_its_text_changes() {
+    #[derive(Deserialize)]
+    struct ByHand {
+        kind: String,
+    }
+    impl Serialize for ByHand {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            let mut fields = to.serialize_struct("ByHand", 1)?;
+            fields.serialize_field("kind", self.kind.as_str())?;
+            fields.end()
+        }
+    }
+    let (t, _folder) = alone().await;
+    assert!(cannot_move(&t, newer(1), |_: ByHand| ByHand { kind: "Done".into() }).await);
+}
+
+#[tokio::test]
+async fn records_that_are_coded_by_hand_are_not_all_decoded_again_for_each_text() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+    #[derive(Deserialize)]
+    #[serde(from = "BTreeMap<String, Dynamic>")]
+    struct ByHand(String);
+    impl From<BTreeMap<String, Dynamic>> for ByHand {
+        fn from(fields: BTreeMap<String, Dynamic>) -> Self {
+            DECODED.fetch_add(1, Ordering::Relaxed);
+            Self(fields["text"].as_str().unwrap().into())
+        }
+    }
+    impl Serialize for ByHand {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            let mut fields = to.serialize_struct("ByHand", 1)?;
+            fields.serialize_field("text", self.0.as_str())?;
+            fields.end()
+        }
+    }
+    const COUNT: usize = 1000;
+    let (t, _folder) = alone().await;
+    let record = |n: usize| {
+        Dynamic::Map(vec![("text".into(), n.to_string().into()), ("note".into(), Dynamic::Nil)])
+    };
+    let list = Dynamic::Array((0..COUNT).map(record).collect());
+    assert!(cannot_move(&t, list, |mut all: Vec<ByHand>| all.pop()).await);
+    assert!(DECODED.load(Ordering::Relaxed) < COUNT * COUNT / 4, "{DECODED:?}");
+}
+
+#[tokio::test]
+async fn each_member_of_a_large_set_keeps_its_unknown_fields() {
+    let (t, _folder) = alone().await;
+    let var = typed::<HashSet<Pick>>(&t, Dynamic::Array((0..20_000).map(newer).collect())).await;
+    for pick in get(&t, &var).await.into_iter().take(20) {
+        assert!(is_refusal(t.var(pick).await));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the field was dropped")]
+async fn known_issue_a_record_that_leaves_a_flattened_field_keeps_its_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Flat {
+        #[serde(flatten)]
+        pick: Pick,
+    }
+    let (t, _folder) = alone().await;
+    assert!(cannot_move(&t, newer(1), |it: Flat| it.pick).await, "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_later_write_through_another_type_of_handle_keeps_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Lone {
+        count: i64,
+    }
+    let (t, _folder) = alone().await;
+    let var = typed::<Option<Lone>>(&t, newer(1)).await;
+    let changed = Lone { count: get(&t, &var).await.unwrap().count + 1 };
+    let bare: TVar<Lone> = var.erase().cast().unwrap();
+    let written = t.atomically(async |tx| bare.write(tx, &changed)).await;
+    assert!(is_refusal(written), "the field was dropped");
+}
+
+#[tokio::test]
+async fn a_record_that_is_read_whole_inside_another_may_equal_one_that_lost_a_field() {
+    #[derive(Serialize, Deserialize)]
+    struct Order {
+        count: i64,
+        pick: Pick,
+    }
+    let (t, _folder) = alone().await;
+    let order = t.var(Order { count: 0, pick: Pick { count: 1 } }).await.unwrap();
+    get(&t, &typed::<Pick>(&t, newer(1)).await).await;
+    let counted = t.atomically(async |tx| {
+        let old = order.read(tx).await?;
+        order.write(tx, Order { count: old.count + 1, ..old })
+    });
+    counted.await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fresh record was refused")]
+async fn known_issue_a_fresh_record_may_equal_one_that_lost_a_field() {
+    let (t, _folder) = alone().await;
+    get(&t, &typed::<Pick>(&t, newer(1)).await).await;
+    assert!(!is_refusal(t.var(Pick { count: 1 }).await), "a fresh record was refused");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the decoder was given a record that is not stored")]
+async fn known_issue_a_decoder_that_renames_a_field_is_never_left_without_it() {
+    static HAS_LACKED: AtomicBool = AtomicBool::new(false);
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "BTreeMap<String, Dynamic>")]
+    struct Renamed {
+        total: Option<Dynamic>,
+    }
+    impl From<BTreeMap<String, Dynamic>> for Renamed {
+        fn from(mut fields: BTreeMap<String, Dynamic>) -> Self {
+            HAS_LACKED.fetch_or(!fields.contains_key("count"), Ordering::Relaxed);
+            Self { total: fields.remove("count") }
+        }
+    }
+    let (t, _folder) = alone().await;
+    get(&t, &typed::<Renamed>(&t, newer(1)).await).await;
+    assert!(
+        !HAS_LACKED.load(Ordering::Relaxed),
+        "the decoder was given a record that is not stored"
+    );
+}
