@@ -36,3 +36,9 @@ def test_the_readme_runs(language, tmp_path):
         script = ["sh", "-ec", "\n".join([before, shell, after])]
         output = subprocess.check_output(script, cwd=project, env=os.environ | settings, text=True)
     assert output.splitlines()[-1] == "7 left"
+
+
+def test_only_the_jar_that_the_readme_names_is_packaged():
+    readme = (ROOT / "clients/java/README.md").read_text()
+    [version] = re.findall(r"tessel:tessel-client:([\d.]+)", readme)
+    assert os.listdir(PACKAGES / "java") == [f"tessel-client-{version}.jar"]
