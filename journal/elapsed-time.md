@@ -77,4 +77,19 @@ No throughput was measured. Both programs above now pass, and no lease is lost i
 - A host with a delay armed sends each follower one small message a second.
 - A node reads one more clock in each turn.
 - A failover makes a lease late by its own length and up to 250 ms more, plus the time that a reading takes to commit.
-- Until an upgrade is finalised, no reading can be logged. Delays then go by the wall clock with none of the three patches, which are deleted.
+- Until an upgrade is finalised, a leader keeps the end of each delay and lease in memory.
+
+## Before an upgrade is finalised
+
+No reading can be logged then, and a cell holds only a length and a reading of its starter's wall clock. The first version went by the plain
+wall clock meanwhile, so a step of 3 s cut 3 s off a lease. Release 0.2 had withstood a step of one second, and an upgrade made users worse off.
+
+| option | why not, or why |
+| --- | --- |
+| Every leader waits for the whole length of each span that it inherits | It is never early. But an upgrade moves every lead, so a reminder that is due in a minute could wait another month. |
+| A wall clock that is read at the takeover, and counted on from there | A clock that was wrong just then would be written into cells for the whole term, and mislead every later leader. |
+| Each follower times the spans that it sees start | It helps only until that follower restarts, and an upgrade restarts them all. |
+| **A leader times its own spans by its boot clock, and reads its wall clock only for those that it inherits** | No step under a running leader ends a span early, where 0.2 withstood a second. Failovers are as in 0.2. |
+
+A leader that takes over with its clock over a second ahead can still end a span early. If it has just restarted, it has the cell and its own
+wall clock, and sees exactly what it would see after a longer outage. Only the first option avoids that, and it gives up every bound on lateness but the span's length.

@@ -106,9 +106,9 @@ fn so_it_is_when_every_replica_is_paused() {
         story.each(&NODES[..nodes], Fault::Resume);
         story.lasts()
     };
-    for nodes in [1, 3] {
-        // A lone node sleeps for 10 s at a time, by a monotonic clock that may be 1% slow.
-        assert_about(lasts(nodes, Span::Delay), LENGTH, 110);
+    // A lone node sleeps for 10 s at a time, by a monotonic clock that may be 1% slow.
+    for (nodes, late_ms) in [(1, 110), (3, 50)] {
+        assert_about(lasts(nodes, Span::Delay), LENGTH, late_ms);
         assert_about(lasts(nodes, Span::Lease), LENGTH + OUTAGE, 700);
     }
 }

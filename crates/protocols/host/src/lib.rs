@@ -435,7 +435,7 @@ impl Leader {
             return;
         }
         let priority = self.participant.draw_priority(now);
-        let mut slice = self.timers.start_slice(priority, clocks.readings(), step.speculative, now);
+        let mut slice = self.timers.start_slice(priority, clocks, step.speculative, now);
         // A timer that waits for room has stopped being a root, though it has not been tried.
         let targets = self.timers.take_lengthened();
         if !targets.is_empty() {
@@ -469,9 +469,11 @@ impl Leader {
         if key.index != 0 {
             return;
         }
-        let (priority, clock) =
-            (self.participant.draw_priority(step.now), self.participant.timer_clocks.readings());
-        if let Some(void) = self.timers.on_changed(key.var, priority, clock, step.state()) {
+        let priority = self.participant.draw_priority(step.now);
+        let (clocks, armed) =
+            (&mut self.participant.timer_clocks, step.state().timers().get(key.var));
+        clocks.on_changed(key.var, armed);
+        if let Some(void) = self.timers.on_changed(key.var, armed, priority, clocks) {
             self.scheduler.cancel(void);
         }
     }

@@ -6,6 +6,9 @@
 //! attempt for each change however many timers are due. A firing that waits at its own timer holds up
 //! no other.
 //!
+//! The index cannot say when a span of format 0.2 is due, so those are all taken at once, and are held
+//! until their ends or until the upgrade is finalised.
+//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
@@ -30,10 +33,13 @@ const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Timers {
-    /// For each clock, a deadline before which every armed timer is in `due`. With `None`, they all
-    /// are.
+    /// For each clock, a deadline before which every armed timer is in `due` or `held`. With `None`,
+    /// they all are.
     cursors: [Option<Deadline>; TimerClock::ALL.len()],
-    /// The timers that have been taken from the index, and have not fired.
+    /// The spans of format 0.2 that are not yet due, in order and by timer.
+    held: BTreeSet<Deadline>,
+    held_until: FxHashMap<VarId, Deadline>,
+    /// The timers that have come due, and have not fired.
     due: FxHashMap<VarId, DueTimer>,
     backlogs: FxHashMap<VarId, Backlog>,
     /// The targets that have a timer to try.
@@ -99,10 +105,15 @@ impl Timers {
     /// When there is next a slice to start.
     pub fn next_timer(&self, clocks: &TimerClocks) -> Time {
         let can_fire = !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES;
-        if can_fire {
+        if can_fire || (clocks.readings().are_logged && !self.held.is_empty()) {
             return Time(0);
         }
-        let due = self.cursors.iter().flatten().map(|&deadline| clocks.reaches(deadline));
+        let due = self
+            .cursors
+            .iter()
+            .flatten()
+            .chain(self.held.first())
+            .map(|&deadline| clocks.reaches(deadline));
         due.chain(self.postponed.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
     }
 
@@ -110,14 +121,22 @@ impl Timers {
     pub fn start_slice(
         &mut self,
         priority: Priority,
-        readings: Readings,
+        clocks: &TimerClocks,
         speculative: &SpeculativeState,
         now: Time,
     ) -> Slice {
         while let Some((_, target)) = self.postponed.pop_front_if(|(until, _)| *until <= now) {
             self.update(target, |backlog| backlog.stalled -= 1);
         }
-        let state = speculative.state();
+        let (state, readings) = (speculative.state(), clocks.readings());
+        for _ in 0..MAX_TAKEN {
+            let is_over = |it: &&Deadline| readings.are_logged || readings.is_due(**it);
+            let Some(&Deadline { timer, .. }) = self.held.first().filter(is_over) else { break };
+            self.unhold(timer);
+            if let Some(armed) = state.timers().get(timer) {
+                self.take(armed, priority, clocks);
+            }
+        }
         for clock in 0..self.cursors.len() {
             for _ in 0..MAX_TAKEN {
                 let Some(next) = self.cursors[clock].filter(|&it| is_ready(it, readings)) else {
@@ -125,7 +144,7 @@ impl Timers {
                 };
                 self.cursors[clock] = state.timers().after(next);
                 if let Some(armed) = state.timers().get(next.timer) {
-                    self.take(armed, priority, readings);
+                    self.take(armed, priority, clocks);
                 }
             }
         }
@@ -188,16 +207,17 @@ impl Timers {
     pub fn on_changed(
         &mut self,
         timer: VarId,
+        armed: Option<Armed>,
         priority: Priority,
-        readings: Readings,
-        state: &State,
+        clocks: &TimerClocks,
     ) -> Option<Asker> {
         let void = self.forget(timer);
-        match state.timers().get(timer) {
+        self.unhold(timer);
+        match armed {
             // Take this timer directly. Moving the cursor back to it would read the whole backlog
             // again.
-            Some(armed) if is_ready(armed.deadline, readings) => {
-                self.take(armed, priority, readings)
+            Some(armed) if is_ready(armed.deadline, clocks.readings()) => {
+                self.take(armed, priority, clocks)
             }
             Some(armed) => self.rewind(armed.deadline),
             None => {}
@@ -236,14 +256,27 @@ impl Timers {
         *cursor = Some(cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }
 
-    /// Adds a timer to its target's backlog, if it needs firing and is not there already.
-    fn take(&mut self, Armed { deadline, target }: Armed, priority: Priority, readings: Readings) {
-        let timer = deadline.timer;
-        if !is_ready(deadline, readings) || self.due.contains_key(&timer) {
+    fn unhold(&mut self, timer: VarId) {
+        if let Some(end) = self.held_until.remove(&timer) {
+            self.held.remove(&end);
+        }
+    }
+
+    /// Adds a timer to its target's backlog or holds it, if it is ready and is not in the backlog already.
+    fn take(&mut self, armed: Armed, priority: Priority, clocks: &TimerClocks) {
+        let Armed { deadline: deadline @ Deadline { timer, .. }, target, .. } = armed;
+        if !is_ready(deadline, clocks.readings()) || self.due.contains_key(&timer) {
+            return;
+        }
+        self.unhold(timer);
+        let (restarts, end) = (clocks.restarts(armed), clocks.deadline(armed));
+        if !restarts && !clocks.readings().is_due(end) {
+            self.held.insert(end);
+            self.held_until.insert(timer, end);
             return;
         }
         // Putting a timer on a clock delivers nothing, so it does not wait behind a full target.
-        let target = if readings.needs_clock(deadline) { timer } else { target };
+        let target = if restarts { timer } else { target };
         self.last_id += 1;
         let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
         let asker = Asker { node: Asker::LEADER, id: asker };
@@ -271,5 +304,5 @@ impl Timers {
 }
 
 fn is_ready(deadline: Deadline, now: Readings) -> bool {
-    now.is_due(deadline) || now.needs_clock(deadline)
+    now.is_due(deadline) || deadline.clock == TimerClock::Unassigned
 }

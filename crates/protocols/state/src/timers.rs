@@ -4,6 +4,7 @@
 //! rollbacks, snapshots and restores with no code of its own.
 
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use tessel_wire::{HostId, Schedule, Span, Value, VarId, WallTime};
@@ -18,7 +19,7 @@ pub enum TimerClock {
     /// The host's clock for leases.
     Leases,
     /// None as yet, since the timer was restored or was stored by format 0.2. A leader moves such a
-    /// timer to one of the host's clocks. Until format 0.3 is in use, it goes by the wall clock.
+    /// timer to one of the host's clocks. Until format 0.3 is in use, each leader times it for itself.
     Unassigned,
 }
 
@@ -96,6 +97,8 @@ pub struct Armed {
     pub deadline: Deadline,
     /// The bag or queue that gets the timer's item.
     pub target: VarId,
+    /// The whole length of a delay or lease that is stored as format 0.2 has it.
+    pub old_length: Option<Duration>,
 }
 
 /// Every armed timer of a host, whether in memory or dormant. Cheap to clone.
@@ -155,13 +158,17 @@ impl ArmedTimers {
 
     /// Notes what a timer's cell holds now.
     pub(super) fn update(&mut self, timer: VarId, cell: &Value) {
-        if let Some(Armed { deadline, target }) = self.by_timer.remove(&timer) {
+        if let Some(Armed { deadline, target, .. }) = self.by_timer.remove(&timer) {
             self.by_target.remove(&(target, deadline));
             self.by_deadline.remove(&deadline);
         }
         if let Some(schedule) = Schedule::of(cell) {
             let (deadline, target) = (Deadline::of(timer, schedule), cell.refs()[0]);
-            self.by_timer.insert(timer, Armed { deadline, target });
+            let old_length = match schedule {
+                Schedule::ByWallClock { length, .. } => Some(length),
+                _ => None,
+            };
+            self.by_timer.insert(timer, Armed { deadline, target, old_length });
             self.by_target.insert((target, deadline));
             self.by_deadline.insert(deadline);
         }

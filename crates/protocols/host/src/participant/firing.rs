@@ -56,10 +56,10 @@ impl Participant {
         step: &mut Step,
     ) -> Result<Vec<Key>, Unfired> {
         let Firing { timer, target, .. } = firing;
-        let now = self.timer_clocks.readings();
-        let deadline = step.state().timers().get(timer).ok_or(Unfired::NotDue)?.deadline;
-        let restarts = now.needs_clock(deadline);
-        if !restarts && !now.is_due(deadline) {
+        let clocks = &self.timer_clocks;
+        let armed = step.state().timers().get(timer).ok_or(Unfired::NotDue)?;
+        let restarts = clocks.restarts(armed);
+        if !restarts && !clocks.readings().is_due(clocks.deadline(armed)) {
             return Err(Unfired::NotDue);
         }
         if !wake_dormant([timer, target].into_iter(), step) {
@@ -93,7 +93,7 @@ impl Participant {
         let empty = Write::Set(cell, Value::default());
         let writes = match state.variable(timer).and_then(Variable::timer).and_then(Delivery::of) {
             Some(delivery) if restarts => {
-                vec![Write::Set(cell, self.timer_clocks.stop(&delivery.to_cell()))]
+                vec![Write::Set(cell, self.timer_clocks.stop(timer, &delivery.to_cell()))]
             }
             Some(Delivery { target, item, .. })
                 if state.variable(target).and_then(Variable::items).is_some() =>

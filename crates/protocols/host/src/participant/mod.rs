@@ -24,6 +24,7 @@ mod enrolment;
 mod escrow;
 mod firing;
 mod intents;
+mod old_spans;
 mod outbox;
 mod outcome;
 mod pause;

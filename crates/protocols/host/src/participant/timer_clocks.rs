@@ -14,16 +14,17 @@
 //!   so even leaders that keep failing make the clocks advance.
 //! - A host logs no reading unless some delay or lease ends after the last one.
 //!
-//! Format 0.2 cannot log a reading. Until a later one is in use, delays and leases go by the leader's
-//! wall clock.
+//! Format 0.2 cannot log a reading. Until a later one is in use, each leader times delays and leases
+//! [for itself](super::old_spans).
 
 use std::time::Duration;
 
 use tessel_base::{MachineTime, Time};
-use tessel_state::{Deadline, Position, Readings, State, TimerClock};
+use tessel_state::{Armed, Deadline, Position, Readings, State, TimerClock};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Delivery, Format, HostTime, Schedule, Span, Term, Value};
+use tessel_wire::{Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime};
 
+use super::old_spans::OldSpans;
 use crate::{Step, rules, timing};
 
 /// See the [module](self). Its times are by the boot clock.
@@ -38,8 +39,9 @@ pub struct TimerClocks {
     has_leases: bool,
     /// Whether the transaction that is being applied has started either.
     has_started_span: bool,
-    /// When this leader started the clocks, and when it last logged them.
-    began: Option<Time>,
+    /// It is set once this leader has started the clocks.
+    old_spans: Option<OldSpans>,
+    /// When this leader last logged the clocks.
     logged_at: Option<Time>,
     /// Where the last reading is in the log, until it is durable.
     unflushed: Option<Position>,
@@ -56,7 +58,7 @@ impl TimerClocks {
             has_delays: false,
             has_leases: false,
             has_started_span: false,
-            began: None,
+            old_spans: None,
             logged_at: None,
             unflushed: None,
             leases_run_until: Time(0),
@@ -71,11 +73,11 @@ impl TimerClocks {
     /// Moves the clocks on to a new reading of the machine's. `format` is the one in use.
     pub fn advance(&mut self, machine: MachineTime, format: Format) {
         let passed = match rules::SpansIgnoreWallClock.kept() {
-            _ if self.began.is_none() => 0,
+            _ if self.old_spans.is_none() => 0,
             true => machine.boot.0.saturating_sub(self.machine.boot.0),
             false => machine.wall.0.saturating_sub(self.machine.wall.0),
         };
-        self.began.get_or_insert(machine.boot);
+        self.old_spans.get_or_insert_with(|| OldSpans::new(machine));
         (self.machine, self.format) = (machine, format);
         self.time.delays_us = self.time.delays_us.saturating_add(passed);
         if !self.has_leases {
@@ -96,11 +98,37 @@ impl TimerClocks {
         self.has_delays.then_some(self.time.delays_us)
     }
 
+    /// Notes that this leader has just written a timer's cell.
+    pub(crate) fn on_changed(&mut self, timer: VarId, armed: Option<Armed>) {
+        self.old_spans.iter_mut().for_each(|it| it.on_changed(timer, armed, self.machine));
+    }
+
+    /// Whether the timer's next firing is only to write its cell again.
+    pub(crate) fn restarts(&self, Armed { deadline, old_length, .. }: Armed) -> bool {
+        let is_ahead = |(old, length): (&OldSpans, _)| {
+            old.is_ahead(deadline.timer, length, WallTime(deadline.at_us))
+        };
+        self.readings().needs_clock(deadline)
+            || self.old_spans.as_ref().zip(old_length).is_some_and(is_ahead)
+    }
+
+    /// When the timer is due. For a span of format 0.2, that is by this leader's clock for delays.
+    pub(crate) fn deadline(&self, Armed { deadline, old_length, .. }: Armed) -> Deadline {
+        let Some(length) = old_length else { return deadline };
+        let left = self.left_of_old(deadline.timer, length, WallTime(deadline.at_us));
+        let at_us = (Time(self.time.delays_us) + left).0;
+        Deadline { clock: TimerClock::Delays, at_us, ..deadline }
+    }
+
+    fn left_of_old(&self, timer: VarId, length: Duration, end: WallTime) -> Duration {
+        self.old_spans.as_ref().map_or(length, |it| it.left(timer, length, end, self.machine))
+    }
+
     /// When a timer will need the leader, by the monotonic clock, if its own clock keeps running.
     pub(crate) fn reaches(&self, deadline: Deadline) -> Time {
         let now = self.readings();
         match deadline.at_us.saturating_sub(now.of(deadline.clock)) {
-            _ if now.needs_clock(deadline) => Time(0),
+            _ if deadline.clock == TimerClock::Unassigned => Time(0),
             1.. if deadline.clock == TimerClock::Leases && !self.do_leases_run() => Time::NEVER,
             left_us => self.machine.at + Duration::from_micros(left_us),
         }
@@ -153,8 +181,7 @@ impl TimerClocks {
     }
 
     /// A timer's cell with what is left of its delay or lease, for [`Self::start`] to go on from.
-    /// This is the only use of the wall clock for one that format 0.2 started.
-    pub fn stop(&self, cell: &Value) -> Value {
+    pub fn stop(&self, timer: VarId, cell: &Value) -> Value {
         let Some(delivery) = Delivery::of(cell).filter(|_| self.are_logged()) else {
             return cell.clone();
         };
@@ -164,8 +191,7 @@ impl TimerClocks {
                 Schedule::Unstarted(span, left(ends_us, self.reading(span)))
             }
             Schedule::ByWallClock { length, started } => {
-                let left = left((started + length).0, self.machine.wall.0);
-                Schedule::Unstarted(Span::Delay, left.min(length))
+                Schedule::Unstarted(Span::Delay, self.left_of_old(timer, length, started + length))
             }
             other => other,
         };
@@ -209,7 +235,8 @@ impl TimerClocks {
             (false, true) => timing::DELAY_READING_INTERVAL,
             (false, false) => return Time::NEVER,
         };
-        let Some((began, last)) = self.began.zip(self.logged_at) else { return Time(0) };
+        let began = self.old_spans.as_ref().map(|it| it.took_over.boot);
+        let Some((began, last)) = began.zip(self.logged_at) else { return Time(0) };
         match rules::NewLeadersLogTimeOften.kept() {
             true => last + (last - began).clamp(timing::SWEEP_INTERVAL, longest),
             false => last + longest,

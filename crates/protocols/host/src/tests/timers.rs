@@ -163,15 +163,14 @@ fn format_0_2_logs_no_clock_and_its_delays_leave_the_wall_clock_once_it_is_final
     assert_eq!(b.speculative.state().time(), HostTime::default());
     assert_eq!(fires_after_ms(&mut b, start), 10_000);
 
-    // A wall clock that has been set back can at worst start the delay again.
-    for (set_ms, lasts_ms) in [(0, 10_000), (-4020, 14_000)] {
+    for set_ms in [0, -4020, HOUR_MS] {
         let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
         b.wait_ms(3999);
         (b.format, b.wall_ahead_ms) = (Format::V0_3, set_ms);
         b.poll();
         b.wall_ahead_ms = HOUR_MS;
         fail_over(&mut b);
-        assert_eq!(fires_after_ms(&mut b, start), lasts_ms);
+        assert_eq!(fires_after_ms(&mut b, start), 10_000);
     }
 }
 
@@ -182,7 +181,7 @@ fn a_backup_has_what_is_left_of_a_span_and_another_host_goes_on_from_there() {
         b.wait_ms(3999);
         b.poll();
         let stored = b.speculative.state().variable(TIMER).unwrap().timer().unwrap();
-        let saved = b.leader.clocks().stop(stored);
+        let saved = b.leader.clocks().stop(TIMER, stored);
         assert_eq!(Schedule::of(&saved), Some(Schedule::Unstarted(span, ms(6000))));
 
         let (mut b, _) = with_due_timers(Shape::Bag, 1);
@@ -196,10 +195,97 @@ fn a_backup_has_what_is_left_of_a_span_and_another_host_goes_on_from_there() {
     }
 }
 
+/// How long a lease of 10 s lasts in format 0.2, through these events. Each comes this many
+/// milliseconds after the start, and sets how far the wall clock is ahead, with or without a failover.
+fn old_lease_lasts_ms(events: &[(u64, i64, bool)]) -> u128 {
+    let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
+    for &(after_ms, ahead_ms, fails_over) in events {
+        (b.now, b.wall_ahead_ms) = (start + ms(after_ms), ahead_ms);
+        if fails_over { fail_over(&mut b) } else { b.poll() }
+    }
+    fires_after_ms(&mut b, start)
+}
+
+#[test]
+fn a_span_ignores_steps_of_the_wall_clock_before_an_upgrade_is_finalised() {
+    for step_ms in [0, 3, 1000, 3000, HOUR_MS, -400, -4000] {
+        assert_eq!(old_lease_lasts_ms(&[(5000, step_ms, false)]), 10_000, "{step_ms} ms");
+    }
+    for step_ms in [3000, HOUR_MS] {
+        assert_eq!(old_lease_lasts_ms(&[(5000, 0, true), (6000, step_ms, false)]), 11_000);
+    }
+    assert_eq!(old_lease_lasts_ms(&[(5000, 3000, true), (6000, 0, false)]), 11_000);
+}
+
+#[test]
+fn an_old_span_lasts_its_time_though_the_next_leaders_clock_is_a_second_ahead() {
+    assert_eq!(old_lease_lasts_ms(&[(0, 3, true)]), 10_000);
+    assert_eq!(old_lease_lasts_ms(&[(300, 3, true)]), 10_300);
+    assert_eq!(old_lease_lasts_ms(&[(5000, 1000, true)]), 10_000);
+}
+
+#[test]
+fn an_old_span_is_at_most_a_second_late_however_often_the_leader_changes() {
+    assert_eq!(old_lease_lasts_ms(&[(30_000, 0, true)]), 30_000);
+    assert_eq!(old_lease_lasts_ms(&Vec::from_iter((1..55).map(|n| (200 * n, 0, true)))), 11_000);
+}
+
+#[test]
+fn an_old_span_that_a_clock_far_ahead_started_is_started_again_only_once() {
+    let (mut b, _) = with_due_timers(Shape::Bag, 1);
+    b.format = Format::V0_2;
+    b.wait_ms(20);
+    b.wall_ahead_ms = HOUR_MS;
+    b.prepare(2, Write::Set(TIMER.head(), cell(Due::After(ms(10_000)).into())));
+    b.decide(2);
+    let start = b.now;
+    b.wall_ahead_ms = 0;
+    for after_ms in [1000, 5000, 9000] {
+        b.now = start + ms(after_ms);
+        fail_over(&mut b);
+    }
+    assert_eq!(fires_after_ms(&mut b, start), 12_000);
+}
+
+#[test]
+fn an_old_span_that_is_held_can_be_armed_again() {
+    for delay_ms in [100, 5000] {
+        let (mut b, start) = with_span(Format::V0_2, Span::Delay, 10_000);
+        b.now = start + ms(10_200);
+        fail_over(&mut b);
+        b.prepare(3, Write::Set(TIMER.head(), cell(Due::After(ms(delay_ms)).into())));
+        let start = b.now;
+        b.decide(3);
+        assert_eq!(fires_after_ms(&mut b, start), delay_ms.into());
+    }
+}
+
+#[test]
+fn finalising_moves_a_crowd_of_old_spans_in_slices_and_none_is_early() {
+    let (mut b, _) = with_due_timers(Shape::Bag, 0);
+    let old = cell(Schedule::ByWallClock { length: ms(3000), started: WallTime(2) });
+    for serial in 100..5100 {
+        let (timer, shape) = (VarId { serial, ..TIMER }, Shape::Timer(old.clone()));
+        b.speculative.mutation(Mutation::Create(timer, shape, Timestamp(1)));
+    }
+    b.format = Format::V0_2;
+    fail_over(&mut b);
+    b.wait_ms(1000);
+    let old_ones = |b: &Bench| {
+        let all = b.speculative.state().timers().of_target(BAG.var, None);
+        all.filter(|it| it.clock == tessel_state::TimerClock::Unassigned).count()
+    };
+    (b.format, b.wall_ahead_ms) = (Format::V0_3, HOUR_MS);
+    b.poll();
+    assert!((4000..5000).contains(&old_ones(&b)));
+    b.wait_ms(1900);
+    assert_eq!((old_ones(&b), items_in_bag(&b)), (0, 0));
+    b.wait_ms(200);
+    assert_eq!(items_in_bag(&b), 5000);
+}
+
 #[test]
 #[should_panic(expected = "the timer fired early")]
-fn known_issue_a_span_ignores_the_wall_clock_before_an_upgrade_is_finalised() {
-    let (mut b, start) = with_span(Format::V0_2, Span::Lease, 10_000);
-    b.wall_ahead_ms = 3000;
-    assert!(fires_after_ms(&mut b, start) >= 10_000, "the timer fired early");
+fn known_issue_an_old_span_lasts_its_time_though_the_next_leaders_clock_is_far_ahead() {
+    assert!(old_lease_lasts_ms(&[(0, 3000, true)]) >= 10_000, "the timer fired early");
 }

@@ -78,7 +78,7 @@ impl Image {
                 // Another cluster has other clocks, so a backup has what is left of each delay and lease.
                 let mutations = state.into_mutations().map(move |mutation| match mutation {
                     Mutation::Create(var, Shape::Timer(cell), version) => {
-                        Mutation::Create(var, Shape::Timer(taken.stop(&cell)), version)
+                        Mutation::Create(var, Shape::Timer(taken.stop(var, &cell)), version)
                     }
                     other => other,
                 });
