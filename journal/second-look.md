@@ -23,18 +23,27 @@ The wrong guess was that reading again could replace `host/watch/inheritance.rs`
 the host must still say which kind of change it has seen. It now logs that for each key that an inherited commit changes, which covers a second failover.
 A new leader drops the records of the keys that have changed since.
 
-A **second look** is another park, whose prefetch has the attempt's old questions. A plain read was the first idea. It could block on an undecided commit, while a
-change to another key went unanswered. A park still hears of that change, and its prefetch already has a time limit. It also needs no new message: the digest
-field carries the request and the version that was checked, and a node of 0.2 sees only a digest that matches nothing.
+A **second look** is a plain read of the attempt's old questions, made while the call is parked again. The read may block on an undecided commit, and the
+park still hears of a change to another key. It needs no new message: the digest field carries the request and the version that was checked, and a
+node of 0.2 sees only a digest that matches nothing.
+
+Four things were wrong on the way, and each now has a story.
+
+- The questions first went in the park's prefetch. A gateway drops any prefetch that asks for a page, so a call that had seen an item looked ten times a second for
+  ever, and slept on even if the item was lost. Its test asserted only that the call did not rerun.
+- The read then raced the park from the start. It won each time, so a later commit that left the same answers was never heard of. The park now goes first.
+- After half a second a host stopped waiting for the decision on a count, and also forgot that the commit was inherited. Its decision then looked like a new commit.
+- A call that was still enrolling for its pins took no second look. It waited for the enrolment unparked, for as long as that host was down.
 
 The digest and the wait for an inherited decision stay. They spare the common case two round trips, keep a look from being repeated ten times a second while
 another host is down, and serve the clients of 0.2.
 
-**The cost.** A call whose read was unsure when its leader died takes one more round trip to rerun, or two to go back to sleep. No other call does anything new.
+**The cost.** A call whose read was unsure when its leader died takes one more round trip to rerun, or three to go back to sleep. If it saw items, it also lists them as far as the last that it saw. No other call does anything new.
 A new leader logs about 40 bytes for each key of the commits that it inherits.
 
-**What is left.** A second look compares one page of a bag or queue from its front, or the pages that the body listed. So a call that popped more than a page, or was
-given a later item of a bag, still reruns. So does one whose counter has an inherited commit decided by each of two new leaders.
+**What is left.** A call reruns if one new leader decides an inherited commit on its counter or collection, and the next leader inherits another. That leader cannot tell the
+second commit from one that began after the call's read, since the log does not say in which term a commit was prepared. To assume the earlier term could miss a wakeup, which is worse.
+A fix is possible, and has not been made: a leader would drop a key's record whenever it prepares a commit on that key, at the cost of a lookup in every prepare.
 
 ## A missing key
 

@@ -14,7 +14,7 @@ use tessel_wire::host::Request;
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::replica::{Body, Message};
 use tessel_wire::status::Role;
-use tessel_wire::{Content, HostId, Key, NodeId, Shape, Term, VarId, worker};
+use tessel_wire::{Content, HostId, Key, NodeId, Query, Shape, Term, VarId, worker};
 use tessel_worker::Items;
 
 const HOST: HostId = HostId(2);
@@ -578,7 +578,7 @@ fn nor_does_it_wake_a_call_that_saw_an_item() {
 
 /// Parks a call on a bag that has one item, from a put that is lost with its leader. The call's
 /// watch reaches the next leader only after `meanwhile`.
-fn park_on_a_lost_item(meanwhile: impl Fn(&mut World, Items)) -> bool {
+fn park_on_a_lost_item(read: fn(Items) -> Step, meanwhile: impl Fn(&mut World, Items)) -> bool {
     let world = &mut ready(3);
     let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
     commit(world, 1, [Set(B)]);
@@ -586,7 +586,7 @@ fn park_on_a_lost_item(meanwhile: impl Fn(&mut World, Items)) -> bool {
     world.hold(|packet| packet.from == TWO && carries_entries(packet));
     world.call(1, [Put(bag)]);
     world.run_for(ms(10));
-    let call = world.call(0, [Len(bag), Retry]);
+    let call = world.call(0, [read(bag), Retry]);
     world.run_for(ms(10));
     assert!(world.history().calls[call].is_parked());
     world.inflict(Fault::KillWorker(1));
@@ -601,14 +601,181 @@ fn park_on_a_lost_item(meanwhile: impl Fn(&mut World, Items)) -> bool {
 
 #[test]
 fn a_second_look_that_finds_another_answer_reruns_the_call() {
-    assert!(park_on_a_lost_item(|_, _| {}));
+    assert!(park_on_a_lost_item(Len, |_, _| {}));
+    assert!(park_on_a_lost_item(Pop, |_, _| {}), "the call still believes in a lost item");
+}
+
+#[test]
+fn a_second_look_at_items_comes_to_an_end() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let call = fail_over_slowly(world, Put(bag), vec![Pop(bag), Retry]);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_) | Request::Query(..))));
+    world.run_for(ms(1000));
+    assert!(world.held().is_empty(), "the call is still looking");
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+fn is_about_a_decision(packet: &Packet) -> bool {
+    matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+}
+
+/// The watchers of a count stop waiting for the decision, but it is still no change when it comes.
+#[test]
+fn nor_does_a_decision_that_takes_seconds_wake_a_call_that_read_a_count() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let call = park_on_an_unlogged_decision(world, Put(bag), vec![Len(bag), Retry]);
+    world.hold(is_about_a_decision);
+    world.run_for(ms(3000));
+    world.held().retain(|packet| packet.from != TWO);
+    world.release();
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+#[test]
+fn a_second_look_that_waits_for_a_decision_hears_of_a_change_elsewhere() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let flag = VarId::root(HostId(3)).at(0);
+    let wait = vec![Len(bag), AwaitChange(flag)];
+    let call = park_on_an_unlogged_decision(world, Put(bag), wait);
+    world.hold(is_about_a_decision);
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+    commit(world, 2, [Set(flag)]);
+    world.run_for(ms(1000));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+/// A missing entry at host 3, where no worker has enrolled. Enrolments there are held from now on.
+fn entry_behind_a_slow_enrolment(world: &mut World) -> Key {
+    world.hold(is_enrolment_at_host_3);
+    VarId::names(HostId(3)).at(7)
+}
+
+fn is_enrolment_at_host_3(packet: &Packet) -> bool {
+    packet.to == THREE
+        && matches!(packet.request(), Some(Request::Query(_, query)) if matches!(**query, Query::Enrol(_)))
+}
+
+/// The failover puts the call's read of `B` in doubt.
+#[test]
+fn a_call_that_is_still_enrolling_reruns_if_what_it_read_was_lost() {
+    let world = &mut ready(5);
+    commit(world, 1, [Set(B)]);
+    world.run_for(ms(100));
+    let entry = entry_behind_a_slow_enrolment(world);
+    world.hold(|it| is_enrolment_at_host_3(it) || it.from == TWO && carries_entries(it));
+    world.call(1, [Set(B)]);
+    world.run_for(ms(10));
+    let call = world.call(0, [OrElse(vec![AwaitChange(entry)], vec![AwaitChange(B)])]);
+    world.run_for(ms(20));
+    assert!(
+        world.history().calls[call].is_parked() && world.held().iter().any(is_enrolment_at_host_3)
+    );
+    world.inflict(Fault::KillWorker(1));
+    world.inflict(Fault::Kill(TWO));
+    world.run_for(ms(1500));
+    assert!(has_rerun(world, call), "the parked call was not woken");
+}
+
+/// Another call takes the item, so only the deadline wakes the call.
+#[test]
+fn the_end_of_a_slow_enrolment_does_not_put_off_a_wakeup() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(1, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    let entry = entry_behind_a_slow_enrolment(world);
+    world.call(0, [Pop(bag)]);
+    world.run_for(ms(100));
+    let call = world.call(0, [OrElse(vec![AwaitChange(entry)], vec![Pop(bag)])]);
+    world.run_for(ms(20));
+    assert!(world.held().iter().any(is_enrolment_at_host_3));
+    commit(world, 1, [Put(bag)]);
+    world.run_for(ms(500));
+    assert!(!has_rerun(world, call));
+    world.release();
+    world.run_for(ms(490));
+    assert!(has_rerun(world, call), "the parked call was not woken within a second");
+}
+
+/// Another call has reserved the first item, and never commits.
+#[test]
+fn nor_does_it_wake_a_call_that_saw_an_item_behind_the_front_of_a_bag() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    commit(world, 0, [Put(bag)]);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), Put(bag)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    world.hold(|packet| {
+        packet.from == THREE && packet.to == NodeId(1) && packet.request().is_some()
+    });
+    world.call(2, [Pop(bag), Read(A)]);
+    world.run_for(ms(10));
+    let call = world.call(0, [Pop(bag), Retry]);
+    world.run_for(ms(10));
+    world.inflict(Fault::KillWorker(2));
+    assert_sleeps_through_a_failover(world, call);
+}
+
+fn assert_sleeps_through_a_failover(world: &mut World, call: usize) {
+    assert!(world.history().calls[call].is_parked());
+    world.inflict(Fault::Kill(TWO));
+    world.held().clear();
+    world.release();
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+}
+
+#[test]
+fn nor_does_it_wake_a_call_that_saw_more_than_a_page_of_items() {
+    let world = &mut ready(3);
+    let bag = Items::Bag(world.create(0, [Create(HOST, Shape::Bag)]).unwrap()[0]);
+    commit(world, 0, vec![Put(bag); 1100]);
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 0, [Set(A), Put(bag)]);
+    world.run_for(ms(5));
+    world.release();
+    world.hold(|packet| packet.from == TWO && carries_entries(packet));
+    let call = world.call(1, [vec![Pop(bag); 1101], vec![Retry]].concat());
+    world.run_for(ms(400));
+    assert_sleeps_through_a_failover(world, call);
+}
+
+/// The third leader cannot tell its inherited commit from one that began under the second.
+#[test]
+#[should_panic(expected = "the parked call was rerun for nothing")]
+fn known_issue_nor_do_two_failovers_that_each_decide_a_commit_on_its_counter() {
+    let world = &mut ready(5);
+    let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
+    world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
+    commit(world, 4, [Set(VarId::root(HostId(5)).at(0)), Add(counter, 1)]);
+    let call = park_on_an_unlogged_decision(world, Add(counter, 1), vec![Take(counter, 5)]);
+    world.held().clear();
+    world.release();
+    world.hold(|it| is_about_a_decision(it) && [it.from, it.to].contains(&NodeId(1)));
+    world.run_for(ms(1500));
+    let state = world.node(world.leader(HOST).unwrap()).unwrap().state(HOST).unwrap().state();
+    assert_eq!(state.cell(counter).unwrap().content, Content::Count(1));
+    assert!(!has_rerun(world, call));
+    // The lead goes back to the host's home.
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(ms(1000));
+    assert_eq!(world.leader(HOST), Some(TWO));
+    world.release();
+    world.run_for(ms(3000));
+    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
 }
 
 /// The bag's length ends up as the call saw it.
 #[test]
 fn later_commits_are_no_doubt() {
     let story = || {
-        let has_rerun = park_on_a_lost_item(|world, bag| commit(world, 2, [Put(bag)]));
+        let has_rerun = park_on_a_lost_item(Len, |world, bag| commit(world, 2, [Put(bag)]));
         assert!(has_rerun, "a commit was missed");
     };
     story();

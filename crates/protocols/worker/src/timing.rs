@@ -31,3 +31,5 @@ pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
 pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
 /// The pause between the messages in which a worker reports many dropped references.
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
+/// A park that follows a longer enrolment than this is woken without delay, as a repeated one is.
+pub const SLOW_ENROLMENT: Duration = part(WAKE_DEADLINE, 1, 10);

@@ -37,6 +37,8 @@ struct Undecided {
     version: Timestamp,
     /// No other transaction has changed the key since this version.
     before: Timestamp,
+    /// Whether its watchers still wait for the decisions.
+    is_awaited: bool,
 }
 
 /// Drops the logged records of the keys that have changed since. So a key has a record only while, and
@@ -54,7 +56,8 @@ impl Inheritance {
         let mut undecided = FxHashMap::default();
         for key in intents.transactions().flat_map(keys_to_change) {
             let version = state.version(key);
-            let unchanged = Undecided { transactions: 0, version, before: version };
+            let unchanged =
+                Undecided { transactions: 0, version, before: version, is_awaited: true };
             undecided.entry(key).or_insert(unchanged).transactions += 1;
         }
         let counts_wait_until = (!undecided.is_empty()).then(|| now + timing::INHERITED_COUNT_WAIT);
@@ -74,17 +77,22 @@ impl Inheritance {
         }
         let is_count =
             |key| state.cell(key).is_some_and(|it| matches!(it.content, Content::Count(_)));
-        self.undecided.extract_if(|&key, _| is_count(key)).map(|(key, _)| key).collect()
+        let mut overdue = Vec::new();
+        for (&key, it) in self.undecided.iter_mut().filter(|(key, _)| is_count(**key)) {
+            it.is_awaited = false;
+            overdue.push(key);
+        }
+        overdue
     }
 
     /// What to report with this `version` of the key. An earlier version than the current one is reported
     /// while the current one waits for a slow log.
     pub fn of(&self, key: Key, version: Timestamp, state: &State) -> Option<Inherited> {
+        let is_awaited = self.undecided.get(&key).is_some_and(|it| it.is_awaited);
         match self.committed.get(&key) {
             Some(&(made, committed)) if version == made => Some(committed),
-            Some(&(made, _)) => (version < made || self.undecided.contains_key(&key))
-                .then_some(Inherited::Undecided),
-            None if self.undecided.contains_key(&key) => Some(Inherited::Undecided),
+            Some(&(made, _)) => (version < made || is_awaited).then_some(Inherited::Undecided),
+            None if is_awaited => Some(Inherited::Undecided),
             None => {
                 let &(before, made) = state.inherited().get(&key)?;
                 (version == made && state.version(key) == made)

@@ -6,6 +6,7 @@
 //! - However a call ends, it leaves no request, lock or reservation behind.
 
 mod commit;
+mod compare;
 mod park;
 mod protect;
 

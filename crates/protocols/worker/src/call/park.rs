@@ -2,77 +2,100 @@
 //!
 //! A call may have read a version that was not yet durable. If its leader then fails, the same content
 //! can come back under another version. The gateway cannot always tell that from a change, so the call
-//! takes a **second look**: it parks again, with its old questions as the reads that a wake brings.
+//! takes a **second look**: it [asks its old questions again](super::compare).
 //!
 //! - If the answers are the same, the call parks once more, and its body does not run.
 //! - Every park has the versions that the body read. So any later commit reruns the body, even one that
-//!   puts back what the body saw, and a second look never delays that by more than a prefetch.
+//!   puts back what the body saw.
+//! - Whatever else the call waits for, such as those answers or an enrolment, it is parked meanwhile.
 
 use std::pin::pin;
 
 use futures_util::future::{Either, select};
-use rustc_hash::FxHashMap;
 use tessel_wire::worker::{Park, Parked, Reason, Request, Response};
-use tessel_wire::{Answer, Ask, Bounds, Content, Found, Lock, Seen, Timestamp, Want};
+use tessel_wire::{Answer, Timestamp};
 
+use super::compare::{questions_behind, unchanged_versions};
 use super::{Call, Finish};
 use crate::attempt::Attempt;
 use crate::fetch::Asks;
 use crate::locks::Locks;
-use crate::view::{Known, View};
-use crate::{Error, rules};
+use crate::view::View;
+use crate::{Error, rules, timing};
 
 /// The most asks that are sent with a park. A rerun that has more fetches them for itself.
 const HANDED_OVER: usize = 256;
 
 impl Call {
     pub(super) async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let mut reads = attempt.view.parked();
+        let reads = attempt.view.parked();
         if reads.is_empty() {
             return Err(Error::EmptyRetry);
         }
-        if reads.iter().any(Parked::needs_pin)
-            && Box::pin(self.wakes_while_enrolling(&reads)).await?
-        {
-            return Ok(Finish::Rerun);
-        }
         let mut repeated = false;
+        if reads.iter().any(Parked::needs_pin) {
+            let began = self.worker.0.driver.now();
+            if Box::pin(self.wakes_while_enrolling(&attempt.view, &reads)).await? {
+                return Ok(Finish::Rerun);
+            }
+            // A new park may be woken late, as if its change had only just been made.
+            repeated = self.worker.0.driver.now() - began > timing::SLOW_ENROLMENT;
+        }
+        self.await_change(&attempt.view, reads, true, repeated).await?;
+        Ok(Finish::Rerun)
+    }
+
+    /// Parks, with any second looks, until the body is to rerun.
+    async fn await_change(
+        &mut self,
+        view: &View,
+        mut reads: Vec<Parked>,
+        prefetches: bool,
+        mut repeated: bool,
+    ) -> Result<(), Error> {
         loop {
             let next = self.next.insert(self.draw_priority());
-            let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.prefetch.asks(next)));
+            let asks = (prefetches && reads.len() <= HANDED_OVER)
+                .then(|| Asks::new(self.prefetch.asks(next)));
             let may_doubt = reads.iter().any(|read| read.unsure_in.is_some());
             let (reason, answers) = self.sleep(reads, asks.as_ref(), repeated).await?;
             (self.reason, self.handed) = (reason, asks.map(|asks| (asks, answers)));
             if reason != Reason::Conflict || !may_doubt || !rules::DoubtsGetASecondLook.kept() {
-                return Ok(Finish::Rerun);
+                return Ok(());
             }
             self.handed = None;
-            match Box::pin(self.look_again(&attempt.view)).await? {
+            match Box::pin(self.look_again(view)).await? {
                 Some(unchanged) => (reads, repeated) = (unchanged, true),
-                None => return Ok(Finish::Rerun),
+                None => return Ok(()),
             }
         }
     }
 
     /// Enrols the connection wherever the park needs a pin. An enrolment is logged, and so may wait behind
     /// large commits. The call is therefore parked meanwhile. Returns whether a change woke it.
-    async fn wakes_while_enrolling(&mut self, reads: &[Parked]) -> Result<bool, Error> {
+    async fn wakes_while_enrolling(
+        &mut self,
+        view: &View,
+        reads: &[Parked],
+    ) -> Result<bool, Error> {
         let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
         let (worker, &mut Locks { priority, attempt, .. }) = (self.worker.clone(), self.locks());
-        let enrolling = pin!(worker.enrol_for_pins(pinned.collect(), priority, attempt));
-        let woken = pin!(async {
-            if !rules::ParksAwaitNoEnrolment.kept() {
-                return Ok(false);
-            }
-            self.next = Some(self.draw_priority());
-            (self.reason, _) = self.sleep(reads.to_vec(), None, false).await?;
-            Ok(self.reason == Reason::Woken)
-        });
-        match select(enrolling, woken).await {
-            Either::Right((Ok(false), enrolling)) => enrolling.await.map(|()| false),
-            Either::Right((woken, _)) => woken,
-            Either::Left((enrolled, _)) => enrolled.map(|()| false),
+        let enrolling = worker.enrol_for_pins(pinned.collect(), priority, attempt);
+        if !rules::ParksAwaitNoEnrolment.kept() {
+            return enrolling.await.map(|()| false);
         }
+        let woken = self.await_change(view, reads.to_vec(), false, false);
+        let is_woken = match select(pin!(enrolling), pin!(woken)).await {
+            Either::Left((enrolled, _)) => enrolled.map(|()| false),
+            Either::Right((woken, _)) => woken.map(|()| true),
+        };
+        self.end_cancelled_park();
+        is_woken
+    }
+
+    /// The gateway may have woken a park just as it was cancelled, so the call goes on as if it had.
+    fn end_cancelled_park(&mut self) {
+        self.locks = self.next.take().or(self.locks.take());
     }
 
     /// Sends one park and waits for its wake. The call then goes on with the locks in `self.next`.
@@ -97,73 +120,40 @@ impl Call {
     /// Returns what to park on next, or `None` if the body is to rerun.
     async fn look_again(&mut self, view: &View) -> Result<Option<Vec<Parked>>, Error> {
         let mut reads = view.parked();
-        reads.sort_by_key(|read| read.key.host());
         let mut questions = Vec::new();
         for read in reads.iter_mut().filter(|read| read.unsure_in.is_some()) {
             read.digest = Parked::LOOKING;
             let Some(known) = view.known(read.key) else { return Ok(None) };
-            let wants = questions_behind(known, self.prefetch.asks.get(&read.key));
-            questions.extend(wants.map(|want| Ask { key: read.key, want, lock: Lock::None }));
+            questions.extend(questions_behind(read.key, known, self.prefetch.asks.get(&read.key)));
         }
-        let (asks, mut is_first) = (Asks::new(questions.clone()), true);
-        // The answers are left out while an undecided commit holds them up. A rerun would wait too.
-        let mut answers = Vec::new();
-        while answers.is_empty() {
-            self.next = Some(self.draw_priority());
-            let reason;
-            (reason, answers) = self.sleep(reads.clone(), Some(&asks), is_first).await?;
-            if reason != Reason::First {
-                self.reason = reason;
-                return Ok(None);
-            }
-            is_first = false;
-        }
-        let seen = Vec::from_iter(answers.into_iter().flat_map(|answer| match answer {
-            Answer::Read { seen, .. } => seen,
-            _ => Vec::new(),
-        }));
-        let is_same = |(ask, seen): (&Ask, &Seen)| {
-            view.known(ask.key).is_some_and(|known| agrees(known, &ask.want, &seen.found))
-        };
-        if seen.len() < questions.len() || !questions.iter().zip(&seen).all(is_same) {
+        if !self.is_only_doubt(&reads, true).await? {
             return Ok(None);
         }
-        let versions = questions.iter().zip(&seen).map(|(ask, seen)| (ask.key, seen.version.0));
-        let versions = FxHashMap::from_iter(versions);
+        let worker = self.worker.clone();
+        let comparing = unchanged_versions(&worker, view, &reads, questions);
+        let versions = match select(pin!(comparing), pin!(self.await_sure_change(&reads))).await {
+            Either::Left((versions, _)) => versions,
+            Either::Right((woken, _)) => woken.map(|()| None)?,
+        };
+        self.end_cancelled_park();
+        let Some(versions) = versions else { return Ok(None) };
         reads.iter_mut().for_each(|read| read.digest = versions.get(&read.key).copied());
         Ok(Some(reads))
     }
-}
 
-/// The questions whose answers show whether all that is known of a key is still true. `first` is the
-/// first that the body asked. It is put again as it was, so that it waits for no more than it did.
-fn questions_behind(known: &Known, first: Option<&Want>) -> impl Iterator<Item = Want> {
-    let content = known.exact.as_ref().map(|_| match first {
-        Some(&Want::Within(bounds)) if known.bounds == Bounds::ANY => Want::Within(bounds),
-        _ => Want::Exact,
-    });
-    let bounds = (known.bounds != Bounds::ANY).then_some(Want::Within(known.bounds));
-    let items = (!known.items.is_empty() && !known.listings.contains_key(&0)).then_some(0);
-    let pages = known.listings.keys().copied().chain(items).map(Want::Listing);
-    content.into_iter().chain(bounds).chain(pages)
-}
+    /// Stays parked through the wakes that tell only of the doubt that is being looked into.
+    async fn await_sure_change(&mut self, reads: &[Parked]) -> Result<(), Error> {
+        while self.is_only_doubt(reads, false).await? {}
+        Ok(())
+    }
 
-/// Whether a new answer tells what the attempt knew. An item's index is its version, so it may differ.
-fn agrees(known: &Known, want: &Want, found: &Found) -> bool {
-    match (want, found, known.exact.as_ref().map(Option::as_ref)) {
-        (&Want::Within(bounds), Found::Within, _) => bounds == known.bounds,
-        (_, Found::Value(value), Some(Some(Content::Value(old)))) => value == old,
-        (_, Found::Count(count), Some(Some(Content::Count(old)))) => count == old,
-        (Want::Listing(from), Found::Listing(page), _) => {
-            let has_items =
-                known.items.iter().map(|it| &it.1).eq(page.items.iter().take(known.items.len()));
-            let is_same_page = known.listings.get(from).is_none_or(|old| {
-                old.items == page.items
-                    && old.next.is_some() == page.next.is_some()
-                    && (!old.items.is_empty() || old.indexes == page.indexes)
-            });
-            is_same_page && (has_items || *from != 0)
+    /// Parks during a second look. Returns whether the wake says that no later commit has been made.
+    async fn is_only_doubt(&mut self, reads: &[Parked], repeated: bool) -> Result<bool, Error> {
+        self.next = Some(self.draw_priority());
+        let (reason, _) = self.sleep(reads.to_vec(), None, repeated).await?;
+        if reason != Reason::First {
+            self.reason = reason;
         }
-        _ => false,
+        Ok(reason == Reason::First)
     }
 }
