@@ -211,7 +211,7 @@ class Run:
                 [
                     worker
                     for worker in self.workers.values()
-                    if worker.role in ("mixed", "bulk", "parker")
+                    if worker.role in ("mixed", "shipper", "bulk", "parker")
                 ]
             )
             # Only time shows that a killed worker's last commit is no longer on its way.
@@ -417,6 +417,7 @@ class Run:
         with load.persist(tessel.connect, self.cluster.addresses()) as t:
             load.persist(load.create_world, t)
         workers = [self.hire("mixed", machine) for machine in self.machines]
+        workers += [self.hire("shipper", machine) for machine in self.machines[-3:-1]]
         self.await_workers("ready", workers + self.hire_languages())
         self.probe_security()
         self.cause_trouble(self.trouble_workers)
@@ -460,6 +461,7 @@ class Run:
         for role, machines in [
             ("mixed", self.machines),
             ("parker", local[:2] + remote),
+            ("shipper", local[-2:] + remote[:1]),
             ("bulk", [local[-1], remote[0]] * options.bulk),
             ("flood", [local[0], local[-1], remote[1]] * options.flood),
             ("crowd", [remote[0]] * options.crowd),

@@ -7,6 +7,7 @@ that a promise which a run never put to the test is reported as "untested", and 
 """
 
 import bisect
+import functools
 import itertools
 import json
 import math
@@ -14,6 +15,7 @@ import re
 import sys
 import textwrap
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import load
@@ -120,6 +122,17 @@ class Record:
         self.believed = self.applied + [
             call for call in self.calls.values() if call.outcome == "Refusal"
         ]
+
+    @functools.cached_property
+    def lines(self) -> dict[str, dict[int, str]]:
+        """For each dock, its items by their places: those that were unloaded, and then the rest."""
+        lines: dict[str, dict[int, str]] = {dock: {} for dock in load.DOCKS}
+        unloads = (call for call in self.applied if call.kind == "unload")
+        for _, (_, dock, place, item) in ops_of(unloads, "place"):
+            lines[dock][place] = item
+        for dock, line in lines.items() if self.final else []:
+            line.update(enumerate(self.final["boxes"].get(dock, []), len(line)))
+        return lines
 
     def receipt_names(self):
         return {
@@ -364,6 +377,11 @@ def dependencies(record, readers):
                 )
             elif verb == "take":
                 before = arguments[1]
+            elif verb == "pushed":
+                line, count = record.lines[arguments[0]], arguments[1]
+                # A count of more than were ever pushed fits nowhere.
+                before = line.get(count - 1, token if count and record.final else None)
+                after = [line[count]] if count in line else []
             elif verb == "count":
                 calls, count = record.by_receipt.get(arguments[0], []), arguments[1]
                 before = (
@@ -414,6 +432,9 @@ def order(record):
     """
     calls = record.believed
     edges = dependencies(record, [(call.token, call.ops) for call in calls])
+    for line in record.lines.values():
+        for place in (place for place in line if place + 1 in line):
+            edges[line[place]].append(line[place + 1])
     ends = sorted((call.known if call.is_applied else call.ended, call.token) for call in calls)
     for moment, (_, token) in enumerate(ends):
         edges[token].append(moment)
@@ -449,6 +470,8 @@ def one_state(record):
                 if "checksum" in what
                 else "S6"
                 if "bound" in what
+                else "S14"
+                if "dock" in what
                 else "S3"
             )
             record.examined[promise] += 1
@@ -527,6 +550,23 @@ def containers(record):
             record.examined["S6"] += 1
             if older := stayed(box, call.began, taken[box, item].known):
                 yield "S6", f"{item} left {box} ahead of {older}, which was pushed before it"
+
+
+def places(record: Record) -> Iterator[tuple[str, str]]:
+    """Every call found a dock's items in the order in which they left it. `order` checks that the
+    pushes can have committed in that order.
+    """
+    for call, (_, dock, place, item) in ops_of(record.applied, "place"):
+        record.examined["S14"] += 1
+        if (left := record.lines[dock].get(place)) != item:
+            yield (
+                "S14",
+                f"{record.describe(call)} found {item} at {place} in {dock}, and not {left}",
+            )
+    kinds = Counter(call.kind for call in record.applied)
+    record.notes.append(
+        f"{kinds['ship']} calls pushed across hosts, and {kinds['retune']} changed the setting"
+    )
 
 
 def timers_and_jobs(record):
@@ -833,7 +873,7 @@ def operations(record):
 
 
 # These need the fate of every call, which only the final state settles.
-NEED_FATES = [receipts, backups, versions, one_state, containers, timers_and_jobs]
+NEED_FATES = [receipts, backups, versions, one_state, containers, places, timers_and_jobs]
 # These depend on how fast the machine is, so a run with `--untimed` leaves them out.
 NEED_TIME = [unreachable, deadlines, attempts, delays, recovery]
 CHECKS = [

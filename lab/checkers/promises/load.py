@@ -19,6 +19,7 @@ import tessel
 
 BALANCE, ACCOUNTS, BANKS, BLOBS, SLOTS, BOUND, TRIES, TASKS = 100, 8, 3, 7, 6, 4, 3, 1 << 16
 BLOB_BYTES, LONGEST_DELAY = (1 << 20) - 64, 1.0
+DOCKS = ["queue3", "queue4"]
 
 
 class Refusal(Exception):
@@ -50,6 +51,11 @@ def create_world(t):
         "mvar": t.mvar(host=at(3)),
         "later": t.bag(host=at(3)),
     }
+    cells["setting"] = t.var(["0", None], host=at(2))
+    for n, dock in enumerate(DOCKS):
+        boxes[dock] = t.queue(host=at(n))
+        cells[f"{dock}.unloaded"] = t.var(["0", 0], host=at(n))
+        counters |= {f"{dock}.{what}": t.counter(host=at(1 - n)) for what in ("count", "weight")}
     world = dict(
         cells=cells,
         counters=counters,
@@ -171,6 +177,7 @@ class Attempt:
 
 
 def transfer(a):
+    a.read("setting")
     first = a.rng.randrange(BANKS) * ACCOUNTS
     source, *targets = [
         f"account{n}"
@@ -209,6 +216,7 @@ def audit(a):
 
 
 def hot(a):
+    a.read("setting")
     for name in a.rng.choice([["hot0"], ["hot0"], ["hot0", "hot1"], ["hot1", "hot0"], ["hot1"]]):
         a.read(name)
         a.write(name)

@@ -109,6 +109,18 @@ def park(rung, rerun, **options):
     )
 
 
+def ship(number, began, ended, setting="0"):
+    put = ["put", "queue3", f"{number}/1"]
+    return call(number, began, ended, ["read", "setting", setting], put, kind="ship")
+
+
+def unloaded(*numbers):
+    """The first of these calls' items was unloaded, and the others were left at the end."""
+    first, *rest = [f"{number}/1" for number in numbers]
+    ops = ["take", "queue3", first], ["place", "queue3", 0, first]
+    return call(9, 20, 21, *ops, kind="unload") + survey(boxes={"queue3": rest})
+
+
 RECEIPT, PUT, TAKE = ["receipt", "r"], ["put", "queue0", "1/1"], ["take", "queue0", "1/1"]
 BOTH, PUSHES = (
     call(1, 1, 9, *update("x"), *update("y")),
@@ -228,6 +240,52 @@ PLANTED = [
             + call(2, 4 if bad else 2, 5, *update("y"))
             + call(3, 1, 9, ["read", "x", "0"], ["read", "y", "2/1"])
         ),
+    ),
+    (
+        "order",
+        "S1",
+        "a push under the new setting is ahead of one under the old",
+        lambda bad: (
+            ship(1, 1, 9)
+            + call(2, 1, 9, *update("setting"))
+            + ship(3, 1, 9, setting="2/1")
+            + (unloaded(3, 1) if bad else unloaded(1, 3))
+        ),
+    ),
+    (
+        "order",
+        "S1",
+        "a push reads a setting that had been changed",
+        lambda bad: call(2, 1, 2, *update("setting")) + ship(1, 3, 4, "0" if bad else "2/1"),
+    ),
+    (
+        "order",
+        "S1",
+        "a reader misses a push",
+        lambda bad: ship(1, 1, 2) + call(2, 3, 4, ["pushed", "queue3", 1 - bad]) + unloaded(1),
+    ),
+    (
+        "order",
+        "S1",
+        "a reader counts a push that never was",
+        lambda bad: ship(1, 1, 2) + call(2, 3, 4, ["pushed", "queue3", 1 + bad]) + unloaded(1),
+    ),
+    (
+        "places",
+        "S14",
+        "two items change places",
+        lambda bad: (
+            ship(1, 1, 9)
+            + ship(2, 1, 9)
+            + call(3, 1, 9, ["place", "queue3", 1, "1/1" if bad else "2/1"])
+            + unloaded(1, 2)
+        ),
+    ),
+    (
+        "one_state",
+        "S14",
+        "a discarded attempt sees a push without its count",
+        lambda bad: call(1, 1, 2, earlier=[[["same", "a dock's length", 1, 1 - bad]]]),
     ),
     (
         "one_state",

@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import docks
 import handles
 import languages
 import load
@@ -173,8 +174,17 @@ class Task:
             self.jobs: 4 * is_timed,
             self.references: 10,
         }
-        while not stopping.wait(self.rng.expovariate(1 / float(os.environ["THINK"]))):
+        while self.thinks():
             self.rng.choices(list(mix), list(mix.values()))[0]()
+
+    def thinks(self) -> bool:
+        """Pauses between two calls. Returns whether to go on."""
+        return not stopping.wait(self.rng.expovariate(1 / float(os.environ["THINK"])))
+
+    def ship(self) -> None:
+        mix = {docks.ship: 80, docks.inspect: 12, docks.unload: 8, docks.retune: 0.3}
+        while self.thinks():
+            self.call(self.rng.choices(list(mix), list(mix.values()))[0])
 
     def send_bulk(self):
         while not stopping.wait(self.rng.random()):
@@ -443,6 +453,7 @@ def main():
     else:
         count, job = {
             "mixed": (6, "work"),
+            "shipper": (8, "ship"),
             "bulk": (2, "send_bulk"),
             "hoarder": (1, "hoard"),
             "bystander": (1, "stand_by"),
