@@ -12,6 +12,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::{HEALED_TIMEOUT, now};
+use crate::dock::DockCall;
 use crate::findings::{Promise, Violation};
 use crate::journal::{Job, Journal, Step};
 use crate::record::FinalRead;
@@ -117,6 +118,8 @@ impl<'a> Controller<'a> {
             let take = Job::Take { containers: vec![container], wait: false, pass_on: None };
             while client.call_until_done(0, &take).await.taken.is_some() {}
         }
+        let unload = async || client.call_until_done(0, &Job::Dock(DockCall::Unload)).await.dock;
+        while unload().await.and_then(|view| view.front).is_some_and(|front| !front.is_empty()) {}
         for (place, timer_group) in client.world.timer_groups.iter().enumerate() {
             let clear = async || {
                 let mut found = false;

@@ -14,6 +14,7 @@ use tessel::{NodeId, Reason};
 
 use crate::chain::Action;
 use crate::clock::Nanos;
+use crate::dock::{DockCall, View};
 use crate::timer_group::{Effect, TimerCall};
 
 /// What a call sets out to do. The numbers are indexes into the [`World`](crate::world::World).
@@ -61,6 +62,9 @@ pub enum Job {
         long: bool,
     },
     TimerGroup(TimerCall),
+    Dock(DockCall),
+    /// Adds one to the setting.
+    Retune,
 }
 
 /// Appends to a list, or else reads it.
@@ -95,6 +99,10 @@ pub struct Saw {
     pub taken: Option<(usize, i64)>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub effect: Option<Effect>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dock: Option<View>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub setting: Option<i64>,
     /// Whether it ran to its end, and added one to its task's tally beside its other writes.
     pub tallied: bool,
     pub parked: bool,

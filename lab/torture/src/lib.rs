@@ -9,6 +9,7 @@ mod check;
 mod clock;
 mod controller;
 mod disks;
+mod dock;
 mod evictions;
 mod faults;
 mod findings;

@@ -7,6 +7,7 @@ use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 
 use crate::chain::Root;
 use crate::clock::{Nanos, SECOND};
+use crate::dock::Dock;
 use crate::retry::persist;
 use crate::timer_group::{TIMER_GROUPS, TimerGroup};
 
@@ -29,7 +30,7 @@ pub const CAPACITY: u64 = 6;
 pub const TRIGGERS_PER_HOST: usize = 4;
 
 /// How many tasks with a role one process runs. Its timer task comes after them.
-pub const TASKS: usize = 16;
+pub const TASKS: usize = 20;
 pub const TIMER_TASK: usize = TASKS;
 const TALLIES: usize = TIMER_TASK + 1;
 
@@ -54,6 +55,9 @@ pub struct World {
     /// without a cause stands out.
     pub triggers: Vec<Cell>,
     pub hot: Cell,
+    /// Transfers and the calls at the hot variable and the dock all read this, which seldom changes.
+    pub setting: Cell,
+    pub dock: Dock,
     /// On each host, a counter for each task, which counts its commits.
     pub tallies: Vec<TArray<TCounter>>,
     pub roots: Vec<Root>,
@@ -105,6 +109,8 @@ impl World {
             containers: each(CONTAINERS, container)?,
             triggers: each(hosts.len() * TRIGGERS_PER_HOST, trigger)?,
             hot: Cell::Var(on(0).var(0)?),
+            setting: Cell::Var(on(0).var(0)?),
+            dock: Dock::create(tx, on(1).home(), on(2).home())?,
             tallies: each(hosts.len(), |place| {
                 on(place).counters((processes * TALLIES) as u64, 0)
             })?,

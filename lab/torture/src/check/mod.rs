@@ -3,6 +3,7 @@
 mod bank;
 pub mod chains;
 mod containers;
+mod dock;
 pub mod fates;
 mod health;
 pub mod history;
@@ -12,6 +13,7 @@ pub mod outside;
 mod overload;
 mod progress;
 mod restored;
+mod setting;
 #[cfg(test)]
 mod tests;
 mod timer_groups;
@@ -30,6 +32,8 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     outside::adya(&history, findings);
     bank::check(record, findings);
     containers::check(record, findings);
+    dock::check(record, findings);
+    setting::check(record, findings);
     timer_groups::check(record, findings);
     hot::check(record, findings);
     restored::check(record, findings);

@@ -83,6 +83,7 @@ fn contend(one: &Job, other: &Job) -> bool {
         (Job::Lists(one), Job::Lists(other)) => {
             one.iter().any(|a| other.iter().any(|b| a.key == b.key))
         }
+        (Job::Dock(_), Job::Dock(_)) => true,
         _ => joined(one) && joined(other),
     }
 }

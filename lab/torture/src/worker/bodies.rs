@@ -1,6 +1,6 @@
 //! The body of each job. A body notes what it sees as soon as it sees it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::client::Client;
 use crate::clock::now;
+use crate::dock::{DockCall, Parcel};
 use crate::journal::{Event, Job, Saw, Step};
 use crate::timer_group::TimerCall;
 use crate::world;
@@ -45,7 +46,31 @@ impl Body<'_> {
             Job::Wait { triggers } => self.wait(tx, triggers).await,
             &Job::Bump { long } => self.bump(tx, long).await,
             &Job::TimerGroup(timer_call) => self.timer_call(tx, timer_call).await,
+            &Job::Dock(dock_call) => self.dock_call(tx, dock_call).await,
+            Job::Retune => self.retune(tx).await,
         }
+    }
+
+    async fn read_setting(self, tx: &Tx) -> Attempt<i64> {
+        let setting = self.client.world.setting.count(tx).await?;
+        Ok(*self.saw.borrow_mut().setting.insert(setting))
+    }
+
+    async fn retune(self, tx: &Tx) -> Attempt<()> {
+        self.read_setting(tx).await?;
+        self.client.world.setting.add(tx, 1).await?;
+        self.tally(tx, &self.client.world.setting)
+    }
+
+    async fn dock_call(self, tx: &Tx, dock_call: DockCall) -> Attempt<()> {
+        let (dock, setting) = (&self.client.world.dock, self.read_setting(tx).await?);
+        let view = || RefMut::map(self.saw.borrow_mut(), |saw| saw.dock.get_or_insert_default());
+        match dock_call {
+            DockCall::Ship { id } => dock.ship(tx, Parcel { id, setting }).await?,
+            DockCall::Unload => dock.unload(tx, view).await?,
+            DockCall::Inspect { queue_first } => return dock.inspect(tx, queue_first, view).await,
+        }
+        self.tally(tx, &world::Cell::Counter(dock.count.clone()))
     }
 
     async fn lists(self, tx: &Tx, steps: &[Step]) -> Attempt<()> {
@@ -64,6 +89,7 @@ impl Body<'_> {
     }
 
     async fn transfer(self, tx: &Tx, from: usize, to: usize, amount: i64) -> Attempt<()> {
+        self.read_setting(tx).await?;
         let accounts = &self.client.world.accounts;
         // The credit comes first, so that `or_else` has a write to discard when the payer is short.
         let pay = async |tx: &Tx| {
@@ -157,6 +183,7 @@ impl Body<'_> {
     }
 
     async fn bump(self, tx: &Tx, long: bool) -> Attempt<()> {
+        self.read_setting(tx).await?;
         let hot = &self.client.world.hot;
         for branch in (0..ACCOUNTS / BRANCH_ACCOUNTS).filter(|_| long) {
             self.audit(tx, branch, false).await?;

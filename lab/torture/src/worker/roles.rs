@@ -7,6 +7,7 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 
 use crate::clock::now;
+use crate::dock::DockCall;
 use crate::journal::{Job, Step};
 use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CONTAINERS, ERA, TASKS, World, is_bag};
 
@@ -20,6 +21,8 @@ pub enum Role {
     Waiter,
     Bumper,
     LongBumper,
+    Shipper,
+    Docker,
 }
 
 /// The tasks of every worker.
@@ -27,7 +30,7 @@ pub const ROLES: [Role; TASKS] = {
     use Role::*;
     [
         Lister, Lister, Lister, Banker, Banker, Producer, Consumer, Consumer, Consumer, Raiser,
-        Waiter, Waiter, Waiter, Waiter, Bumper, LongBumper,
+        Waiter, Waiter, Waiter, Waiter, Bumper, LongBumper, Shipper, Shipper, Shipper, Docker,
     ]
 };
 
@@ -36,7 +39,7 @@ pub struct Script<'a> {
     role: Role,
     world: &'a World,
     rng: StdRng,
-    /// The last number given to a list or a container. No two tasks' ranges meet.
+    /// The last number given to a list, a container or the dock. No two tasks' ranges meet.
     unique: i64,
 }
 
@@ -51,8 +54,8 @@ impl<'a> Script<'a> {
     pub fn rest(&mut self) -> Duration {
         let most_ms = match self.role {
             Role::Consumer | Role::Waiter | Role::Bumper => 20,
-            Role::Lister | Role::Banker => 40,
-            Role::Producer => 80,
+            Role::Lister | Role::Banker | Role::Shipper => 40,
+            Role::Producer | Role::Docker => 80,
             Role::Raiser => 400,
             Role::LongBumper => 2_000,
         };
@@ -84,6 +87,10 @@ impl<'a> Script<'a> {
             Role::Waiter => Job::Wait { triggers: self.few(triggers) },
             Role::Bumper => Job::Bump { long: false },
             Role::LongBumper => Job::Bump { long: true },
+            Role::Shipper => Job::Dock(DockCall::Ship { id: self.next_unique() }),
+            Role::Docker if self.rng.random_ratio(1, 100) => Job::Retune,
+            Role::Docker if self.rng.random() => Job::Dock(DockCall::Unload),
+            Role::Docker => Job::Dock(DockCall::Inspect { queue_first: self.rng.random() }),
         }
     }
 

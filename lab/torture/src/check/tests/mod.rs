@@ -5,6 +5,7 @@ mod overloaded;
 mod reclaiming;
 mod restoring;
 mod safety;
+mod shipping;
 mod timer_groups;
 mod timing;
 
