@@ -85,6 +85,8 @@ impl Gateway {
             self.scheduler.admission.next_to_hand_back(&self.transport, now)
         {
             self.hand_back(caller, response, now);
+            // A commit ends only by its event. Until then it would be handed back a second time.
+            self.drain(now);
         }
         for conn in self.scheduler.admission.take_short_sessions() {
             self.sessions.notify(conn, Response::Credits, &self.transport, now);

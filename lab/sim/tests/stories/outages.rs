@@ -1,6 +1,7 @@
 //! An outage of one host stops only the calls that need that host, or a key of an undecided commit.
 
 use tessel_wire::{Value, limits};
+use tessel_worker::Error;
 
 use super::*;
 
@@ -218,6 +219,24 @@ fn more_unsent_commits_than_a_connection_has_requests_stop_no_other_call() {
         let has_ended = ends_within(world, ms(1000), worker, &[Append(BESIDE_A)]);
         assert!(has_ended, "the unsent commits kept another call from starting");
         Ok(())
+    });
+}
+
+/// A commit that was never sent is not in doubt, so its call need not wait for the outage to end.
+#[test]
+fn an_unsent_commit_that_is_handed_back_fails_during_the_outage() {
+    tessel_gateway::with_stuck_limit(Some(1), || {
+        let mut world = World::ready(5, 5, 0).unwrap();
+        // The first commit enrols the worker, so the next one needs no query.
+        assert!(ends_within(&mut world, ms(100), 4, &[Append(B)]));
+        let call = world.call(4, [Append(B), Sleep(ms(500))]);
+        world.run_for(ms(100));
+        [2, 3].into_iter().for_each(|node| world.inflict(Fault::Pause(NodeId(node))));
+        world.call(4, [Read(B)]);
+        world.run_for(ms(15_000));
+        let end = the_call(&world, call).end;
+        assert!(matches!(end, Some((_, End::Error(Error::Unreachable(_))))), "{end:?}");
+        world.judge(Fences::MustGo).unwrap();
     });
 }
 
