@@ -137,6 +137,9 @@ values (a snapshot of 107 MiB). Its folder was in memory, so batches were smalle
 The log still reaches its full size sooner than in 0.2. Both releases then opened the packed folders after a kill.
 What packing does to the time of a flush was not measured; it writes in the same small steps as a snapshot.
 
+The store's random power cuts never reached a packing, because their snapshots were tiny. They now also run with large
+snapshots and tiny entries. In six seeds, 1,443 cuts left a packed segment, and none lost anything.
+
 ## What is noticed
 
 The loss of any acknowledged batch is noticed if something survives that vouches for it: a later batch, the

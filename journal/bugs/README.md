@@ -484,6 +484,8 @@ in two runs of ten minutes with kills and pauses. None panicked, hung or diverge
 | A call that was parked on a missing key, and cut off while the key was added, removed and purged, was not rerun (P4). | It [pins the key](../timers.md#a-key-that-comes-and-goes-while-its-waiter-is-cut-off). |
 | **(safety)** Go dropped a struct's fields if two had the same name, or if it embedded a type that marshals itself as text. | Both are errors. |
 | A worker's outbox freed what it had written only when it was empty, so it grew without bound on a link that never quite caught up. | It frees the written part as it goes. |
+| Once one loop routed the gateway's events, an unsent commit stayed open until the loop ran, and so was handed back twice. The second time told its worker that it might have been sent, so the call waited out the outage. | The loop runs after each request that is handed back. |
+| A packing that filled the disk left part of its copy, which took the room that the next start needs. | The copy is removed. |
 
 ## In the checkers
 

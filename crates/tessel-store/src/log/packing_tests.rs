@@ -1,6 +1,7 @@
 //! Small batches beside large snapshots.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -176,4 +177,47 @@ fn damage_that_is_met_while_packing_is_ended_by_a_snapshot() {
     segment.write_all_at(&[0; 64], FIRST_OFFSET).unwrap();
     (0..400).for_each(|_| host.step());
     assert_eq!((host.snapshots, last_entry(root.path())), (1, 401));
+}
+
+/// A start has to write a manifest, so it needs the room that the copy took.
+#[test]
+fn a_packing_that_fills_the_disk_leaves_no_copy_behind() {
+    let disk = Disk::new(new_log(), 0);
+    let mut host = Host::start(disk.path(), 1 << 20, 1 << 20);
+    let copy = disk.path().join(format!("segment-{}", packing::FIRST_SLOT));
+    let watched = copy.clone();
+    disk.before_flush(move |_| match watched.exists() {
+        true => Err(ErrorKind::StorageFull.into()),
+        false => Ok(()),
+    });
+    let last = (0..1000).find_map(|_| {
+        let index = host.append();
+        host.maintainer.tidy().is_err().then_some(index)
+    });
+    assert!(!copy.exists());
+    assert_eq!(Some(last_entry(disk.path())), last);
+}
+
+/// The log's thread goes on while the copy is written, so the run's entries may lose their use.
+#[test]
+fn what_is_logged_during_a_packing_decides_whether_the_copy_is_needed() {
+    let replacing = |index| {
+        let point = Point { term: Term(2), index };
+        Record::Entries(vec![Entry { point, data: Vec::new().into() }])
+    };
+    let discard = Record::Restart(Point::default());
+    for (record, is_needed) in [(discard, false), (replacing(3), false), (replacing(5), true)] {
+        let root = new_log();
+        let mut host = Host::start(root.path(), 1 << 20, 1 << 20);
+        (0..100).for_each(|_| host.step());
+        let ledger = host.log.ledger().clone();
+        let run = ledger.lock().to_pack(|_, _| true, 8, u64::MAX);
+        let (segment, end) = packing::pack(&dir(root.path()), &run, packing::FIRST_SLOT).unwrap();
+        host.log.append(&vec![(HOST, vec![record])]).unwrap();
+        let mut ledger = ledger.lock();
+        ledger.note_saved(HOST, Saved { point: point(3), bytes: 0 });
+        ledger.note_packed(&run, segment, end);
+        assert!(run.len() > 1);
+        assert_eq!(ledger.retire(), if is_needed { vec![] } else { vec![segment] });
+    }
 }

@@ -16,7 +16,7 @@ use tessel_wire::log::{Ballot, Record};
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
 use super::disk::{Cut, Disk};
-use super::workload::{HOSTS, Workload};
+use super::workload::{HOSTS, Sizes, Workload};
 use crate::archive::{self, Archive, Contents};
 use crate::error::Result;
 use crate::file::{self, OwnedDir, Owner};
@@ -50,6 +50,7 @@ fn read_back(path: &Path) -> Result<Stored> {
 /// What the store's threads and the test's share.
 struct Run {
     workload: Workload,
+    sizes: Sizes,
     errors: Vec<StoreError>,
     /// Collected rather than asserted, since most are found on the store's threads.
     faults: Vec<String>,
@@ -59,8 +60,9 @@ struct Run {
 struct Shared(Arc<(Mutex<Run>, Condvar)>);
 
 impl Shared {
-    fn new(stored: &Stored) -> Self {
-        let run = Run { workload: Workload::new(stored), errors: vec![], faults: vec![] };
+    fn new(stored: &Stored, sizes: Sizes) -> Self {
+        let run =
+            Run { workload: Workload::new(stored, sizes), sizes, errors: vec![], faults: vec![] };
         Self(Arc::new((Mutex::new(run), Condvar::new())))
     }
 
@@ -95,7 +97,7 @@ impl Shared {
         })?;
         self.with(|run| {
             run.faults.extend(run.workload.check(&stored).err());
-            run.workload = Workload::new(&stored);
+            run.workload = Workload::new(&stored, run.sizes);
         });
         Ok(store)
     }
@@ -124,20 +126,29 @@ impl Shared {
 
 #[test]
 fn a_power_cut_at_any_flush_loses_nothing_that_was_reported() {
-    cut_at_every_flush(Cut::KeepsSectors);
+    cut_at_every_flush(Cut::KeepsSectors, Sizes::Mixed, 6);
 }
 
 #[test]
 fn a_power_cut_that_ruins_the_blocks_being_written_loses_nothing_that_was_reported() {
-    cut_at_every_flush(Cut::RuinsBlocks);
+    cut_at_every_flush(Cut::RuinsBlocks, Sizes::Mixed, 6);
+}
+
+/// Two hosts replace entries, save snapshots and restart their logs, while the maintainer packs.
+#[test]
+fn a_power_cut_at_any_flush_of_a_log_that_is_being_packed_loses_nothing_that_was_reported() {
+    let packed = cut_at_every_flush(Cut::RuinsBlocks, Sizes::Packable, 2);
+    assert!(packed >= 20, "only {packed} cuts met a packed segment");
 }
 
 /// Each run starts from a power cut in the middle of the run before, with its torn writes.
-fn cut_at_every_flush(cut: Cut) {
-    for seed in 0..6 {
+/// Returns how many cuts left a packed segment.
+fn cut_at_every_flush(cut: Cut, sizes: Sizes, seeds: u64) -> usize {
+    let mut packed = 0;
+    for seed in 0..seeds {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut root = enrolled(1);
-        let mut shared = Shared::new(&read_back(root.path()).unwrap());
+        let mut shared = Shared::new(&read_back(root.path()).unwrap(), sizes);
         for _life in 0..6 {
             let disk = Disk::with(cut, root, rng.random());
             let images = Arc::new(Mutex::new(Vec::new()));
@@ -151,12 +162,15 @@ fn cut_at_every_flush(cut: Cut) {
             assert_eq!(shared.with(|run| run.errors.len()), 0);
 
             let mut images = images.lock().unwrap();
+            let is_packed = |image: &&TempDir| image.path().join("store/segment-1000000").exists();
+            packed += images.iter().filter(is_packed).count();
             let chosen = rng.random_range(images.len() / 2..images.len());
             let copy = Disk::new(images.swap_remove(chosen), 0);
             root = copy.cut_power();
-            shared = Shared::new(&read_back(copy.path()).unwrap());
+            shared = Shared::new(&read_back(copy.path()).unwrap(), sizes);
         }
     }
+    packed
 }
 
 /// The restart sees what the failed flush left in memory, and must not lose it to a later cut.
@@ -165,7 +179,7 @@ fn a_failed_flush_is_reported_once_and_what_is_read_back_after_it_is_durable() {
     for failing in 0..120 {
         let mut rng = SmallRng::seed_from_u64(failing);
         let disk = Disk::new(enrolled(1), failing);
-        let shared = Shared::new(&read_back(disk.path()).unwrap());
+        let shared = Shared::new(&read_back(disk.path()).unwrap(), Sizes::Mixed);
         let mut flushes = 0..;
         disk.before_flush(move |_| match flushes.next() == Some(failing) {
             true => Err(ErrorKind::StorageFull.into()),
@@ -230,7 +244,8 @@ fn a_power_cut_during_a_repair_never_brings_part_of_a_replica_back() {
         let disk = Disk::new(enrolled(3), 0);
         let mut stored = read_back(disk.path()).unwrap();
         stored.retain(|host, _| HOSTS.contains(host));
-        let (mut workload, mut rng) = (Workload::new(&stored), SmallRng::seed_from_u64(1));
+        let (mut workload, mut rng) =
+            (Workload::new(&stored, Sizes::Mixed), SmallRng::seed_from_u64(1));
         let (store, _) = Folder::open(disk.path()).unwrap().start(|_| {}).unwrap();
         let jobs = (0..20).filter_map(|_| workload.draw(&mut rng));
         store.submit(jobs.filter(|job| matches!(job, DiskJob::Append { .. })));

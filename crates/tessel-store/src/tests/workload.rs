@@ -6,9 +6,18 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tessel_io::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredReplica};
 use tessel_wire::log::{Ballot, Entry, Mutation, Point, Record};
-use tessel_wire::{HostId, NodeId, Term, Timestamp};
+use tessel_wire::{Content, HostId, NodeId, Shape, Term, Timestamp, Value, VarId};
 
 pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
+
+/// How large the entries and the snapshots are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sizes {
+    /// Entries of all sizes, and snapshots that are tiny and frequent.
+    Mixed,
+    /// Tiny entries, and snapshots that are large and rare. The log is then packed.
+    Packable,
+}
 
 #[derive(Clone)]
 pub struct Workload(BTreeMap<HostId, Story>);
@@ -29,6 +38,7 @@ struct Story {
 
 #[derive(Clone)]
 struct Log {
+    sizes: Sizes,
     ballot: Ballot,
     /// The snapshot that it started from, then its entries.
     points: Vec<Point>,
@@ -36,8 +46,8 @@ struct Log {
 
 impl Workload {
     /// Carries on from what was read back, which from now on must never be lost.
-    pub fn new(stored: &Stored) -> Self {
-        Self(stored.iter().map(|(&host, replica)| (host, Story::new(replica))).collect())
+    pub fn new(stored: &Stored, sizes: Sizes) -> Self {
+        Self(stored.iter().map(|(&host, replica)| (host, Story::new(replica, sizes))).collect())
     }
 
     pub fn draw(&mut self, rng: &mut SmallRng) -> Option<DiskJob> {
@@ -73,7 +83,7 @@ impl Workload {
             let fits =
                 |log: &Log| log.ballot == replica.ballot && log.after(*point) == replica.entries;
             let good = *point >= story.saved
-                && *state == snapshot(*host, *point).state
+                && *state == snapshot(*host, *point, story.logs[0].sizes).state
                 && story.logs[story.flushed..].iter().any(fits);
             let last = replica.entries.last().map(|entry| entry.point);
             good.then_some(()).ok_or(format!("host {host} came back as {point:?} to {last:?}"))
@@ -86,12 +96,12 @@ impl Workload {
 }
 
 impl Story {
-    fn new(replica: &StoredReplica) -> Self {
+    fn new(replica: &StoredReplica, sizes: Sizes) -> Self {
         let saved = replica.snapshot.as_ref().unwrap().point;
         let entries = replica.entries.iter().map(|entry| entry.point);
         let points: Vec<_> = [saved].into_iter().chain(entries).collect();
         let term = points[points.len() - 1].term.max(replica.ballot.term);
-        let logs = vec![Log { ballot: replica.ballot, points }];
+        let logs = vec![Log { sizes, ballot: replica.ballot, points }];
         Self { logs, flushed: 0, saved, settled: saved, installing: false, term }
     }
 
@@ -105,6 +115,7 @@ impl Story {
                 (self.installing, log.points) = (false, vec![self.settled]);
                 Record::Restart(self.settled)
             }
+            2..=5 | 19 if log.sizes == Sizes::Packable && rng.random_bool(0.7) => return None,
             0 | 1 => {
                 log.ballot = Ballot { term: self.next_term(), vote: Some(NodeId(rng.random())) };
                 Record::Ballot(log.ballot)
@@ -133,7 +144,7 @@ impl Story {
 
     fn settle(&mut self, host: HostId, point: Point) -> DiskJob {
         self.settled = point;
-        DiskJob::Snapshot(host, snapshot(host, point).into())
+        DiskJob::Snapshot(host, snapshot(host, point, self.logs[0].sizes).into())
     }
 
     fn next_term(&mut self) -> Term {
@@ -151,24 +162,33 @@ impl Log {
         let new = (first..first + count).map(|index| Point { term, index });
         self.points.retain(|point| point.index < first);
         self.points.extend(new.clone());
-        Record::Entries(new.map(entry).collect())
+        Record::Entries(new.map(|point| entry(point, self.sizes)).collect())
     }
 
     /// The entries that follow a snapshot: none, unless the log agrees with it.
     fn after(&self, base: Point) -> Vec<Entry> {
-        self.points.iter().skip_while(|&&point| point != base).skip(1).copied().map(entry).collect()
+        let points = self.points.iter().skip_while(|&&point| point != base).skip(1);
+        points.map(|&point| entry(point, self.sizes)).collect()
     }
 }
 
-/// Mostly a few sectors, and now and then more than a segment.
-fn entry(point: Point) -> Entry {
+fn entry(point: Point, sizes: Sizes) -> Entry {
     let mixed = (point.index * 7919 + point.term.0 * 104_729) as usize;
-    let size = if mixed.is_multiple_of(41) { 40_000 } else { mixed % 6000 };
+    let size = match sizes {
+        Sizes::Packable => mixed % 100,
+        // Mostly a few sectors, and now and then more than a segment.
+        Sizes::Mixed if mixed.is_multiple_of(41) => 40_000,
+        Sizes::Mixed => mixed % 6000,
+    };
     Entry { point, data: vec![mixed as u8 | 1; size].into() }
 }
 
-fn snapshot(host: HostId, point: Point) -> Snapshot {
+fn snapshot(host: HostId, point: Point, sizes: Sizes) -> Snapshot {
     let mut state = Snapshot::founding(host).state;
     state.apply(Mutation::TimestampBound(Timestamp(point.index * point.term.0)));
+    if sizes == Sizes::Packable && point != Snapshot::founding(host).point {
+        let bulk = Shape::One(Content::Value(Value::new(&vec![1; 64 << 10], Vec::new())));
+        state.apply(Mutation::Create(VarId { host, maker: 1, serial: 1 }, bulk, Timestamp(1)));
+    }
     Snapshot { point, state }
 }
