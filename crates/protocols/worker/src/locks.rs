@@ -216,3 +216,25 @@ fn access_of(ask: &Ask) -> Access {
         (Want::Within(_), _) => Access::CHANGE,
     }
 }
+
+#[test]
+fn a_call_that_is_always_cut_short_locks_exclusively_only_what_keeps_changing() {
+    use tessel_wire::{HostId, Value, VarId};
+
+    let [steady, contested] = [0, 1].map(|index| VarId::root(HostId(1)).at(index));
+    let mut locks = Locks::new(Priority::default());
+    let mut rerun = |version: u64, saw_the_end: bool| {
+        locks.advance(&[], saw_the_end);
+        [(steady, Timestamp(1)), (contested, Timestamp(version))].map(|(key, version)| {
+            let (ask, found) = (locks.ask(key, Want::Exact), Found::Value(Value::default()));
+            locks.granted(&ask, &Seen { found, version, since: version, durable: true });
+            ask.lock
+        })
+    };
+    for version in [1, 1, 2, 2, 3] {
+        assert_eq!(rerun(version, false), [Lock::Shared; 2]);
+    }
+    assert_eq!(rerun(3, false), [Lock::Shared, Lock::Exclusive]);
+    // An attempt that ran to its end has shown that the call only reads.
+    assert_eq!(rerun(4, true), [Lock::Shared; 2]);
+}

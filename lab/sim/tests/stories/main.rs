@@ -5,6 +5,7 @@ mod backlogs;
 mod batches;
 mod busy_queues;
 mod crowds;
+mod deciders;
 mod faults;
 mod hot_data;
 mod large;
