@@ -21,6 +21,24 @@ One page for operators took 7,400 words, and the glossary had 121 rows.
 The architecture now names functions, which go stale sooner than prose. So `lab/checkers/docs` checks
 that each exists in the file that is named. It cannot check that they still call each other in that order.
 
+## A first reading
+
+A reader who had seen none of the code followed a commit and a wakeup by the architecture alone. Every path and
+function that it names existed. These places misled, and are mended:
+
+- `Request::Commit` is two types, and the diagram's "prepare" is the second of them.
+- `Leader::dispatch` does not call `Leader::commit`. The scheduler and `Leader::attempt` come between.
+- A commit passes admission as a read does, and its prepares are held back while a participant seems to be down.
+- Nothing said who calls `Participant::vote`.
+- The list of other paths left out batches.
+- A decider's commit is across hosts, yet it fires its watches in `Leader::commit`.
+
+The recipe for a new shape was checked by reading. A shape that takes today's writes touches three protocol files: its own
+module, `shapes/src/lib.rs` and `worker/src/attempt.rs`, besides any new operation in `worker/src/tx.rs`. The recipe
+missed a fourth, since nothing refuses a shape before its format is in use. It also missed that a restore passes unknown
+shapes through with their old handles. A shape that conflicts in a new way, which is the stated reason to add one,
+probably needs a new `Write` too. Twelve protocol files name a kind of write other than `Set`, so that is still no local change.
+
 ## Details that left the operators' pages
 
 These were true of 0.2, and none changes what an operator does.
