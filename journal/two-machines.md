@@ -59,6 +59,32 @@ that only a stopped node has cannot be found, so the recovery begins by starting
 A new leader's inherited entries are mostly covered twice, since it logs before it answers. Without its own rule, only a
 parked call showed the difference: it was woken by a commit that was then lost.
 
+## What a second look found
+
+- **The orders were lost too.** A repair is ordered while the third replica is down, so that replica's map cannot name it. The simulator hid this, since it
+  gives an emptied disk the newest map. On real processes, two empty folders took the old map, and served a stale value while the node with the commits was
+  down. No override was needed. If the lost disks shared a machine, a replica now asks every permanent node on the others. The cost is that such a
+  recovery waits for each of them, or for an override.
+- **The names went stale.** A node kept the machine name of its first start. One that was replaced beside another member still counted as a second
+  machine. `tessel node` now records its machine at each start, once the directory answers, and the old name counts until then. Refusing the start
+  was rejected, since pods that swap machines would never come back. Taking every new identity was rejected too: when one machine is renamed, its nodes would
+  seem to be on two until the last had restarted.
+- **One broken link stops a host.** A leader that cannot reach the second machine keeps its term, though its neighbour could serve. Handing over in turn
+  would interrupt every repair, and the home would take the lead back. This is open.
+
+## What a recovery cannot know
+
+Two empty folders and one survivor can only go by what the survivor's disk says. That disk is the same, byte for byte, in each of these histories:
+
+1. Nothing happened while it was down.
+2. A node joined and took over its replicas, and is down now.
+3. Its node was replaced, and the replacement is down now.
+
+No running node can tell them apart, so a design that recovers by itself in the first loses commits in the others, and may fork the map. It would have to refuse
+joins and replacements during an outage, which is when they are needed, or always ask the operator, who alone knows. The recovery's first step asks for that knowledge,
+but nothing enforces it. With `--twins --machines`, 6 of 5,500 seeds failed while a machine could be destroyed beside a survivor's live original, and none
+of 5,500 once it could not. The second and third histories are expected failures in `tessel-cli/tests/processes/machines.rs`.
+
 ## What it costs
 
 On three machines, or on one, no commit waits longer: 400 seeds of the default mode and 400 with restores have the same

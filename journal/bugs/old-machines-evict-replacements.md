@@ -16,7 +16,7 @@ folder never saves a higher claim for itself than its own, so it stays retired. 
 | the lineage in the high bits of a run's generation | It has the same hole, since claims are compared first. |
 | refuse every folder that lacks the latest run | A disk that is rolled back in place must catch up by itself. |
 | refuse copies of a retired folder too | Restoring one backup twice would be refused. Someone has to make a copy, and it does no more harm than an empty folder. |
-| claim by the clock at each change of address, as before | An old machine that boots with a new address, and reaches no informed peer, outbids its replacement. So a new address now adds 1, a moved disk 100, and another folder at least 10,000. |
+| claim by the clock at each change of address, as before | An old machine that boots with a new address, and reaches no informed peer, outbids its replacement. So a new address now adds 1, a moved disk 100 and 1,000 for each peer that it hears, and another folder at least 10,000. |
 
 **Wrong guesses.**
 
@@ -25,6 +25,11 @@ folder never saves a higher claim for itself than its own, so it stays retired. 
   still needed when gossip is late, or when the two processes share a lineage. So those stories, and two thirds of the seeds' older twins,
   keep a replacement that passes for a restart.
 - A copy that was started at an address which its node had left was at first a replacement too. An older test showed that it had always been refused, and it still is.
+- A clean stop and the same machine name at first proved a reboot where there is no hardware id. That was listed as beyond any rule, but a clone
+  passed too, and its original then evicted it. Such a folder now counts as moved. The price is `--stopped` for an override after a reboot, and
+  that a disk which is rolled back to before a reboot is refused until `superseded` is deleted.
+- A moved disk at first added a fixed 100. So a clone tied with its original whenever that also found itself moved, and heard of no later claim.
+  The stride now grows with the peers that were heard. An original that hears all those that its clone did is refused by one of them.
 - Once the old machines were refused, `tessel status` called the cluster stopped, since the names led to them. It now tries a read through a replica that does report.
 
 **The cost.** A replacement asks up to eight nodes for their maps before it starts, which takes a second if one of them is silent. The map
@@ -36,9 +41,12 @@ to before its node's last replacement or move is refused, until the file `supers
 - An old machine that boots with an *empty* folder is a replacement. So is one that died before its empty folder had made a claim.
 - A replacement that died before anyone heard of it can boot later with the higher claim, if its clock was ahead of its successor's. It has
   taken no part, so it acts as one empty folder does.
-- A clone of a cleanly stopped disk passes for a reboot, on a machine with the same name and no hardware id. And a snapshot that is
-  mounted on its own machine, while the node is down, passes for the disk attached again. Deleting the clone's `lock` avoids both.
-- The original of a cloned disk can tie with its clone, if it too finds itself on another machine and reaches no informed peer.
+- A snapshot that is mounted on its own machine, while the node is down, passes for the disk attached again. It is an old disk, restored by hand.
+
+**What is still open.** A clone that first heard no more peers than its original later does may rank no higher. And where inode numbers do not last,
+an old machine's folder passes for a copy. Each acts as one old disk, so a commit is lost only if two of a host's nodes do it at once. No stride can order
+two folders with the same bytes that have heard the same. Claims that name their parent could, since a peer would refuse a second child. That is a new
+format for claims, and it would refuse a backup that is restored twice.
 
 **The tests.** `lab/sim/tests/replacements.rs` and `tessel-cli/tests/processes/replacements.rs`. Without `ReplacedFoldersAreRetired`, 13 of 400 seeds with
 `--twins` failed, 9 of them with a wrong answer.

@@ -24,7 +24,7 @@ yet, the original's machine can boot after a true word, and be answered by both 
 counts for a host only once another replica has answered (`StopNeedsAnAnswer`). That costs nothing, since the host could not be served without one.
 
 **The cost.** Recovering from a lost majority takes one more flag. A replacement saves one small file as each of its hosts joins. A machine that shows no
-hardware id cannot tell its own crash from a clone of its running disk, so it then needs the word as well.
+hardware id cannot tell its own reboot from a clone of its disk, so it then needs the word as well.
 
 **What is left to the operator.** A false word brings the bug back. And an override on an old or empty disk can forget a replacement of which only the
 skipped node knew, just as it can forget commits. That is why the command then says to remove the skipped node.

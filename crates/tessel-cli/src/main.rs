@@ -28,6 +28,7 @@ mod typed;
 mod up;
 mod upgrade;
 mod variables;
+mod whereabouts;
 mod why;
 
 use std::io::{self, Write};

@@ -21,9 +21,9 @@ use tessel_tls::FOLDER_VARIABLE;
 
 use crate::console::Console;
 use crate::logging::{self, Spool};
-use crate::memory;
 use crate::settings::{DEFAULT_ADDRESS, Settings};
 use crate::siblings::{self, Sibling};
+use crate::{memory, whereabouts};
 
 #[derive(clap::Args)]
 #[command(
@@ -70,7 +70,6 @@ fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
     tessel_server::raise_file_limit();
 
     let (node, console) = start(settings, sibling)?;
-    let node = Arc::new(node);
     let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
     thread::spawn(move || {
         signals.forever().next();
@@ -101,7 +100,7 @@ fn cuts_handover_short(signal: i32, is_sibling: bool) -> bool {
 fn start(
     settings: Settings,
     sibling: Option<Sibling>,
-) -> Result<(tessel_server::Node, Option<Arc<Console>>)> {
+) -> Result<(Arc<tessel_server::Node>, Option<Arc<Console>>)> {
     let dir = settings.dir()?.to_owned();
     if let Some(seeds) = &settings.join {
         join(&dir, seeds, &settings)?;
@@ -120,7 +119,7 @@ fn start(
         check_address(&folder, listener.address())?;
     }
     let address = listener.local_addr().to_string();
-    let serve = |http: String| Console::start(&http, settings.insecure, address, dir);
+    let serve = |http: String| Console::start(&http, settings.insecure, address.clone(), dir);
     let console = settings.http.map(serve).transpose()?;
     let joining_in = settings.join.is_some().then(|| folder.path());
     let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
@@ -133,8 +132,13 @@ fn start(
         .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
     let retention = settings.keep_outcomes.map(Retention).unwrap_or_default();
     let Settings { machine, core, .. } = settings;
+    // Siblings move together, so a new identity must not part them while one is down.
+    let named = || tessel_server::given_machine_identity().filter(|_| sibling.is_none());
+    let given = machine.clone().or_else(named);
     let config = Config { listener: Some(listener), machine, zone, seeds, pace, retention, core };
-    Ok((tessel_server::Node::start(folder, config)?, console))
+    let node = Arc::new(tessel_server::Node::start(folder, config)?);
+    whereabouts::record_in_background(node.clone(), address, given);
+    Ok((node, console))
 }
 
 fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {

@@ -17,7 +17,7 @@ pub use self::machine::{Machine, worker_process};
 ///
 /// A container has a host name of its own, so `$TESSEL_MACHINE_ID` can give the machine's instead.
 pub fn machine_identity() -> String {
-    if let Some(name) = std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty()) {
+    if let Some(name) = given_machine_identity() {
         return name;
     }
     let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
@@ -25,6 +25,11 @@ pub fn machine_identity() -> String {
         Some(id) => format!("{}-{id}", host_name()),
         None => host_name(),
     }
+}
+
+/// The [`machine_identity`], if the environment sets it.
+pub fn given_machine_identity() -> Option<String> {
+    std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty())
 }
 
 /// The machine's host name.

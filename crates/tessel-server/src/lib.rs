@@ -44,5 +44,5 @@ pub use probe::{Line, Probe, in_plain_words};
 pub use restoring::Restoring;
 pub use system::{check_core, raise_file_limit};
 pub use tessel_base::Pace;
-pub use tessel_process::machine_identity;
+pub use tessel_process::{given_machine_identity, machine_identity};
 pub use tessel_reclaim::Retention;

@@ -9,11 +9,12 @@
 //! - The last start was under an earlier boot of this very hardware.
 //! - The disk has been attached again in the same boot, as another device. The last process is gone, and
 //!   no process here holds the folder's [`presence`], as the original of a mounted snapshot would.
-//! - The last process stopped cleanly, under another boot of a machine of the same name that shows no
-//!   hardware id, as in an unprivileged container.
 //!
-//! A clone can pass the last two. But it does so only if its original is not running, or has run since
-//! the clone was made. The clone is then an old disk, which no override promises to survive.
+//! A snapshot that is mounted on its own machine can pass the last, but only while its original is not
+//! running. It is then an old disk, which no override promises to survive.
+//!
+//! A machine that shows no hardware id, such as an unprivileged container, cannot tell its own reboot
+//! from a clone of its disk. So its folder counts as moved after every reboot.
 //!
 //! An unchanged address proves nothing, since a replacement takes that over.
 
@@ -98,10 +99,9 @@ impl LastStart {
     /// `boots` are those of this hardware that the folder has run under, or none if it has no id.
     fn origin_at(&self, here: &Site, boots: &[u64], is_vacant: bool) -> Origin {
         let last = &self.site;
-        let is_in_place = match boots {
-            _ if last.boot == here.boot => last.lock.device == here.lock.device || is_vacant,
-            [] => self.occupant.is_none() && last.machine == here.machine,
-            _ => boots.contains(&last.boot),
+        let is_in_place = match last.boot == here.boot {
+            true => last.lock.device == here.lock.device || is_vacant,
+            false => boots.contains(&last.boot),
         };
         match last.lock.file == here.lock.file {
             true if is_in_place => Origin::InPlace,
@@ -159,17 +159,19 @@ mod tests {
         assert_eq!(last.origin(&folder, &machine).unwrap(), Origin::Moved);
     }
 
-    /// The clone is on a second machine with the same name and no hardware id.
+    /// The file system has numbered its files afresh. As a copy, the folder would retire its replacement.
     #[test]
-    #[should_panic(expected = "a clone passed for its original")]
-    fn known_issue_a_clone_of_a_stopped_disk_is_told_from_a_reboot() {
-        let origin = origin(true, &site("a", 2, 1, 1), &[]);
-        assert_ne!(origin, Origin::InPlace, "a clone passed for its original");
+    #[should_panic(expected = "a reboot passed for a copy")]
+    fn known_issue_a_reboot_is_told_from_a_copy_where_inodes_do_not_last() {
+        let origin = origin(true, &site("a", 2, 2, 1), &[2, 1]);
+        assert_ne!(origin, Origin::Copied, "a reboot passed for a copy");
     }
 
+    /// It may be a clone, on a second machine with the same name.
     #[test]
-    fn with_no_hardware_id_only_a_clean_stop_tells_a_reboot_from_a_clone_of_a_running_node() {
-        assert_eq!(origin(true, &site("a", 2, 1, 1), &[]), Origin::InPlace);
-        assert_eq!(origin(false, &site("a", 2, 1, 1), &[]), Origin::Moved);
+    fn with_no_hardware_id_another_boot_is_never_in_place() {
+        for is_clean in [false, true] {
+            assert_eq!(origin(is_clean, &site("a", 2, 1, 1), &[]), Origin::Moved);
+        }
     }
 }

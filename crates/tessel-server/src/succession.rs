@@ -60,10 +60,11 @@ impl Tenure {
         let own = map.claim(node).unwrap_or_default();
         let (mut latest, mut claim) = (own.clone(), None);
         if origin.must_claim(&map, node, address) {
-            latest = relocation::latest_claim(&map, node, seeds)?;
+            let heard;
+            (latest, heard) = relocation::latest_claim(&map, node, seeds)?;
             latest.generation = latest.generation.max(rival.generation);
             let (clock, nonce) = (SystemTime::now().into(), system::random());
-            let next = origin.next_claim(address, &own, &latest, clock, nonce);
+            let next = origin.next_claim(address, &own, &latest, heard, clock, nonce);
             claim = Some(next.ok_or_else(|| retire(&path, node, address, &latest))?);
             relocation::check_vacated([&own, &latest], address, map.cluster, node)?;
         }

@@ -98,7 +98,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };
     let plan = if options.hand_backs { plan.with_long_outages(&mut dice) } else { plan };
-    let plan = if options.machines { plan.with_shared_machines(&mut dice) } else { plan };
+    let twins = if options.twins && options.machines { plan.hazards.clone() } else { Vec::new() };
+    let mut plan = if options.machines { plan.with_shared_machines(&mut dice) } else { plan };
+    plan.hazards.extend(twins);
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);

@@ -61,7 +61,7 @@ struct Arguments {
     #[arg(long, conflicts_with = "hours")]
     hand_backs: bool,
     /// Put several nodes on one machine, and have whole machines go down or be destroyed
-    #[arg(long, conflicts_with_all = ["hours", "restore", "twins"])]
+    #[arg(long, conflicts_with_all = ["hours", "restore"])]
     machines: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]

@@ -97,7 +97,8 @@ fn so_do_they_when_two_processes_run_as_one_node() {
         "override refused beside a live original",
         "override given once the original was stopped",
     ];
-    check_seeds(Options { twins: true, ..Options::default() }, &paths);
+    // Only about half of the twins pass for restarts, and those need as many seeds as any other fault.
+    check_many_seeds(2 * SEEDS, Options { twins: true, ..Options::default() }, &paths);
 }
 
 #[test]
@@ -114,6 +115,12 @@ fn so_do_they_when_machines_with_several_nodes_are_lost() {
             &["machine destroyed"],
         );
     }
+}
+
+#[test]
+fn so_do_they_when_two_processes_run_as_one_node_on_such_machines() {
+    let paths = ["machine destroyed", "replaced folder booted"];
+    check_seeds(Options { machines: true, twins: true, ..Options::default() }, &paths);
 }
 
 #[test]
@@ -140,7 +147,11 @@ fn so_does_a_seed_whose_gateways_hand_back_after_a_restore() {
 }
 
 fn check_seeds(options: Options, rare_paths: &[&str]) {
-    let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
+    check_many_seeds(SEEDS, options, rare_paths);
+}
+
+fn check_many_seeds(count: u64, options: Options, rare_paths: &[&str]) {
+    let reports: Vec<_> = (0..count).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();
     for (seed, report) in reports.into_iter().enumerate() {
         report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));

@@ -9,6 +9,8 @@
 //! An older folder may come back under another address or on another machine, and claim as well. It
 //! is refused at once if a peer tells it of a higher claim. But no peer may be in reach, so the
 //! claim that it makes must still fall short of its replacement's. That is why the strides differ.
+//! A clone and its original both find themselves moved, so that stride grows with each peer that is
+//! heard. An original that hears all the peers which its clone heard is refused by one of them.
 
 use tessel_wire::{AddressClaim, ClusterMap, NodeId, WallTime};
 
@@ -18,6 +20,9 @@ use crate::rules;
 const NEW_ADDRESS: u64 = 1;
 /// What a disk adds that has been moved or cloned.
 const NEW_MACHINE: u64 = 100;
+/// What such a disk adds for each peer that knows of no later claim, up to [`MAX_HEARD`].
+const EACH_HEARD: u64 = 1_000;
+const MAX_HEARD: usize = 8;
 /// The least that another folder adds.
 const NEW_FOLDER: u64 = 10_000;
 
@@ -53,12 +58,13 @@ impl Origin {
     }
 
     /// The claim to make at `address`, or `None` if the folder has been retired. `own` is the folder's
-    /// claim, and `latest` is the greatest that it or any peer in reach has.
+    /// claim, and `latest` is the greatest that it or any of the `heard` peers in reach has.
     pub fn next_claim(
         self,
         address: &str,
         own: &AddressClaim,
         latest: &AddressClaim,
+        heard: usize,
         clock: WallTime,
         nonce: u64,
     ) -> Option<AddressClaim> {
@@ -67,7 +73,7 @@ impl Origin {
             // It may have been left behind at an address that the node has moved away from.
             Self::Copied if address == own.address && address != latest.address => return None,
             Self::InPlace => NEW_ADDRESS,
-            Self::Moved => NEW_MACHINE,
+            Self::Moved => NEW_MACHINE + EACH_HEARD * heard.min(MAX_HEARD) as u64,
             // Two replacements that have not heard of each other must not share a lineage.
             Self::Copied | Self::TakenBack | Self::Empty => NEW_FOLDER + nonce % NEW_FOLDER,
         };
@@ -82,17 +88,38 @@ impl Origin {
 #[test]
 fn a_folder_that_has_not_heard_of_its_replacement_claims_less_whatever_its_clock_says() {
     let own = AddressClaim { generation: 7, address: "a:1".into() };
-    let next = |origin: Origin, clock| origin.next_claim("a:1", &own, &own, WallTime(clock), 0);
+    let next = |origin: Origin, clock| origin.next_claim("a:1", &own, &own, 99, WallTime(clock), 0);
     for replacement in [Origin::Copied, Origin::Empty] {
         assert!(next(Origin::Moved, u64::MAX) < next(replacement, 0));
     }
     assert!(next(Origin::InPlace, u64::MAX) < next(Origin::Moved, 0));
 }
 
+/// The original's claim is for the greater address, and it has booted several times.
+#[test]
+fn a_clone_outranks_an_original_that_has_heard_fewer_peers() {
+    let own = AddressClaim { generation: 7, address: "a:1".into() };
+    let next = |own: &AddressClaim, address, heard| {
+        Origin::Moved.next_claim(address, own, own, heard, WallTime(0), 0).unwrap()
+    };
+    assert!(next(&own, "z:1", 1) < next(&own, "a:1", 2));
+    let original = (0..5).fold(own.clone(), |own, _| next(&own, "z:1", 0));
+    assert!(original < next(&own, "a:1", 1));
+}
+
+#[test]
+#[should_panic(expected = "an original ranks as high as its clone")]
+fn known_issue_a_clone_that_started_while_its_peers_were_down_outranks_its_original() {
+    let own = AddressClaim { generation: 7, address: "a:1".into() };
+    let next = |clock| Origin::Moved.next_claim("a:1", &own, &own, 0, WallTime(clock), clock);
+    let (clone, original) = (next(1), next(2));
+    assert!(original < clone, "an original ranks as high as its clone");
+}
+
 #[test]
 fn only_a_folder_that_someone_has_put_there_claims_past_a_later_one() {
     let claim = |generation| AddressClaim { generation, address: "a:1".into() };
-    let next = |origin: Origin| origin.next_claim("a:1", &claim(7), &claim(8), WallTime(0), 0);
+    let next = |origin: Origin| origin.next_claim("a:1", &claim(7), &claim(8), 1, WallTime(0), 0);
     assert_eq!([Origin::InPlace, Origin::Moved].map(next), [None, None]);
     assert!([Origin::Copied, Origin::Empty].map(next).iter().all(|it| *it > Some(claim(8))));
 }

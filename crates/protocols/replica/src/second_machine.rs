@@ -13,7 +13,9 @@
 //!    then, and until then it may be the second machine's only copy.
 //! 4. When a machine with a majority is lost, no survivor need know of the last configurations, and
 //!    `rejoin` would not find a replica that they brought in. So a restarted replica that finds a
-//!    majority's disks gone also asks every node that the map's unfinished orders name.
+//!    majority's disks gone also asks every node that the map's unfinished orders name. The orders may
+//!    have been lost with the machine too, so if the disks were on one, it asks every permanent node
+//!    on the others.
 //!
 //! Raft's commits do not wait. A leader that no longer hears a second machine steps down, and its
 //! successor serves no one, so callers find the host unavailable as in any other outage. But that
@@ -27,7 +29,7 @@
 //! The directory is exempt from the first two steps, since a repair needs its commits. It holds only
 //! the map, which every node saves, and its leader writes back a newer map that it has lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
@@ -38,26 +40,38 @@ use crate::rules;
 /// A machine, named after its first node.
 type Machine = NodeId;
 
-/// The machine of each member that has not been dismissed.
+/// Where the members are that have not been dismissed.
 #[derive(Clone, Debug)]
-pub struct Machines(BTreeMap<NodeId, Machine>);
+pub struct Machines {
+    by_node: BTreeMap<NodeId, Machine>,
+    /// Those that a repair may give a replica.
+    permanent: Vec<NodeId>,
+}
 
 impl Machines {
     pub fn of(map: &ClusterMap) -> Self {
         let mut firsts = BTreeMap::new();
         let members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
-        Self(
-            members.map(|(&node, it)| (node, *firsts.entry(&it.machine).or_insert(node))).collect(),
-        )
+        let permanent = members.clone().filter(|(_, it)| it.permanent).map(|(&node, _)| node);
+        let by_node = members.map(|(&node, it)| (node, *firsts.entry(&it.machine).or_insert(node)));
+        Self { by_node: by_node.collect(), permanent: permanent.collect() }
+    }
+
+    /// The permanent nodes on other machines, if all of `nodes` are on one.
+    fn away_from(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        let theirs = BTreeSet::from_iter(nodes.iter().filter_map(|node| self.by_node.get(node)));
+        let is_away =
+            move |node: &NodeId| theirs.len() == 1 && !theirs.contains(&self.by_node[node]);
+        self.permanent.iter().copied().filter(is_away)
     }
 
     fn are_apart(&self, nodes: &[NodeId]) -> bool {
-        differ(nodes.iter().filter_map(|node| self.0.get(node)))
+        differ(nodes.iter().filter_map(|node| self.by_node.get(node)))
     }
 
     /// Like `are_apart`, but a node that is not listed is taken to be on another machine.
     fn may_be_apart(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
-        differ(nodes.map(|node| self.0.get(&node)))
+        differ(nodes.map(|node| self.by_node.get(&node)))
     }
 }
 
@@ -91,9 +105,10 @@ impl Replica {
         let needs_two = (is_to_stay_apart && configuration.voters.len() > 1)
             || machines.are_apart(&configuration.voters);
         let voters = configuration.voters.iter();
-        let voters = Vec::from_iter(voters.filter_map(|it| Some((*it, *machines.0.get(it)?))));
+        let voters =
+            Vec::from_iter(voters.filter_map(|it| Some((*it, *machines.by_node.get(it)?))));
         let is_neighbour = |(node, machine): &&(NodeId, Machine)| {
-            needs_two && *node != self.me && machines.0.get(&self.me) == Some(machine)
+            needs_two && *node != self.me && machines.by_node.get(&self.me) == Some(machine)
         };
         let neighbours = voters.iter().filter(is_neighbour).map(|&(node, _)| node).collect();
         let has_majority = |&(_, machine): &(NodeId, Machine)| {
@@ -151,12 +166,15 @@ impl Replica {
     /// replicas have no log.
     pub(super) fn widen_search_if_majority_is_lost(&mut self) {
         let settled = &self.assignment.settled;
-        let is_lost = |&&node: &&NodeId| {
+        let is_lost = |&node: &NodeId| {
             self.rejoin.shows_no_log(node) || (node == self.me && self.consensus.log().is_blank())
         };
-        let lost = settled.voters.iter().filter(is_lost).count();
-        if lost > 1 && rules::LostMajorityAsksAllVisited.kept() {
-            self.rejoin.suspect(&self.assignment.visited);
+        let lost = Vec::from_iter(settled.voters.iter().copied().filter(is_lost));
+        if lost.len() > 1 && rules::LostMajorityAsksAllVisited.kept() {
+            let (machines, visited) = (&self.assignment.machines, &self.assignment.visited);
+            let was_apart = machines.are_apart(&settled.voters);
+            let others = machines.away_from(&lost).filter(|_| was_apart);
+            self.rejoin.suspect(&Vec::from_iter(others.chain(visited.iter().copied())));
             self.rejoin.hear_of(self.me, settled.into());
         }
     }

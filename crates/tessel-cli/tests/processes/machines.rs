@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tessel::{HostId, TVar, Tessel};
 
 use crate::ledger::Ledger;
+use crate::replacements::replace;
 use crate::rig::{Rig, eventually, in_time, read};
 
 fn two_machines() -> Rig {
@@ -120,4 +121,85 @@ async fn a_machine_that_joined_during_an_outage_is_still_a_member_after_the_reco
         "{status}"
     );
     assert_eq!(read(&worker, &var).await, 7);
+}
+
+/// Node 3 is down while the node at index `heir` takes over its replicas and acknowledges a write, so
+/// node 3 has neither the write nor the map. Then machine `a` loses its disks, and the heir is the last
+/// to start again.
+async fn lose_machine_a_after_a_repair(mut rig: Rig, heir: impl FnOnce(&mut Rig) -> usize) {
+    rig.tessel(&["set", "stock", "7"]).ok();
+    rig.node_mut(2).kill();
+    let heir = heir(&mut rig);
+    succeed(&rig, &["drain", "3"]);
+    succeed(&rig, &["set", "stock", "8"]);
+    rig.kill_all();
+    for index in (0..rig.nodes().len()).filter(|&index| index != heir) {
+        if index != 2 {
+            fs::remove_dir_all(rig.node(index).dir()).unwrap();
+        }
+        rig.node_mut(index).restart().unwrap();
+    }
+    // Time to elect leaders without the heir, if they are going to.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let get = |rig: &Rig| {
+        let got = rig.tessel(&["get", "stock", "--timeout", "2"]).output();
+        got.status.success().then(|| String::from_utf8(got.stdout).unwrap())
+    };
+    assert_eq!(get(&rig), None, "a stale value was served");
+    rig.node_mut(heir).restart().unwrap();
+    assert_eq!(eventually("it is served", || get(&rig)), "8");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_waits_for_the_node_that_has_the_only_map_of_a_repair() {
+    let mut rig = two_machines();
+    let heir = rig.add_node(&["--machine", "b"]).unwrap();
+    // So that every host has its replica of machine `b` on node 3.
+    succeed(&rig, &["drain", "4"]);
+    lose_machine_a_after_a_repair(rig, |rig| {
+        succeed(rig, &["undrain", "4", "--no-wait"]);
+        heir
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a stale value was served")]
+async fn known_issue_a_recovery_waits_for_a_node_that_joined_during_the_outage() {
+    let join = |rig: &mut Rig| rig.add_node(&["--machine", "c"]).unwrap();
+    lose_machine_a_after_a_repair(two_machines(), join).await;
+}
+
+/// Only the lost disks, and the replacement that is down, know that node 3's first folder is retired.
+#[test]
+#[should_panic(expected = "a stale value was served")]
+fn known_issue_a_recovery_does_not_begin_from_a_retired_folder() {
+    let mut rig = two_machines();
+    rig.tessel(&["set", "stock", "7"]).ok();
+    let retired = replace(&mut rig, 2);
+    succeed(&rig, &["set", "stock", "8"]);
+    rig.kill_all();
+    rig.nodes().iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
+    fs::rename(retired, rig.node(2).dir()).unwrap();
+    (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
+    rig.settle();
+    assert_eq!(rig.tessel(&["get", "stock"]).ok(), "8", "a stale value was served");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_replaced_beside_another_no_longer_counts_as_a_second_machine() {
+    let mut rig = Rig::on_machines(&["a", "b", "c"]);
+    rig.node_mut(1).kill();
+    fs::remove_dir_all(rig.node(1).dir()).unwrap();
+    rig.node_mut(1).set_flag("--machine", "a");
+    rig.start().unwrap();
+    status_once(&rig, "node 2 is on machine a", |now| now["nodes"][1]["machine"] == "a");
+
+    let ledger = Ledger::start(&rig.addresses()).await;
+    ledger.expect_progress();
+    rig.node_mut(2).kill();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    lose_machine_a(&mut rig);
+    ledger.expect_progress();
+    ledger.audit(&rig.worker(2).await).await;
 }

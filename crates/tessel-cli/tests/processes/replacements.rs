@@ -81,7 +81,7 @@ fn an_override_waits_for_the_word_that_the_frozen_original_has_stopped() {
 }
 
 /// Kills the node, and starts it on an empty folder. Returns where its old folder now is.
-fn replace(rig: &mut Rig, index: usize) -> PathBuf {
+pub fn replace(rig: &mut Rig, index: usize) -> PathBuf {
     let old = rig.node(index).dir().with_extension("old");
     rig.node_mut(index).kill();
     fs::rename(rig.node(index).dir(), &old).unwrap();

@@ -20,9 +20,11 @@ impl World {
         if origin.must_claim(&map, id, &address) {
             let peers = self.all_nodes().into_iter().filter(|&peer| peer != id);
             let heard = peers.filter_map(|peer| self.map_in_reach(id, peer)?.claim(id));
-            let mut latest = heard.fold(own.clone(), Ord::max);
+            let heard = Vec::from_iter(heard);
+            let mut latest = heard.iter().fold(&own, Ord::max).clone();
             latest.generation = latest.generation.max(rival);
-            let Some(claim) = origin.next_claim(&address, &own, &latest, clock, nonce) else {
+            let Some(claim) = origin.next_claim(&address, &own, &latest, heard.len(), clock, nonce)
+            else {
                 return false;
             };
             Arc::make_mut(&mut self.machine(id).disk.durable_state.map).accept(id, claim);

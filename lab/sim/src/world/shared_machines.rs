@@ -49,7 +49,11 @@ impl World {
         let is_sound = |&other: &NodeId| {
             let has_its_disk =
                 !self.machines[other.0 as usize - 1].suspect || lost.contains(&other);
-            has_its_disk && !self.is_dying(other) && !self.is_newborn(other)
+            // The lost disks may be all that knew of a survivor's replacement, and its original is then an
+            // old disk beside two empty ones.
+            let is_known =
+                !self.has_twin(other) || (lost.contains(&other) && !self.runs_original(other));
+            has_its_disk && is_known && !self.is_dying(other) && !self.is_newborn(other)
         };
         if !self.on_one_machine.is_empty() || !self.all_nodes().iter().all(is_sound) {
             return;

@@ -136,3 +136,20 @@ fn a_leader_sends_each_entry_at_once_to_the_other_machine_though_its_neighbour_i
     };
     tell_on("aab", 0, story).unwrap();
 }
+
+/// Node 2 reaches both the others, and could lead.
+#[test]
+#[should_panic(expected = "one broken link stopped the host")]
+fn known_issue_a_host_is_served_though_its_leader_cannot_reach_the_second_machine() {
+    let story = |world: &mut World| {
+        world.inflict(Fault::Cut(vec![ONE], vec![THREE]));
+        world.inflict(Fault::Cut(vec![THREE], vec![ONE]));
+        world.run_for(ms(3000));
+        for _ in 0..20 {
+            assert!(ends_within(world, ms(1000), 1, &[Set(A)]), "one broken link stopped the host");
+            world.run_for(ms(250));
+        }
+        Ok(())
+    };
+    tell_on("aab", 0, story).unwrap();
+}
