@@ -85,6 +85,9 @@ joins and replacements during an outage, which is when they are needed, or alway
 but nothing enforces it. With `--twins --machines`, 6 of 5,500 seeds failed while a machine could be destroyed beside a survivor's live original, and none
 of 5,500 once it could not. The second and third histories are expected failures in `tessel-cli/tests/processes/machines.rs`.
 
+With `--reshape` as well, one seed in 4,000 still reports different digests (3932). Its trace shows a destroyed node's paused original beginning a check in a
+term that is then used again, at another index. That is the false alarm above, by a process that the simulator does not forget. The check has been left as it is.
+
 ## What it costs
 
 On three machines, or on one, no commit waits longer: 400 seeds of the default mode and 400 with restores have the same
