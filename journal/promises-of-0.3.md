@@ -1,0 +1,98 @@
+# Checking the promises of 0.3
+
+The nodes in every run were a debug build of `d2fc28a5`. The machine had 32 cores, and a load average of 35 to 78 from
+compilers and from the other runs, unless a row says otherwise. Each run's seed was written down before it began. No run
+lost data or gave a wrong answer. Torture missed time limits in four of its seven runs with the new load.
+
+## What the loads did not reach
+
+A queue's host now decides last when a push also writes on another host, and a rerun now locks a setting only for
+reading. Neither check from outside aimed at those paths. A plain push counted itself on its queue's own host, and no
+variable was read by all and changed by few.
+
+Both now have a **dock**: a queue, with two counters on another host for the number of its items and the sum of their
+weights. Pushers only add to the counters, so they do not conflict there. A variable that each pusher rewrote would have
+put them in a line, and hidden the path. A count alone would miss the halves of two different commits, so readers also
+list the queue, in a branch that they undo, and compare the weights. Numbered pops give the queue's order, which must
+agree with real time, with every reader, and with the setting that each push read.
+
+A build that logged each decision showed that the path is taken. In one run of the promise check, 15,074 commits had a
+decider, beside 15,906 calls that pushed, and up to 17 awaited a host's disk at once. A run of torture had up to 30 at
+once.
+
+| rule switched off in real nodes | promise check | torture |
+| --- | --- | --- |
+| `DeciderIsAskedLast` | caught (seed 4562): 185 violations of S14, and others | caught (4561) |
+| `DecidersShowOnlyDurable` | **missed** (4563) | **missed** (4552) |
+
+The second bug needs a leader to lose a decision in the milliseconds after a reader has seen it. Of these checks and the
+simulator, only the simulator guards that rule.
+
+## The promise check
+
+Runs have five nodes unless they say otherwise. Those up to 4510 were told to deal each of their faults at least once.
+
+| seed | faults and options | calls | pushes across hosts | changes of the setting | verdict |
+| --- | --- | ---: | ---: | ---: | --- |
+| 4501 | `crash` | 63,894 | 7,896 | 31 | O4 broken twice |
+| 4502 | `power` | 158,620 | 24,029 | 104 | held |
+| 4503 | `network` | 175,393 | 27,596 | 76 | held |
+| 4504 | `folders` | 156,631 | 22,187 | 85 | held |
+| 4505 | `twins`, 3 nodes | 121,259 | 25,485 | 83 | held |
+| 4506 | `members restarts` | 154,303 | 25,601 | 80 | held |
+| 4507 | `chaos --clocks` | 59,632 | 5,825 | 19 | held |
+| 4508 | `--contention --grown`, which has no dock | 288,582 | | | held |
+| 4509 | `crash power`, 3 nodes | 65,399 | 9,467 | 43 | O4 broken twice |
+| 4510 | `detours joins`, 3 nodes | 330,323 | 68,662 | 211 | O2, O5 and E3 broken once each |
+| 4511 | kills, pauses, cuts and power, with `--handles --pages --bulk --tls` | 96,090 | 10,219 | 29 | held |
+| 4512 | kills and cuts, with `--languages python` | 78,082 | 8,633 | 30 | held |
+| 1 | the untimed run of `scripts/test` | 10,700 | 2,561 | 6 | held |
+
+O4 is the [known issue](../docs/known-issues.md#replicas-and-moving-nodes) that a restarted node waits for a dead one.
+The fault `stop_beside_dead` always meets it. In 4510 a node was killed at the first flush of its join, and `tessel
+remove --gone` was refused, since its empty host still waited for it. That is the same known issue. The host stayed
+unserved, which ended the faults early, and a `resolve` then timed out, as it [may while any host is
+down](../docs/known-issues.md#calls-that-wait-too-long). The Rust, Go, Java and TypeScript drivers, `--flood`, `--crowd`
+and `absence` were not run.
+
+## Torture
+
+| seed | options | commits | pushes | changes of the setting | verdict |
+| --- | --- | ---: | ---: | ---: | --- |
+| 4550 | without the dock and the setting | 103,561 | | | held |
+| 4551 | | 132,807 | 21,156 | 6 | P6: 3 standstills at the dock, of up to 4.2 s |
+| 4552 | | 144,553 | 18,449 | 11 | P6: 8 standstills at the dock, of up to 3.0 s. P4: two wakes took 1.8 s |
+| 4553 | 3 nodes | 78,492 | 12,139 | 5 | P6: one standstill at the dock, of 2.7 s |
+| 4554 | | 134,242 | 16,506 | 5 | held |
+| 4555 | 3 nodes, `--overload` | 93,531 | 11,357 | 4 | P6: 28 misses. The ten that it printed were at the dock, of up to 8.2 s. In its worst 10 s the flood had 8% of its rate |
+| 4556 | at a load average of 11 to 36 | 168,731 | 19,765 | 9 | held |
+| 4557 | the same | 169,481 | 21,632 | 21 | held |
+
+**The standstills.** A reader or an unloader pops up to 32 items, one round trip each, and then reads on another host.
+That is the [known issue](../docs/known-issues.md#calls-that-wait-too-long) of consumers that go one at a time. Here
+such a body took 50 to 500 ms, so the queue kept a backlog, and about ten calls stood in its line. In the two
+standstills of 4551 that were traced, the line kept moving. The call lost one or two attempts just after its pops, and
+younger calls then passed it. That fits a call that has overrun its hold limit and gone to the back, but no log shows
+it, and why it lost those attempts is not known.
+
+The first suspect was the decider, since a read waits for decisions to be durable. Without faults the three builds below
+ran side by side, and their readers were about as slow. The load was left as it was. Seeds 4556 and 4557 were added when
+the machine had become quieter.
+
+| nodes, about 10 s, seed 4571 | pushes | median push | median unload | slowest call |
+| --- | ---: | ---: | ---: | ---: |
+| `0be3218e` | 1,787 | 188 ms | 197 ms | 0.9 s |
+| `d2fc28a5` | 4,187 | 18 ms | 253 ms | 0.9 s |
+| the same, with no wait for the disk | 4,362 | 23 ms | 156 ms | 1.5 s |
+
+A backlog also weakens torture's check, since it compares weights only while the queue has under 32 items, and changes
+of the setting wait behind the readers. The promise check changed its setting far more often.
+
+**The late wakes** are [not explained](bugs/README.md#not-explained).
+
+## Spoilt runs
+
+The first runs of 4501, 4502, 4505 and 4551 were started in the background of a shell that then ended. Workers that were
+paused at that moment died, those with an exit status on record by `SIGHUP`, while the running ones lived. So all four
+failed, for those workers' calls and exports. That of 4551 also had standstills at the dock of up to 6 s. Their checks
+of the data held. Each was run once more under `setsid`, and those are the runs above.
