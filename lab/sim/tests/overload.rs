@@ -13,6 +13,7 @@ use tessel_sim::check::Verdict;
 use tessel_sim::history::End;
 use tessel_sim::rules;
 use tessel_sim::{Comeback, Costs, Fault, Hardware, Step, World, ms, us};
+use tessel_wire::host::Reply;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 use tessel_worker::Items;
@@ -430,11 +431,36 @@ fn assert_needed(rule: Rule, story: fn()) {
     assert!(said.is_some_and(|it| it.contains("behind the backlog")), "{said:?}");
 }
 
+/// A worker reconnects during an outage, with a backlog of commits in doubt. When their host is back,
+/// it is not asked about them all at once.
 #[test]
 fn resolves_await_admission() {
-    assert_needed(
-        rules::ResolvesAwaitAdmission,
-        a_floods_backlog_delays_no_one_after_its_node_restarts,
+    const BACKLOG: usize = 2000;
+    let asked_at_once = || {
+        let mut world = World::ready(5, 5, 0).unwrap();
+        let (key, lost) = (VarId::root(HostId(2)).at(0), [2, 3].map(NodeId));
+        world.keep_in_place(4);
+        world.complete(4, [Append(key)]).unwrap();
+        lost.into_iter().for_each(|node| world.inflict(Fault::Kill(node)));
+        world.call(4, [Read(key)]);
+        world.run_for(ms(300));
+        (0..BACKLOG).for_each(|_| _ = world.call(4, [Set(key)]));
+        world.run_for(SECOND);
+        world.inflict(Fault::Disconnect(4));
+        world.run_for(SECOND);
+        world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
+        lost.into_iter().for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
+        let deadline = world.now() + 10 * SECOND;
+        while world.held().is_empty() && world.now() < deadline {
+            world.run_for(ms(1));
+        }
+        world.run_for(ms(20));
+        world.held().len()
+    };
+    let (with, without) = (asked_at_once(), rules::ResolvesAwaitAdmission.broken_in(asked_at_once));
+    assert!(
+        (1..=BACKLOG / 10).contains(&with) && without >= BACKLOG,
+        "{with} with the rule, and {without} without"
     );
 }
 
