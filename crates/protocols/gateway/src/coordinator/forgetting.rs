@@ -11,6 +11,7 @@ use tessel_wire::host::Request;
 use tessel_wire::{HostId, Timestamp, TxId, limits};
 
 use super::Coordinator;
+use super::repeats::Repeats;
 use super::round::{Origin, Phase, Round};
 use crate::rules;
 use crate::timing;
@@ -26,6 +27,7 @@ pub struct Forgetting {
     /// The commits that each host may forget, and has not been told of yet.
     forgettable: BTreeMap<HostId, Vec<TxId>>,
     last_sent: Time,
+    pub repeats: Repeats,
 }
 
 impl Forgetting {
@@ -35,11 +37,11 @@ impl Forgetting {
 
     /// Whether every host has been sent all that it may forget.
     pub fn is_sent(&self) -> bool {
-        self.forgettable.is_empty()
+        self.forgettable.is_empty() && self.repeats.len() == 0
     }
 
     pub fn next_timer(&self) -> Time {
-        let is_idle = self.forgettable.is_empty() && self.unreleased.is_empty();
+        let is_idle = self.is_sent() && self.unreleased.is_empty();
         if is_idle { Time::NEVER } else { self.last_sent + timing::FORGET_INTERVAL }
     }
 }
@@ -74,13 +76,27 @@ impl Coordinator {
     ) {
         // No request waits for a release, so nothing would ever end its round at an unknown host.
         let are_known = hosts.iter().all(|host| transport.map.hosts.contains_key(host));
-        if !are_known || self.rounds.len() >= MAX_ROUNDS && !self.has_round(id) {
+        let is_full = self.rounds.len() + self.forgetting.repeats.len() >= MAX_ROUNDS;
+        if !are_known || is_full && !self.has_round(id) {
             return;
         }
         if hosts.len() == 1 || !rules::RememberForHosts.kept() {
             return self.forgetting.add(id, &hosts);
         }
-        match &mut self.rounds.entry(id).or_insert_with(|| Round::unknown(hosts)).phase {
+        match self.has_round(id) {
+            true => self.release_round(id, timestamp, transport, now),
+            false => self.repeat((id, hosts, timestamp), transport, now),
+        }
+    }
+
+    pub(super) fn release_round(
+        &mut self,
+        id: TxId,
+        timestamp: Timestamp,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        match &mut self.rounds.get_mut(&id).expect("the commit has a round").phase {
             Phase::Decided { .. } => self.forget(id),
             Phase::Deciding { released, .. } => *released = true,
             // This gateway does not know that every participant has the decision, so it sends it.
@@ -91,11 +107,13 @@ impl Coordinator {
     }
 
     pub(super) fn poll_forgetting(&mut self, transport: &mut Transport, now: Time) {
-        let Forgetting { unreleased, forgettable, last_sent } = &mut self.forgetting;
+        self.poll_repeats(transport, now);
+        let Forgetting { unreleased, forgettable, last_sent, repeats } = &mut self.forgetting;
         if now < *last_sent + timing::FORGET_INTERVAL {
             return;
         }
         *last_sent = now;
+        repeats.retry();
         for (host, ids) in std::mem::take(forgettable) {
             for chunk in ids.chunks(limits::BATCH) {
                 transport.ask(host, Request::Forget(chunk.into()), Purpose::Tidy, now);

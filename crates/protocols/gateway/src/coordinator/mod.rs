@@ -24,6 +24,7 @@ mod batch;
 mod decider;
 mod forgetting;
 mod recovery;
+mod repeats;
 mod round;
 
 use std::collections::VecDeque;
