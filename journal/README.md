@@ -12,6 +12,8 @@ figures are of the commit and the machine that it names. Older entries use older
 | the protocols | about | status |
 | --- | --- | --- |
 | [commit](commit.md) | one round across hosts, mutations in the log, clocks, and when a host may forget | current |
+| [structure](structure.md) | crates without cycles, the gateway's state machine, and one module for each shape | current |
+| [decider](decider.md) | a queue's host that commits last, so that pushes across hosts do not conflict | current |
 | [host-split](host-split.md) | separating a host's commit kernel from its scheduler | current |
 | [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go | current |
 | [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first | current |

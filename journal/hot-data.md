@@ -82,3 +82,40 @@ the end, because holding every order would spare the cluster the work of reclaim
 
 **No lot expires.** A move reads and compares each expiry, but an expired lot in one of the busiest
 bins would turn a share of the moves into cheap refusals, and that share would depend on the seed.
+
+## Readers of a key do not take turns
+
+A rerun locked exclusively all that it read, in two cases: when its earlier attempts were cut short, so
+that it did not know what it would write, and from its fourth attempt on. One change of a setting cuts
+every open attempt short. They then took turns at the setting, refused every new call that had read it,
+and so kept the line full for good.
+
+Now a read is locked exclusively only if the call has changed that key before. The exclusive lock was
+there to bound the attempts of calls that read and then write, so these were the options for those:
+
+| option | verdict |
+| --- | --- |
+| Nothing more. | Wound-wait still commits the oldest call. But a call that is always cut short before its first write never learns, and may rerun once for each older call. |
+| Predict from what this kind of body wrote before, by key or by position. | Rejected. A fresh process has no history, and one wrong guess about a setting stops everyone. |
+| Lock the key on which the call lost. | Rejected. Every reader loses on a setting at once when it changes. |
+| Until an attempt has run to its end, lock a key of which the call has seen three versions under its locks. | Chosen. Such a key is being fought over, and its readers already take turns with its writers. |
+
+A call that is cut short no longer gets a try at a batch in its second attempt, so it may need one more.
+
+## What the first two changes gained
+
+`909dc226` has that rule and [the deciding host](decider.md), and also the new structure and all the fixes of lost
+data. No body in these rows pushes across hosts but `--real`'s, so the other gains are the rule's alone.
+These are three alternating runs of 4 s in release builds, on an idle machine, with the flags above.
+
+| `dispatch` with | 0.2, commits a second | `909dc226` | its other p99, ms |
+| --- | --- | --- | --- |
+| no more flags | 106,574; 93,216; 103,317 | 105,152; 86,323; 109,459 | 91; 200; 143 (134 to 174 in 0.2) |
+| `--plain` | 20,748; 17,421; 13,523 | 18,981; 18,326; 20,334 | 1,637; 1,678; 1,367 |
+| `--setting var --rate 20000` | 1,053†‡; 1,887†‡; 5,106‡ | 19,758; 20,020; 19,884 | 9.3; 75; 9.2 |
+| `--setting copied` | 17,853; 6,828; 1,372 | 53,281; 47,042; 52,393 | 494; 529; 496 |
+| `--real` | 1,202†; 918†; 985† | 7,434; 9,287; 6,468 | 1,815; 1,576; 2,810 |
+
+So the guess about the copies was right. They reach only half of plain `dispatch`, presumably because every
+body still has a round trip to read its copy, and every change wakes every parked claim. `--real` no longer
+fails, but is a fourteenth of plain `dispatch`: its queues and records are still held while workers think.

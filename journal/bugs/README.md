@@ -227,6 +227,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Wakeups
 
+- [A wakeup waited for its call's enrolment](park-waits-for-its-enrolment.md).
 - [A parked call was never woken after an override](no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](dial-in-a-silent-outage.md).
 - [A dial that was accepted and never greeted waited for seconds](dial-that-is-never-greeted.md).
