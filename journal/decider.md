@@ -53,4 +53,12 @@ push, and their reruns all later ones. `Access::APPEND` conflicts with an undeci
 
 ## What it gained
 
-FIGURES
+Sixty-four asyncio callers in one Python process each added to a counter on one host, and pushed onto a queue on
+another, on three nodes. These are three alternating runs of 3 s on an idle machine of 32 cores.
+
+| a second | 0.2 | `8089e81f` |
+| --- | --- | --- |
+| pushes | 629; 698; 707 | 17,241; 18,660; 17,717 |
+| puts into a bag instead | 15,587; 21,048; 19,130 | 18,826; 20,489; 18,423 |
+
+Nothing else that changed between those commits touches pushes. The one Python process is probably now the limit.

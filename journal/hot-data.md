@@ -119,3 +119,17 @@ These are three alternating runs of 4 s in release builds, on an idle machine, w
 So the guess about the copies was right. They reach only half of plain `dispatch`, presumably because every
 body still has a round trip to read its copy, and every change wakes every parked claim. `--real` no longer
 fails, but is a fourteenth of plain `dispatch`: its queues and records are still held while workers think.
+
+A second comparison, of `8089e81f`, had 30 million bins and runs of 15 s for plain `dispatch`. It shows what the
+fixes of lost data and the new structure cost together, which is nothing that these runs can tell from noise.
+
+| `dispatch` with | 0.2 | `8089e81f` |
+| --- | --- | --- |
+| no more flags, commits a second | 115,861; 117,142; 127,253 | 113,846; 126,072; 118,413 |
+| the same, the nodes' µs for each commit | 93; 90; 84 | 96; 85; 90 |
+| `--rate 60000`, other p99 | 5.4; 5.1; 5.1 | 5.5; 5.3; **53.6** |
+| `--setting var`, 3 million bins and 4 s, commits a second | 387†; 614†; 797† | 39,063; 41,105; 32,623 |
+
+In the pass that had the slow run, the virtual cores waited 48 s for real ones, against 1 to 6 s in the others. The
+run with a p99 of 75 ms above was in such a pass too. That suggests a cause, but neither was traced.
+`--setting var` misses its target of 50,000. Each of its commits spans hosts, and logs a prepare at the setting's.

@@ -1,6 +1,6 @@
 # Crates that cannot import each other, and one place for each job
 
-**The problem.** In release 0.2 the protocols were one crate of about 40,000 lines. The gateway, the hosts,
+**The problem.** In release 0.2 the protocols were one crate of about 44,000 lines. The gateway, the hosts,
 reclaiming and the node formed a cycle of 38 files, and every feature edited the same few: the rules, the
 timings, the state and two enums. Two changes to the core could hardly be made side by side.
 
@@ -56,6 +56,6 @@ to find conflicts and to apply writes. Each shape now implements `Behaviour`, in
 
 ## Assertions
 
-Eleven of the kernel's assertions now hold in release builds too, among them that intents never conflict
+Ten of the kernel's assertions now hold in release builds too, among them that intents never conflict
 and that a part is accepted, and an item taken, at most once. The check that a decided part's reads are
 still current stays a debug assertion, since it would look up every key of every commit once more.
