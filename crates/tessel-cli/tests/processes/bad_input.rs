@@ -91,7 +91,8 @@ async fn a_node_whose_disk_fails_exits_with_an_error() {
     let worker = rig.worker(0).await;
     let bulk = worker.var(String::new()).await.unwrap();
     // Its open files still work, but the next one that it needs cannot be created.
-    fs::remove_dir_all(rig.node(0).dir()).unwrap();
+    // The node may create a file while the folder is being emptied.
+    eventually("its folder is gone", || fs::remove_dir_all(rig.node(0).dir()).ok());
     tokio::spawn(async move {
         for round in 0.. {
             let write = async |tx: &_| bulk.write(tx, format!("{round:08}").repeat(8 << 10));
