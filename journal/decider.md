@@ -27,9 +27,13 @@ That story passed twice with the rule off before it was right. The first time, t
 committed, which made the reader rerun. The second time, the host had been idle, and its answer waited
 for a new timestamp bound anyway.
 
-The rule goes by timestamps alone, so it also delays answers about other keys that changed in the last
-flush. In particular, each pop waits for a flush while pushes stream in from other hosts. Exempting a
+The rule goes by timestamps, so it also delays answers about other keys that changed in the last flush. In
+particular, an attempt's first pop waits for a flush while pushes stream in from other hosts. Exempting a
 queue's front was considered and dropped: a pop that follows a presumed deduction could reveal the part.
+
+At first every later pop waited too, and so did every extension of an interval. Torture's readers, which pop
+32 items, then waited for seconds on a busy machine, and this was a likely cause. Neither wait is needed. The next
+item tells only of its own put, and a version that is still current is so with or without the part.
 
 ## Who chooses the decider
 

@@ -73,6 +73,26 @@ fn pushes_that_also_write_on_another_host_do_not_take_turns() {
     world.judge(Fences::MustGo).unwrap();
 }
 
+/// Every answer about the queue is newer than a push that is not yet durable.
+#[test]
+fn a_consumer_of_many_items_does_not_wait_a_flush_for_each() {
+    let hardware = Hardware { flush: ms(10), ..Hardware::plain(3, WORKERS) };
+    let mut world = World::ready_on(hardware, 0).unwrap();
+    let queue = Items::Queue(create(&mut world, 1, Shape::Queue { capacity: None }));
+    world.complete(0, vec![Put(queue); 32]).unwrap();
+    for worker in 1..WORKERS {
+        let pause = Sleep(ms(worker as u64));
+        world.repeat(worker, [pause, Set(B.var.at(worker as u64)), Put(queue)], ms(2000));
+    }
+    world.run_for(ms(1000));
+    let consumer = world.complete(0, vec![Pop(queue); 32]).unwrap();
+    let consumer = the_call(&world, consumer);
+    let took = consumer.ended() - consumer.began;
+    assert!(took < ms(10) * 16, "it took {took:?}");
+    world.run_for(ms(2000));
+    world.judge(Fences::MustGo).unwrap();
+}
+
 /// Pushes onto the queues of two hosts leave intents, and must get their turn among those that do not.
 #[test]
 fn pushes_onto_two_hosts_and_onto_one_all_commit() {

@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 
 use tessel_state::Position;
-use tessel_wire::{Answer, Query, Timestamp};
+use tessel_wire::{Answer, Ask, Found, Query, ReadCondition, Seen, Timestamp, Want};
 
 use crate::rules;
 
@@ -35,10 +35,26 @@ impl Decisions {
     /// before them all is true without them.
     pub fn may_show_in(&self, query: &Query, answer: &Answer) -> bool {
         let Some(&(oldest, _)) = self.0.front() else { return false };
-        let is_after = match answer {
-            Answer::Read { seen, .. } => seen.iter().any(|it| it.since >= oldest),
-            _ => query.at() >= oldest,
+        let is_after = match (query, answer) {
+            (_, Answer::Read { seen, .. }) => {
+                query.asks().iter().zip(seen).any(|(ask, seen)| true_since(ask, seen) >= oldest)
+            }
+            // A version that is still current has been so all along, but a count may have come back
+            // within its bounds.
+            (Query::Extend { conditions, at }, _) => {
+                *at >= oldest && conditions.iter().any(|it| matches!(it, ReadCondition::Within(..)))
+            }
+            _ => false,
         };
         is_after && rules::DecidersShowOnlyDurable.kept()
+    }
+}
+
+/// The last change that an answer may tell of. An attempt relies on the items that it has taken still
+/// being there, so its next item tells only of that item's own put.
+fn true_since(ask: &Ask, seen: &Seen) -> Timestamp {
+    match (&ask.want, &seen.found) {
+        (Want::Item { taken }, &Found::Item { index, .. }) if !taken.is_empty() => Timestamp(index),
+        _ => seen.since,
     }
 }

@@ -263,7 +263,7 @@ impl Call {
         // only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
-            // Little is known of an attempt that was cut short, so it gets one try at a batch.
+            // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
             self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
