@@ -177,7 +177,8 @@ class Attempt:
 
 
 def transfer(a):
-    a.read("setting")
+    if a.rng.random() < 0.5:
+        a.read("setting")
     first = a.rng.randrange(BANKS) * ACCOUNTS
     source, *targets = [
         f"account{n}"
@@ -216,7 +217,8 @@ def audit(a):
 
 
 def hot(a):
-    a.read("setting")
+    if a.rng.random() < 0.5:
+        a.read("setting")
     for name in a.rng.choice([["hot0"], ["hot0"], ["hot0", "hot1"], ["hot1", "hot0"], ["hot1"]]):
         a.read(name)
         a.write(name)

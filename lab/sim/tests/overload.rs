@@ -436,7 +436,7 @@ fn assert_needed(rule: Rule, story: fn()) {
 #[test]
 fn resolves_await_admission() {
     const BACKLOG: usize = 2000;
-    let asked_at_once = || {
+    let asked_at_once = |faults: &[Fault]| {
         let mut world = World::ready(5, 5, 0).unwrap();
         let (key, lost) = (VarId::root(HostId(2)).at(0), [2, 3].map(NodeId));
         world.keep_in_place(4);
@@ -446,7 +446,7 @@ fn resolves_await_admission() {
         world.run_for(ms(300));
         (0..BACKLOG).for_each(|_| _ = world.call(4, [Set(key)]));
         world.run_for(SECOND);
-        world.inflict(Fault::Disconnect(4));
+        faults.iter().for_each(|fault| world.inflict(fault.clone()));
         world.run_for(SECOND);
         world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
         lost.into_iter().for_each(|node| world.inflict(Fault::Restart(node, Comeback::Intact)));
@@ -457,11 +457,16 @@ fn resolves_await_admission() {
         world.run_for(ms(20));
         world.held().len()
     };
-    let (with, without) = (asked_at_once(), rules::ResolvesAwaitAdmission.broken_in(asked_at_once));
-    assert!(
-        (1..=BACKLOG / 10).contains(&with) && without >= BACKLOG,
-        "{with} with the rule, and {without} without"
-    );
+    // A node that has restarted knows no leader.
+    let restart = [Fault::Kill(NodeId(5)), Fault::Restart(NodeId(5), Comeback::Intact)];
+    for faults in [&[Fault::Disconnect(4)][..], &restart] {
+        let with = asked_at_once(faults);
+        let without = rules::ResolvesAwaitAdmission.broken_in(|| asked_at_once(faults));
+        assert!(
+            (1..=BACKLOG / 10).contains(&with) && without >= BACKLOG,
+            "after {faults:?}: {with} with the rule, and {without} without"
+        );
+    }
 }
 
 #[test]

@@ -312,7 +312,8 @@ fn read_item(
         let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
         let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
         policy.reserve_front(ask, index, view)?;
-        // The item has been at the front only since the last pop.
+        // The item has been at the front only since the last pop. So an attempt must extend its earlier
+        // items after any pop, which `decider::true_since` relies on.
         (index, items.head.version)
     } else if let Some(window) = taken.window.clone() {
         let Some(index) = policy.choose_in(ask, items, window, taken, view)? else {
