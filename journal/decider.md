@@ -65,4 +65,5 @@ another, on three nodes. These are three alternating runs of 3 s on an idle mach
 | pushes | 629; 698; 707 | 17,241; 18,660; 17,717 |
 | puts into a bag instead | 15,587; 21,048; 19,130 | 18,826; 20,489; 18,423 |
 
+On a disk that seventeen other clusters were using, the two flushes showed: 6,356 pushes against 14,804 puts.
 Nothing else that changed between those commits touches pushes. The one Python process is probably now the limit.

@@ -96,3 +96,21 @@ The first runs of 4501, 4502, 4505 and 4551 were started in the background of a 
 paused at that moment died, those with an exit status on record by `SIGHUP`, while the running ones lived. So all four
 failed, for those workers' calls and exports. That of 4551 also had standstills at the dock of up to 6 s. Their checks
 of the data held. Each was run once more under `setsid`, and those are the runs above.
+
+## After the last fixes
+
+102,200 fresh seeds passed at `76e1042d`: 9,200 in each of eleven modes from 7,000,000 on, and 1,000 with `--large`.
+Two of torture's failed seeds were run again in release builds, to see what the fixes had changed and whether 0.2 does the
+same. All used the new workers. The first two ran beside seventeen other clusters, and the next two beside each other.
+
+| seed | nodes | verdict |
+| --- | --- | --- |
+| 4552 | `76e1042d` | P4: one wake took 1.8 s, as before. P6: one standstill at the dock, of 6.4 s |
+| 4555 | `76e1042d` | 49 misses. All that it printed were P6 at the dock, but for [records left behind](bugs/repeated-releases-flood-the-hosts.md) |
+| 4552 | `0be3218e` | held |
+| 4555 | `0be3218e` | P6: 5 standstills at the dock, of up to 3.9 s |
+| 4555 | `76e1042d`, with the limit on releases at 512 | 69 misses. All that it printed were P6 at the dock, of up to 8.8 s |
+
+No run lost data or gave a wrong answer. But **the dock misses its time limits more often than with 0.2's nodes,** and
+the late wake has been seen only with the new ones. Pushes that no longer take turns may simply outrun the readers, which
+still do. That has not been shown, and both are open.

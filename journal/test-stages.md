@@ -57,3 +57,9 @@ been timed yet.
 With the two unoptimised builds for upgrades, that is about 11,500 s: six minutes of 32 cores, and
 over an hour and a half of two. The seeds are the largest part. Once everything is built,
 `scripts/check` takes about 1,500 s of CPU, and its longest stage took 179 s under that load.
+
+## On an idle machine
+
+On 32 cores with nothing else running, `scripts/test` took 491 s from a new clone at `ca9fb082`, and 255 minutes of CPU. So on
+two cores it would take about two hours. That was not run. `scripts/check` took 228 s after a change to the host's crate,
+which had it build nearly everything again.

@@ -7,8 +7,10 @@ with a wakeup of 1.8 s. On 24 other seeds it failed 5 times, and 4 times at `615
 decision to every participant, and that passed no admission. Here 3,900 releases stalled each node for 0.3 to 0.6 s.
 Workers then left the stalled nodes, and repeated their releases again. The first guess, a flood of resolves, was wrong.
 
-**Fix.** At most 64 such releases wait for hosts that are up, and the rest wait at the gateway
-(`coordinator/repeats.rs`). The story then passed on all 24 seeds, and its slowest wakeup took 174 ms.
+**Fix.** At most 512 such releases wait for hosts that are up, and the rest wait at the gateway
+(`coordinator/repeats.rs`). With a first limit of 64, the story passed on all 24 seeds, and its slowest wakeup
+took 174 ms. But torture under overload then left 10,084 records behind, where about 1,000 were usual. With 512 the same
+seed left 726. Those were single runs, and with 512 the story was run only as the tests have it.
 
 **Cost.** A gateway that dies loses the releases that wait in it. Unless the worker repeats them once more, their
 records stay until it is gone.

@@ -13,8 +13,9 @@ use super::Coordinator;
 use super::round::{Phase, Round};
 use crate::transport::Transport;
 
-/// How many of them may be waiting for hosts that are up.
-const WINDOW: usize = 64;
+/// How many of them may be waiting for hosts that are up. A host may put off its answer for a heartbeat,
+/// so a much smaller window would fall behind the late releases of an overloaded cluster.
+const WINDOW: usize = 512;
 
 type Release = (TxId, Vec<HostId>, Timestamp);
 
