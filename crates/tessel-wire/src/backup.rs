@@ -1,7 +1,10 @@
 //! The messages between a backup's client and the node that leads a host.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+use crate::deferred::Returns;
 use crate::log::Mutation;
 use crate::{HostId, Term, TxId};
 
@@ -21,6 +24,8 @@ pub enum Order {
     Settle(Vec<TxId>),
     /// Gets `Mutations`: the next part of the image, or none at its end.
     Next,
+    /// As `Settle`, with the results that prepared transactions are to store. Since format 0.3.
+    SettleWith(Vec<TxId>, Vec<(TxId, Arc<Returns>)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,4 +38,6 @@ pub enum Report {
     /// The node does not lead the host, or did not for all of this backup. The backup must start
     /// again.
     Lapsed,
+    /// As `Lacks`, with the results that the image has of the other transactions. Since format 0.3.
+    Found(Vec<TxId>, Vec<(TxId, Arc<Returns>)>),
 }

@@ -35,6 +35,7 @@ impl Demand {
             Request::Commit { id, parts, .. } => {
                 demand.add_commit(*id, parts.iter().map(|(host, _)| *host))?;
                 parts.iter().for_each(|(_, part)| demand.add_part(part));
+                require(deferred::are_well_formed(parts), "those operations cannot be deferred")?;
             }
             Request::Resolve { id, hosts } => demand.add_commit(*id, hosts.iter().copied())?,
             Request::Park(park) => demand.add_park(park)?,
@@ -87,11 +88,9 @@ impl Demand {
             self.bytes += ENTRY_BYTES + size_of_val(&vars[..]);
         }
         self.bytes += part.creates.iter().map(|(_, shape)| shape.weight()).sum::<usize>();
-        for write in &part.writes {
-            if let Write::Set(_, value) | Write::Put(_, value) = write {
-                self.bytes += value.weight();
-            }
-        }
+        self.bytes += part.writes.iter().map(Write::weight).sum::<usize>();
+        let guards = part.takes().filter_map(|take| take.guard.first());
+        self.max_host = guards.fold(self.max_host, |most, var| most.max(var.host));
     }
 
     fn add_queries(&mut self, priority: Priority, queries: &[(HostId, Query)]) -> Verdict {

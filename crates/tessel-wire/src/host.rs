@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::deferred::{Look, Returns, Sight};
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +53,15 @@ pub enum Request {
     /// The last part of a commit, once every other participant has voted yes with timestamps up to
     /// this one. The host commits it in one step, or refuses it. Gets `Vote`. Since format 0.3.
     CommitLast(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>, Timestamp),
+    /// Waits until there is an item for this [claim](Part::claim), and commits nothing. Gets `Ready`,
+    /// or a `Vote` against. This and the rest are since format 0.3.
+    Await(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
+    /// As `Decide`, for a commit that has results.
+    DecideWith(TxId, Arc<Returns>),
+    /// Gets `Sight`.
+    Look(Arc<Look>),
+    /// Passes on the answer to a [`Reply::Look`].
+    Saw(Arc<Look>, Sight),
 }
 
 impl Request {
@@ -149,6 +159,15 @@ pub enum Reply {
     /// The query waits for a transaction that has long been undecided, so its call should hold no
     /// locks at other hosts. This may be repeated, and the query is still answered in the end.
     Stuck,
+    /// As [`Vote::Committed`], for a commit that has results. This and the rest are since format 0.3.
+    Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<Returns>),
+    /// There is an item for the claim, which is kept for it for a moment.
+    Ready,
+    /// Unprompted: the gateway is to take this to the guard's host, and to bring back the answer.
+    Look(Arc<Look>),
+    Sight(Sight),
+    /// Unprompted: the host has been told that this transaction committed, but not with what results.
+    NeedsResults(TxId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

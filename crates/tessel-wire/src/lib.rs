@@ -8,6 +8,7 @@
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the replicas of one host.
 //! - [`reclaim`]: between the nodes that look for garbage.
+//! - [`deferred`]: the operations that a host runs as it commits.
 //! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
@@ -24,6 +25,7 @@ pub mod backup;
 mod block;
 mod codec;
 pub mod consistency;
+pub mod deferred;
 pub mod demand;
 pub mod format;
 pub mod frame;
@@ -31,6 +33,7 @@ pub mod handshake;
 pub mod host;
 mod ids;
 pub mod inspect;
+mod job;
 pub mod limits;
 pub mod log;
 mod map;
@@ -51,6 +54,7 @@ pub mod worker;
 pub use block::Block;
 pub use format::{Format, Formats};
 pub use ids::*;
+pub use job::*;
 pub use map::*;
 pub use predecessor::{Predecessor, PredecessorId, Predecessors};
 pub use role::Role;

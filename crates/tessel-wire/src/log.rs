@@ -146,6 +146,20 @@ pub enum Outcome {
     Fenced,
     /// A batch has committed.
     Arrived(Arc<Arrival>),
+    /// As `Committed`, with the results of its deferred operations. They count as stored references.
+    /// Since format 0.3.
+    Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
+}
+
+impl Outcome {
+    /// The timestamp, if this is the record of a worker's commit.
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        match self {
+            Self::Committed(timestamp) => Some(*timestamp),
+            Self::Returned(returns) => Some(returns.timestamp),
+            Self::Prepared(_) | Self::Fenced | Self::Arrived(_) => None,
+        }
+    }
 }
 
 /// The record of a committed batch, with what is needed to have every participant forget it.

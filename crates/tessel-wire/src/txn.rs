@@ -4,6 +4,7 @@ use std::ops::{Deref, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::deferred::{TakeFirst, Unmet, Update};
 use crate::inspect::{Inspect, Inspection};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
@@ -327,14 +328,44 @@ pub enum Write {
     Put(VarId, Value),
     /// Removes an item, and one from the length. The item must still be there.
     Take(Key),
+    /// A [deferred](crate::deferred) operation. This and the rest are since format 0.3.
+    TakeFirst(Box<TakeFirst>),
+    /// A deferred operation.
+    Update(Box<Update>),
+    /// As `Set`, with the result of the commit's operation that has this number.
+    SetResult(Key, u8),
+    /// As `Put`, with such a result.
+    PutResult(VarId, u8),
 }
 
 impl Write {
     /// The cell whose version it changes: for an item, the head of its bag or queue.
     pub fn cell(&self) -> Key {
         match *self {
-            Self::Set(key, _) | Self::Add(key, _) => key,
-            Self::Put(var, _) | Self::Take(Key { var, .. }) => var.head(),
+            Self::Set(key, _) | Self::Add(key, _) | Self::SetResult(key, _) => key,
+            Self::Put(var, _) | Self::Take(Key { var, .. }) | Self::PutResult(var, _) => var.head(),
+            Self::Update(ref update) => update.key,
+            // A take with no sources is refused before anything relies on this.
+            Self::TakeFirst(ref take) => {
+                take.sources.first().map_or(VarId::root(HostId::DIRECTORY), |it| it.var).head()
+            }
+        }
+    }
+
+    /// The value that it stores, if that is known.
+    pub fn value(&self) -> Option<&Value> {
+        match self {
+            Self::Set(_, value) | Self::Put(_, value) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// About how many bytes it takes, besides its key.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::TakeFirst(take) => size_of_val(&take.sources[..]) + size_of_val(&take.guard[..]),
+            Self::Update(update) => update.path.iter().map(|it| size_of_val(it) + it.len()).sum(),
+            _ => self.value().map_or(0, Value::weight),
         }
     }
 }
@@ -365,20 +396,14 @@ impl Part {
     pub fn refs(&self) -> impl Iterator<Item = VarId> {
         let created =
             self.creates.iter().flat_map(|(var, shape)| [var].into_iter().chain(shape.refs()));
-        let stored = self.writes.iter().flat_map(|write| match write {
-            Write::Set(_, value) | Write::Put(_, value) => value.refs(),
-            Write::Add(..) | Write::Take(_) => &[],
-        });
+        let stored = self.writes.iter().filter_map(Write::value).flat_map(Value::refs);
         created.chain(stored).copied()
     }
 
     /// About how many bytes it takes in a message or in a log.
     pub fn weight(&self) -> usize {
         let created = self.creates.iter().map(|(_, shape)| shape.weight());
-        let stored = self.writes.iter().map(|write| match write {
-            Write::Set(_, value) | Write::Put(_, value) => value.weight(),
-            Write::Add(..) | Write::Take(_) => 0,
-        });
+        let stored = self.writes.iter().map(Write::weight);
         let keys = self.creates.len() + self.writes.len() + self.conditions.len();
         created.chain(stored).sum::<usize>() + keys * size_of::<ReadCondition>()
     }
@@ -393,7 +418,8 @@ impl Part {
     /// The variables that it relies on or writes to.
     pub fn touched(&self) -> impl Iterator<Item = VarId> {
         let written = self.writes.iter().map(|write| write.cell().var);
-        self.conditions.iter().map(|condition| condition.key().var).chain(written)
+        let sources = self.takes().flat_map(|take| &take.sources).map(|source| source.var);
+        self.conditions.iter().map(|condition| condition.key().var).chain(written).chain(sources)
     }
 }
 
@@ -487,4 +513,6 @@ pub enum Refusal {
     /// It will not be applied from now on, but a host may have dropped the record that it was. Unlike
     /// the others, this proves nothing until [`Query::Recollect`] has ruled that out.
     PerhapsForgotten,
+    /// Its deferred operations have not been run. Since format 0.3.
+    Unmet(Unmet),
 }

@@ -95,6 +95,19 @@ pub enum Request {
     Stopped(Vec<PredecessorId>),
 }
 
+impl Request {
+    /// The parts of a commit. Any other request has none.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        let parts = if let Self::Commit { parts, .. } = self { &parts[..] } else { &[] };
+        parts.iter().map(|(_, part)| part)
+    }
+
+    /// Whether it is a [claim](Part::claim) that may wait at its host for an item.
+    pub fn may_stand(&self) -> bool {
+        self.parts().filter_map(Part::claim).any(|take| take.patience_ms > 0)
+    }
+}
+
 /// An attempt whose body called `retry`, and so waits for something that it read to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Park {
@@ -201,9 +214,22 @@ pub enum Response {
     /// The node's earlier processes that may still be running, and so keep it from taking an
     /// override. Since format 0.3.
     Predecessors(Vec<Predecessor>),
+    /// As `Committed`, for a commit that has deferred operations. Since format 0.3.
+    Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),
+}
+
+impl Response {
+    /// The timestamp, if this says that a commit has succeeded.
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        match self {
+            Self::Committed(timestamp) => Some(*timestamp),
+            Self::Returned(returns) => Some(returns.timestamp),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

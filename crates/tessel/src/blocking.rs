@@ -140,6 +140,7 @@ impl Tessel {
 
     forward! { waiting:
         fn resolve(id: &DoubtId) -> Result<Outcome>;
+        fn resolve_with_results(id: &DoubtId) -> Result<(Outcome, Vec<crate::AnyResult>)>;
         fn var<T: Serialize>(value: T) -> Result<TVar<T>>;
         fn counter(count: i64) -> Result<TCounter>;
         fn bag<T>() -> Result<TBag<T>>;

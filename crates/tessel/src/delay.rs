@@ -60,6 +60,8 @@ impl Delay {
         let is_over = ends <= *notes.now.get_or_insert_with(Instant::now);
         if !is_over {
             notes.alarm = Some(notes.alarm.map_or(ends, |alarm| alarm.min(ends)));
+            drop(notes);
+            tx.core.stop_deferring();
         }
         is_over
     }

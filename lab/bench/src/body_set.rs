@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 pub enum BodySet {
     /// Each body looks at what it takes or updates. These never change, so that their figures can
     /// be compared between releases.
-    #[default]
     Classic,
+    /// Takes and increments are left for their host to run, as the guide teaches.
+    #[default]
+    Deferred,
 }
 
 impl BodySet {

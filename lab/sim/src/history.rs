@@ -8,8 +8,9 @@ use tessel_base::Time;
 use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
-use tessel_worker::{Error, Resolution};
+use tessel_worker::{Error, Later, Resolution};
 
+use crate::deferred::Deferred;
 use crate::model::Op;
 use crate::timer_events::TimerEvent;
 
@@ -142,6 +143,31 @@ pub struct Attempt {
     pub parked: Vec<Parked>,
     /// The commits whose speculative values its worker was sent for it.
     pub speculative_values: Vec<TxId>,
+    /// The operations that it deferred. They are in `ops` only once they have been run.
+    pub deferred: Vec<(Deferred, Later)>,
+    /// When its body returned, and how many `ops` it had then.
+    pub returned: Option<(Time, usize)>,
+}
+
+impl Attempt {
+    /// What it did, if its deferred operations gave these results. The first that has none retried.
+    fn ops_with(&self, results: impl IntoIterator<Item = Option<deferred::Returned>>) -> Vec<Op> {
+        let mut ops = self.ops[..self.returned.map_or(self.ops.len(), |it| it.1)].to_vec();
+        for ((operation, _), result) in self.deferred.iter().zip(results) {
+            ops.extend(operation.ops(result.as_ref()));
+            if result.is_none() {
+                break;
+            }
+        }
+        ops
+    }
+
+    /// Notes that its worker has run its deferred operations, if it has any.
+    fn ran_in_place(&mut self) {
+        if !self.deferred.is_empty() {
+            self.ops = self.ops_with(self.deferred.iter().map(|(_, later)| later.provisional()));
+        }
+    }
 }
 
 /// One request to commit.
@@ -157,6 +183,8 @@ pub struct Commit {
     pub verdicts: Vec<(Time, Option<Timestamp>)>,
     /// The lowest timestamp with which some leader applied it, perhaps only ahead of its log.
     pub shown: Option<Timestamp>,
+    /// All that it did, if a leader has run operations for it.
+    pub evaluated: Option<Vec<Op>>,
 }
 
 impl Commit {
@@ -223,6 +251,8 @@ impl History {
             confirmed,
             parked,
             speculative_values,
+            deferred: Vec::new(),
+            returned: None,
         });
         let id = (call, attempts.len() - 1);
         self.priorities.insert(priority, id);
@@ -234,9 +264,19 @@ impl History {
 
     pub(crate) fn end_body(&mut self, id: AttemptId) {
         self.running.remove(&id);
+        let returned = Some((self.now, self.attempt(id).ops.len()));
+        self.attempt_mut(id).returned = returned;
     }
 
     pub(crate) fn end_call(&mut self, call: usize, end: End) {
+        if let Some(last) = self.calls[call].attempts.last().filter(|_| end == End::Done) {
+            let told = last.ops_with(last.deferred.iter().map(|(_, later)| later.get()));
+            assert_eq!(told, last.ops, "a caller gets the results that were committed");
+        }
+        // A result holds the variables that it refers to.
+        for (_, later) in self.calls[call].attempts.iter_mut().flat_map(|it| &mut it.deferred) {
+            *later = Later::default();
+        }
         self.calls[call].end = Some((self.now, end));
     }
 
@@ -254,7 +294,17 @@ impl History {
             Request::Commit { id, priority, parts } => {
                 let hosts = parts.iter().map(|(host, _)| *host).collect();
                 let (attempt, sent) = (self.priorities[priority], self.now);
-                let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
+                let commit = Commit {
+                    attempt,
+                    hosts,
+                    sent,
+                    verdicts: Vec::new(),
+                    shown: None,
+                    evaluated: None,
+                };
+                if !parts.iter().any(|(_, part)| part.has_operations()) {
+                    self.attempt_mut(attempt).ran_in_place();
+                }
                 self.commits.entry(*id).or_insert(commit);
                 self.sent_as_commits.insert((worker, message.id));
                 self.asked.insert((worker, message.id), *id);
@@ -279,7 +329,12 @@ impl History {
             Request::Park(Park { priority, reads, .. }) => {
                 // A second look parks again under a priority that no attempt has run with.
                 if let Some(&attempt) = self.priorities.get(priority) {
-                    self.attempt_mut(attempt).parked.clone_from(reads);
+                    let (now, attempt) = (self.now, self.attempt_mut(attempt));
+                    if !attempt.deferred.is_empty() && attempt.retried.is_none() {
+                        attempt.retried = Some(now);
+                        attempt.ran_in_place();
+                    }
+                    attempt.parked.clone_from(reads);
                 }
             }
             _ => {}
@@ -328,6 +383,7 @@ impl History {
         let is_commit = self.sent_as_commits.remove(&(worker, message.id));
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),
+            Response::Returned(returns) => Some(returns.timestamp),
             Response::Refused(Refusal::PerhapsForgotten) => return,
             Response::Refused(_) | Response::Unreachable(_) => None,
             Response::Stuck if is_commit => None,
@@ -381,6 +437,18 @@ impl History {
     pub(crate) fn recorded(&mut self, node: NodeId, id: TxId, outcome: &Outcome) {
         match outcome {
             &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
+            Outcome::Returned(returns) => {
+                if let Some(attempt) = self.commits.get(&id).map(|it| self.attempt(it.attempt)) {
+                    let ops = attempt.ops_with(returns.results.iter().cloned().map(Some));
+                    let evaluated = &mut self.commits.get_mut(&id).expect("as above").evaluated;
+                    assert_eq!(
+                        *evaluated.get_or_insert(ops.clone()),
+                        ops,
+                        "a commit is evaluated once"
+                    );
+                }
+                self.shown(node, id, returns.timestamp)
+            }
             Outcome::Prepared(proposal) => {
                 let members = proposal.members.iter().filter(|it| it.id != id);
                 self.members.extend(members.map(|it| (it.id, (id, it.place.into()))));

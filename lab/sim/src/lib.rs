@@ -5,6 +5,7 @@
 //! hand, which is called a **story**. `lab/TESTING.md` has more.
 
 pub mod check;
+pub mod deferred;
 mod dice;
 mod ending;
 mod hazard;
@@ -57,6 +58,8 @@ pub struct Options {
     pub restores: bool,
     /// Whether some values and transactions are of the largest size, and links of limited speed.
     pub large: bool,
+    /// Whether most transactions have operations that hosts run at the commit, or feed those.
+    pub deferred: bool,
     /// Whether programs on timers and leases run too. It cannot be combined with `restores`.
     pub timers: bool,
     /// Whether workers pass many handles about, and take sponsors as they would in a large cluster.
@@ -94,6 +97,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         plan.themes.extend([Theme::Handles; 3]);
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
+    let plan = if options.deferred { plan.deferring() } else { plan };
     let plan = if options.stops { plan.with_clean_stops(&mut dice) } else { plan };
     let plan = if options.twins { plan.with_twins(&mut dice) } else { plan };
     let plan = if options.links { plan.with_broken_links(&mut dice) } else { plan };

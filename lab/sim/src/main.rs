@@ -42,6 +42,9 @@ struct Arguments {
     /// Add the largest legal values and transactions, and limit the speed of the links
     #[arg(long)]
     large: bool,
+    /// Have most transactions defer takes and updates to their hosts, or feed those that do
+    #[arg(long)]
+    deferred: bool,
     /// Add programs that use timers and leases, and in half of the seeds wall clocks that jump
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     timers: bool,
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         random_scheduler: arguments.random_scheduler,
         restores: arguments.restore,
         large: arguments.large,
+        deferred: arguments.deferred,
         timers: arguments.timers,
         sponsors: arguments.sponsors,
         stops: arguments.stops,

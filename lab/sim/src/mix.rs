@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use tessel_base::Time;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
-use tessel_worker::{InDoubt, Items};
+use tessel_worker::{InDoubt, Items, Store};
 
+use crate::deferred::Deferred;
 use crate::dice::{Dice, ms, us};
 use crate::model::{SLOTS, Thing};
 use crate::plan::{Plan, Theme};
@@ -28,6 +29,8 @@ pub struct Mix {
     queues: Vec<VarId>,
     bounded: Vec<VarId>,
     maps: Vec<VarId>,
+    /// The variables that deferred updates add to.
+    numbers: Vec<Key>,
     /// Calls that ended in doubt, for any task to resolve.
     doubts: RefCell<Vec<InDoubt>>,
 }
@@ -66,6 +69,9 @@ impl Mix {
         for shape in [Shape::Bag, queue(None), queue(Some(CAPACITY)), Shape::Table] {
             shapes.extend(vec![shape; few]);
         }
+        if plan.themes.contains(&Theme::Deferred) {
+            shapes.extend(vec![Shape::One(text("\x05")); few]);
+        }
         let steps = shapes.iter().map(|shape| Step::Create(dice.pick(&hosts), shape.clone()));
         let mut keys = create(steps.collect())?
             .into_iter()
@@ -88,6 +94,7 @@ impl Mix {
             queues,
             bounded,
             maps,
+            numbers: keys.collect(),
             doubts,
         })
     }
@@ -196,6 +203,7 @@ impl Mix {
             Theme::BoundedQueues => {
                 traffic(Items::Queue(dice.pick(&self.bounded)), Some(CAPACITY), dice)
             }
+            Theme::Deferred => self.deferring(dice),
             Theme::Maps => mapping(dice.pick(&self.maps), dice),
             Theme::Joins => {
                 let steps = (0..dice.within(2..=4)).map(|_| self.operation(dice)).collect();
@@ -241,6 +249,37 @@ impl Mix {
             8 | 9 => Step::Put(items),
             _ => Step::Pop(items),
         }
+    }
+
+    /// Most takes try the same queue first, as workers do a rush queue.
+    fn deferring(&self, dice: &mut Dice) -> Vec<Step> {
+        let (bag, queue) =
+            (Items::Bag(dice.pick(&self.bags)), Items::Queue(dice.pick(&self.queues)));
+        let (rush, link) = (Items::Queue(self.queues[0]), dice.pick(&self.links));
+        let mut sources = dice.pick(&[
+            vec![queue],
+            vec![bag],
+            vec![rush, bag],
+            vec![rush, queue, bag],
+            vec![bag, queue],
+        ]);
+        sources.dedup();
+        let onward = Store::Items(Items::Bag(self.bags[0]), None);
+        let stores = match dice.below(4) {
+            0 => vec![Store::Cell(link)],
+            1 if sources == [queue] => vec![onward, Store::Cell(link)],
+            _ => Vec::new(),
+        };
+        let operation = match dice.below(16) {
+            0..4 => return vec![Step::Put(dice.pick(&[bag, bag, queue, rush]))],
+            4 => return vec![Step::Make(dice.pick(&self.hosts))],
+            5 | 6 => return vec![Step::Post(0, dice.pick(&[bag, queue])), Step::Discard(0)],
+            7 => return vec![dice.pick(&[Step::Len(bag), Step::Len(queue), Step::Read(link)])],
+            8 | 9 => Deferred::Add(dice.pick(&self.numbers), dice.pick(&[-3, -1, 1, 3])),
+            _ => Deferred::Take(sources, stores),
+        };
+        let step = Step::Later(operation);
+        if dice.chance(0.7) { vec![step] } else { perhaps_waiting(step, dice) }
     }
 
     fn handling(&self, link: Key, dice: &mut Dice) -> Vec<Step> {

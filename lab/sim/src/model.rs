@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use tessel_wire::{Content, Key, Shape, Value, VarId};
 
+use crate::deferred::NUMBERS;
+
 /// The only values of a table that programs use. Its counters come before them.
 pub const SLOTS: Range<u64> = Shape::TABLE_COUNTERS..Shape::TABLE_COUNTERS + 4;
 
@@ -59,6 +61,8 @@ pub enum Act {
     Short(i64),
     /// Found that a counter could not hold this much more, on top of the body's own adds.
     Overflow(i64),
+    /// Found a number that would leave [its guard](NUMBERS) if this were added.
+    Guarded(i64),
     /// Found exactly this count or length.
     Count(i64),
     /// Added an item.
@@ -140,6 +144,10 @@ impl Thing {
             (Self::Missing, Act::Create(thing)) => *self = thing.clone(),
             (Self::Missing, Act::NotFound) => {}
             (Self::Value(value), Act::Read(seen)) => return value == seen,
+            (Self::Value(value), Act::Guarded(amount)) => {
+                return !(NUMBERS.min..=NUMBERS.max)
+                    .contains(&(i64::from(value.bytes()[0]) + amount));
+            }
             (Self::Value(value), Act::Write(new)) => *value = new.clone(),
             (Self::Count(count), Act::Add(amount)) => *count += i128::from(*amount),
             (Self::Count(count), Act::Take(amount) | Act::Deduct(amount))

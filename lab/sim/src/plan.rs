@@ -109,6 +109,12 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
+    /// Makes deferred operations the commonest theme.
+    pub fn deferring(mut self) -> Self {
+        self.themes.extend(vec![Theme::Deferred; 2 * self.themes.len()]);
+        self
+    }
+
     /// Makes clean stops the commonest fault, on enough nodes for hosts to have three replicas.
     pub fn with_clean_stops(mut self, dice: &mut Dice) -> Self {
         self.hardware.nodes = self.hardware.nodes.max(3);
@@ -203,6 +209,8 @@ pub enum Theme {
     Failures,
     SlowBodies,
     Long,
+    /// Takes and updates that hosts run. Only [`Plan::deferring`] adds it.
+    Deferred,
 }
 
 impl Theme {

@@ -49,6 +49,12 @@ impl Gateway {
                 self.coordinator.recover(id, hosts, &mut self.transport, now);
                 self.coordinator.seek_help(id, &mut self.transport, now);
             }
+            transport::Event::NeedsResults(id) => {
+                self.coordinator.seek_results(id, &mut self.transport, now)
+            }
+            transport::Event::Look(host, look) => {
+                self.looks.send(host, look, &mut self.transport, now)
+            }
             transport::Event::NewTerm(host) => {
                 self.parking.on_new_leader(host);
                 self.scheduler.on_failover(now);
@@ -75,7 +81,18 @@ impl Gateway {
                 reads.on_answer(id, Ok(it), transport)
             }
             (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
-            (Purpose::Vote(id), Reply::Vote(vote)) => coordinator.on_vote(id, vote, transport, now),
+            (Purpose::Vote(id) | Purpose::Claim(id), Reply::Vote(vote)) => {
+                coordinator.on_vote(id, vote, transport, now)
+            }
+            (Purpose::Vote(id) | Purpose::Claim(id), Reply::Returned(returns)) => {
+                coordinator.on_returned(id, returns, transport, now)
+            }
+            (Purpose::Claim(id), Reply::Ready) => coordinator.on_awaited(id, None, transport, now),
+            (Purpose::Results(id), Reply::Returned(it)) => {
+                coordinator.on_results(id, &it, transport)
+            }
+            (Purpose::Results(_), Reply::Vote(_)) => {}
+            (Purpose::Look(number), Reply::Sight(it)) => self.looks.on_sight(number, it, transport),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
             (Purpose::Watch, Reply::Versions(changes)) => parking.on_versions(term, &changes, now),
             (Purpose::Tidy, Reply::Done) => {}
@@ -100,9 +117,9 @@ impl Gateway {
     /// A call whose commit failed keeps its locks for its rerun.
     fn on_commit_event(&mut self, event: coordinator::Event, now: Time) {
         match event {
-            coordinator::Event::Outcome(Outcome::Committed { callers, timestamp, call, hosts }) => {
+            coordinator::Event::Outcome(Outcome::Committed { callers, response, call, hosts }) => {
                 for caller in callers {
-                    self.answer(caller, Response::Committed(timestamp), now);
+                    self.answer(caller, response.clone(), now);
                 }
                 if let Some(priority) = call {
                     self.end_call(priority, &hosts, Ending::Finished, now);

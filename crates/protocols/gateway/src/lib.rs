@@ -13,6 +13,7 @@
 //! | `scheduler` | each call's priority and leases, and admission |
 //! | `combiner` | batches of calls on hot variables |
 //! | `parking` | parked transactions, their watches, and the order of waking |
+//! | `looks` | the questions that one host has for another, about its claims' guards |
 //!
 //! Each part owns its state, sends through the transport, and calls no other part. `request` takes
 //! a worker's request from state to state, and `events` routes what the parts report.
@@ -24,6 +25,7 @@ mod coordinator;
 mod events;
 pub mod holds;
 mod ids;
+mod looks;
 mod parking;
 mod poll;
 mod reads;
@@ -47,6 +49,7 @@ use tessel_wire::*;
 use self::combiner::Combiner;
 use self::coordinator::Coordinator;
 use self::ids::Caller;
+use self::looks::Looks;
 use self::parking::{Ending, Parking};
 use self::reads::Reads;
 use self::scheduler::Scheduler;
@@ -67,15 +70,26 @@ pub struct Gateway {
     scheduler: Scheduler,
     combiner: Combiner,
     parking: Parking,
+    looks: Looks,
 }
 
 /// Inputs and outputs.
 impl Gateway {
     /// `seed` keeps the requests of this start apart from those of earlier ones.
     pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
-        let (sessions, cut_off, coordinator, reads, scheduler, parking) = Default::default();
+        let (sessions, cut_off, coordinator, reads, scheduler, parking, looks) = Default::default();
         let (transport, combiner) = (Transport::new(node, map, seed), Combiner::new(seed));
-        Self { sessions, transport, cut_off, coordinator, reads, scheduler, combiner, parking }
+        Self {
+            sessions,
+            transport,
+            cut_off,
+            coordinator,
+            reads,
+            scheduler,
+            combiner,
+            parking,
+            looks,
+        }
     }
 
     /// The newest map that the gateway has been given.

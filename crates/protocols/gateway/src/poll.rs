@@ -11,12 +11,13 @@ use crate::sessions::Open;
 type Step = fn(&mut Gateway, &mut Detector, Time);
 
 /// The steps of a poll, in order. Admission is late, so that it knows of all that has just ended.
-const STEPS: [Step; 10] = [
+const STEPS: [Step; 11] = [
     |it, detector, now| it.transport.poll(detector, now),
     |it, _, now| it.poll_leases(now),
     |it, detector, now| it.combiner.poll(detector.timeout(now), now),
     |it, _, now| it.reads.poll_straddles(now),
     |it, _, now| it.coordinator.poll(&mut it.transport, now),
+    |it, _, now| it.looks.poll(&mut it.transport, now),
     |it, _, now| it.parking.poll(now),
     |it, _, now| it.parking.update_watches(&mut it.transport, now),
     |it, _, now| it.poll_cut_off(now),
@@ -43,6 +44,7 @@ impl Gateway {
             .min(self.scheduler.next_timer())
             .min(self.combiner.next_timer())
             .min(self.parking.next_timer())
+            .min(self.looks.next_timer())
     }
 
     fn poll_leases(&mut self, now: Time) {

@@ -23,7 +23,7 @@ use crate::coordinator::Commit;
 use crate::ids::Caller;
 use crate::parking::{Ending, Rerun};
 use crate::reads::Gathered;
-use crate::scheduler::{Occasion, Submitted};
+use crate::scheduler::{LARGE_BYTES, Occasion, Submitted};
 use crate::sessions::Open;
 use crate::{Gateway, combiner, rules};
 
@@ -49,6 +49,12 @@ impl Gateway {
             {
                 self.scheduler.admission.on_resolve(caller, &hosts, now);
                 self.resolve(caller, id, hosts, now);
+            }
+            // Consumers work off a backlog, and a claim that stands causes no load.
+            Request::Commit { id, priority, parts }
+                if bytes < LARGE_BYTES && parts.iter().any(|(_, part)| part.claim().is_some()) =>
+            {
+                self.commit(Commit { caller, id, call: priority, parts }, now)
             }
             request
             @ (Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. }) => {
@@ -195,7 +201,8 @@ impl Gateway {
             combiner.abandon(priority);
             let hosts = parts.iter().map(|(host, _)| *host).collect();
             coordinator.resolve(Some(caller), id, hosts, transport, now);
-        } else if combiner.try_add(&commit) {
+        } else if !parts.iter().any(|(_, part)| part.has_operations()) && combiner.try_add(&commit)
+        {
             coordinator.add_member(&commit, now);
         } else {
             let at_hosts =

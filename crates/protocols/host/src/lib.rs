@@ -1,12 +1,13 @@
 //! The leader of a host, which makes every decision about the host's variables.
 //!
-//! A [`Leader`] lives for one term, and only dispatches between four parts:
+//! A [`Leader`] lives for one term, and only dispatches between five parts:
 //!
 //! - The `participant` is the commit kernel. It decides what is true: what a read returns, whether a
 //!   transaction is valid, and what is logged. It never looks at a priority, a lock or a lease.
 //! - The `scheduler` decides only when. It may delay a request or a vote, refuse with `Conflict`, or
 //!   choose which item of a bag a consumer gets. It cannot change the state, so safety does not
 //!   depend on it.
+//! - `claims` runs deferred operations, and keeps the takes that wait for an item.
 //! - `watch` tells gateways when keys change.
 //! - `timers` says which due timer to fire next.
 //!
@@ -17,6 +18,7 @@
 //! attempted again from the start. So there is no half-done request to resume, and an answer always
 //! comes from one state.
 
+mod claims;
 mod participant;
 mod request;
 pub mod rules;
@@ -27,18 +29,21 @@ mod timers;
 mod timing;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_state::{SpeculativeState, State};
-use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::deferred::Returns;
+use tessel_wire::host::{Decision, FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId, Write,
 };
 
+use self::claims::Claims;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 pub use self::participant::{TimerClocks, wake_dormant};
 use self::request::{Asker, Commit, Firing, Wait, Work};
@@ -86,6 +91,7 @@ pub enum Output {
 pub struct Leader {
     participant: Participant,
     scheduler: Scheduler,
+    claims: Claims,
     watches: Watches,
     timers: Timers,
     /// How many messages the leader has received and sent.
@@ -100,7 +106,7 @@ impl Leader {
         let timers = Timers::new(step.state());
         watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
-        Self { participant, scheduler, watches, timers, messages: 0 }
+        Self { participant, scheduler, claims: Claims::default(), watches, timers, messages: 0 }
     }
 
     /// The clocks by which timers fire. They must be advanced before each turn.
@@ -125,6 +131,7 @@ impl Leader {
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);
+        self.claims.on_broken_link(node);
     }
 
     /// Runs the timers. `confirmed` is the latest read index round that has succeeded.
@@ -145,6 +152,7 @@ impl Leader {
         }
         self.retry_ready(step);
         self.fire_timers(step);
+        self.poll_claims(detector.me(), step);
         self.participant.timer_clocks.poll(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
@@ -197,13 +205,15 @@ impl Leader {
     pub fn next_timer(&self) -> Time {
         (self.participant.next_timer())
             .min(self.scheduler.next_timer())
+            .min(self.claims.next_timer())
             .min(self.watches.next_timer())
             .min(self.timers.next_timer(&self.participant.timer_clocks))
     }
 
     /// Answers every request that the leader still holds, now that it has lost the leadership.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
-        self.participant.depose(self.scheduler.drain_held_votes(), self.scheduler.waiting());
+        let held = self.scheduler.drain_held_votes();
+        self.participant.depose(held, self.scheduler.waiting().chain(self.claims.askers()));
         self.watches = Watches::default();
         self.release(0, step, out);
     }
@@ -211,7 +221,7 @@ impl Leader {
     /// A report for an operator.
     pub fn status(&self) -> LeaderStatus {
         LeaderStatus {
-            watches: self.watches.len() as u64,
+            watches: (self.watches.len() + self.claims.len()) as u64,
             waiting: self.scheduler.waiting_count() as u64,
             messages: self.messages,
         }
@@ -237,8 +247,9 @@ impl Leader {
         self.participant.free(vars, since, step);
     }
 
-    /// The pauses that a backup has asked for.
+    /// The pauses that a backup has asked for. Its image reads every key, at some time in the pause.
     pub fn pause(&mut self) -> &mut Pause {
+        self.claims.uses.end_all();
         self.participant.pause()
     }
 
@@ -248,8 +259,9 @@ impl Leader {
         host: HostId,
         image: (State, TimerClocks),
         is_in: impl Fn(TxId) -> bool,
+        returns: &BTreeMap<TxId, Arc<Returns>>,
     ) -> State {
-        Participant::commit_prepared(host, image, is_in)
+        Participant::commit_prepared(host, image, is_in, returns)
     }
 
     fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
@@ -265,22 +277,23 @@ impl Leader {
                 self.submit(asker, Work::Query(priority, query), step)
             }
             Request::Commit(proposal) => {
-                self.submit(asker, Work::Commit(Commit { proposal, votes: None }), step)
+                self.submit(asker, Work::Commit(Commit::new(proposal, None)), step)
             }
             Request::CommitLast(proposal, votes) => {
-                self.submit(asker, Work::Commit(Commit { proposal, votes: Some(votes) }), step)
+                self.submit(asker, Work::Commit(Commit::new(proposal, Some(votes))), step)
             }
+            Request::Await(proposal) => self.await_item(asker, proposal, step),
+            Request::Look(look) => self.on_look(asker, look, step),
+            Request::Saw(look, sight) => self.on_sight(&look, sight, step),
             Request::QueryAndFence(id) => {
+                self.withdraw_claim(id, asker);
                 if let Some(voted) = self.participant.query_and_fence(asker, id, step) {
                     self.scheduler.on_vote(voted);
                 }
             }
-            Request::Decide(id, decision) => {
-                let before = self.versions_before_slow_decision(id, step);
-                if let Some(resolved) = self.participant.decide(asker, id, decision, step) {
-                    self.watches.foretell(before, resolved.prepared.since, step);
-                    self.on_resolved(resolved, step);
-                }
+            Request::Decide(id, decision) => self.decide(asker, id, decision, None, step),
+            Request::DecideWith(id, returns) => {
+                self.decide(asker, id, Decision::Commit(returns.timestamp), Some(returns), step)
             }
             Request::Forget(ids) => self.participant.forget(asker, ids, step),
             Request::Watch(ref keys) | Request::StandBy(ref keys)
@@ -317,6 +330,31 @@ impl Leader {
         }
     }
 
+    fn decide(
+        &mut self,
+        asker: Asker,
+        id: TxId,
+        decision: Decision,
+        returns: Option<Arc<Returns>>,
+        step: &mut Step,
+    ) {
+        if !matches!(decision, Decision::Commit(_)) {
+            self.withdraw_claim(id, asker);
+        }
+        let before = self.versions_before_slow_decision(id, step);
+        if let Some(resolved) = self.participant.decide(asker, id, decision, returns, step) {
+            self.watches.foretell(before, resolved.prepared.since, step);
+            self.on_resolved(resolved, step);
+        }
+    }
+
+    /// Drops a claim that the request `by` has overtaken. That may have taken the claim's own id.
+    fn withdraw_claim(&mut self, id: TxId, by: Asker) {
+        if let Some(claim) = self.claims.withdraw(id).filter(|&claim| claim != by) {
+            self.reply(claim, Reply::Dropped);
+        }
+    }
+
     /// The durable versions of the keys that an undecided transaction writes, if the record of its
     /// decision would be slow to become durable.
     fn versions_before_slow_decision(&self, id: TxId, step: &Step) -> Vec<(Key, Timestamp)> {
@@ -342,12 +380,16 @@ impl Leader {
         }
     }
 
-    /// Attempts again every waiting request whose key has been notified.
+    /// Attempts again every waiting request whose key has been notified, and serves the claims that
+    /// items have come for.
     fn retry_ready(&mut self, step: &mut Step) {
         let mut pass = Pass::default();
-        while let Some(pending) = self.scheduler.next_ready(&mut pass, self.participant.view(step))
-        {
-            self.attempt(pending, step);
+        loop {
+            match self.scheduler.next_ready(&mut pass, self.participant.view(step)) {
+                Some(pending) => self.attempt(pending, step),
+                None if self.serve_next_line(step) => {}
+                None => return,
+            }
         }
     }
 
@@ -394,6 +436,7 @@ impl Leader {
             }
             self.reply(asker, Reply::Answer(Answer::Conflict));
         }
+        self.claims.uses.note_query(query);
         self.scheduler.lift_barrier(asker);
         Ok(())
     }
@@ -405,27 +448,52 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
+        let result = match commit.proposal.part.has_operations() && !commit.is_prepare() {
+            true => self.run_operations(asker, commit, arrived, step),
+            false => self.accept(asker, commit, step),
+        };
+        let policy = self.scheduler.start_commit(commit);
+        #[cfg(feature = "sabotage")]
+        let policy = scheduler::random::RandomCommit::new(policy, step.now);
+        match result {
+            Ok(()) => {}
+            Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => {
+                return Err(wait);
+            }
+            Err(obstacle) => self.participant.refuse(asker, commit.proposal.id, obstacle, step),
+        }
+        Ok(())
+    }
+
+    /// Prepares or commits a part that has no deferred operations.
+    fn accept(&mut self, asker: Asker, commit: &Commit, step: &mut Step) -> Result<(), Obstacle> {
         let (proposal, policy) = (&commit.proposal, self.scheduler.start_commit(commit));
         #[cfg(feature = "sabotage")]
         let policy = scheduler::random::RandomCommit::new(policy, step.now);
-        match self.participant.validate(commit, &policy, step) {
-            Ok(valid) if commit.is_prepare() => self.participant.prepare(asker, valid, step),
-            Ok(valid) => {
-                for key in self.participant.commit(asker, valid, step) {
-                    self.watches.fire(key, Some(step.now), step);
-                    self.scheduler.on_changed(key, self.participant.view(step));
-                    self.follow_timer(key, step);
-                }
-                self.scheduler.release(proposal.priority);
-            }
-            Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
-            Err(obstacle) => {
-                self.participant.refuse(asker, proposal.id, obstacle, step);
-                return Ok(());
-            }
+        let valid = self.participant.validate(commit, &policy, step)?;
+        self.claims.uses.note_part(&proposal.part);
+        if commit.is_prepare() {
+            self.participant.prepare(asker, valid, step);
+            self.scheduler.large.on_logged(proposal, step.speculative.head());
+        } else {
+            let changed = self.participant.commit(asker, valid, Vec::new(), step);
+            self.on_committed(proposal, changed, step);
         }
-        self.scheduler.large.on_logged(proposal, step.speculative.head());
         Ok(())
+    }
+
+    /// Follows up a part that has been committed in one step.
+    fn on_committed(&mut self, proposal: &Proposal, changed: Vec<Key>, step: &mut Step) {
+        changed.into_iter().for_each(|key| self.on_changed(key, step));
+        self.scheduler.release(proposal.priority);
+        self.scheduler.large.on_logged(proposal, step.speculative.head());
+    }
+
+    fn on_changed(&mut self, key: Key, step: &mut Step) {
+        self.watches.fire(key, Some(step.now), step);
+        self.scheduler.on_changed(key, self.participant.view(step));
+        self.claims.stir(key);
+        self.follow_timer(key, step);
     }
 
     /// Fires one slice of the timers that are due.
@@ -449,7 +517,7 @@ impl Leader {
 
     fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
         let result =
-            self.participant.fire(firing, &self.scheduler.start_firing(firing.priority), step);
+            self.participant.fire(firing, &self.scheduler.start_fresh(firing.priority), step);
         let changed = match result {
             Ok(changed) => changed,
             Err(why) => {
@@ -457,9 +525,8 @@ impl Leader {
             }
         };
         for key in changed {
-            self.watches.fire(key, Some(step.now), step);
-            self.scheduler.on_changed(key, self.participant.view(step));
-            self.follow_timer(key, step);
+            self.claims.uses.note_firing(key);
+            self.on_changed(key, step);
         }
         Ok(())
     }
@@ -486,11 +553,16 @@ impl Leader {
     fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &mut Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
         self.watches.on_decided(&prepared, self.participant.timer_clocks.format(), step);
-        let Some(changed) = changed else { return };
+        let Some(changed) = changed else {
+            // A look may be waiting for a put to be decided.
+            return prepared.accesses.iter().for_each(|access| self.claims.stir(access.key));
+        };
+        self.claims.uses.note_part(&prepared.proposal.part);
         self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {
             self.watches.fire(key, prepared.since, step);
             self.scheduler.notify(key);
+            self.claims.stir(key);
             self.follow_timer(key, step);
         }
         self.scheduler.release(prepared.proposal.priority);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tessel_base::Time;
 use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId, Timestamp, VarId};
 
@@ -36,9 +37,15 @@ pub struct Commit {
     pub proposal: Arc<Proposal>,
     /// The highest of the other participants' votes, if this host is the transaction's decider.
     pub votes: Option<Timestamp>,
+    /// When its patience ends, if it is a claim that has stood already.
+    pub stands_until: Option<Time>,
 }
 
 impl Commit {
+    pub fn new(proposal: Arc<Proposal>, votes: Option<Timestamp>) -> Self {
+        Self { proposal, votes, stands_until: None }
+    }
+
     /// Whether the transaction has no other participant.
     pub fn is_alone(&self) -> bool {
         self.proposal.hosts.len() <= 1

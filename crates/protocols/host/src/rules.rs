@@ -60,6 +60,27 @@ tessel_base::rules! {
     /// The holder of a queue's front does not give way to the older consumers that are waiting for it.
     FrontHolderGoesFirst,
 
+    // Deferred operations.
+
+    /// A take passes over a source only if that is empty whichever way undecided puts go.
+    PassedSourcesStayEmpty,
+    /// A part that stores results is applied only by a decision that has them.
+    DecisionsCarryResults,
+    /// The decider lists the other participants as referrers of the variables in the results.
+    ResultsAreListed,
+    /// An item is kept for a moment for the claim that has been told of it.
+    ItemsArePromised,
+    /// A claim is served only once its guard has been seen to be empty.
+    GuardsAreLookedAt,
+    /// A look serves only the claims that arrived before its mark.
+    GuardedClaimsAreOld,
+    /// A look lets claims take only the items that were put before its mark.
+    GuardedItemsAreOld,
+    /// A look serves only claims that commute with all that the host has done since its mark.
+    GuardedClaimsCommute,
+    /// A claim's timestamp is above the one at which its guard was empty.
+    ClaimsFollowTheirLook,
+
     // Batches.
 
     /// A commit that read a speculative value is accepted only in that batch.

@@ -20,6 +20,13 @@ pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
 /// For how long a new leader lets the watchers of a count wait for a transaction that it has inherited.
 pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
 
+// Claims.
+
+/// How long an item is kept for a claim whose other participants are preparing.
+pub const PROMISE_TIMEOUT: Duration = COMMIT_WAIT_TIMEOUT;
+/// The longest that a look waits at the guard's host.
+pub const LOOK_TIMEOUT: Duration = part(LOST_AFTER, 1, 2);
+
 // Locks and priorities.
 
 /// Locks outlast a suspicion of their gateway by this long, once their call has lost some to one.

@@ -71,7 +71,7 @@ struct Orphan {
 impl Orphans {
     /// Finds the old records, and asks the hosts that needed them last time whether they still do.
     pub fn review(&mut self, state: &State, exchange: &mut Exchange) {
-        let records = state.outcomes().filter(|(_, it)| matches!(it, Outcome::Committed(_)));
+        let records = state.outcomes().filter(|(_, it)| it.committed_at().is_some());
         let is_needed = |id: &TxId| is_enrolled(id.session, state);
         let ids: FxHashSet<_> = records.map(|(id, _)| id).filter(|id| !is_needed(id)).collect();
         let mut old = BTreeMap::<_, Vec<_>>::new();
@@ -130,7 +130,7 @@ impl Orphans {
         let is_due = |since: Time| now - since >= pace.0.saturating_mul(keep.0);
         let due = self.sessions.extract_if(.., |_, orphan| orphan.gone_since.is_some_and(is_due));
         for id in due.flat_map(|(_, orphan)| orphan.commits) {
-            if let Some(Outcome::Committed(_)) = host.state().outcome(id) {
+            if host.state().outcome(id).and_then(Outcome::committed_at).is_some() {
                 host.mutation(Mutation::Forgotten(host.state().forgotten().max(id.born.next())));
                 host.mutation(Mutation::Outcome(id, None));
             }

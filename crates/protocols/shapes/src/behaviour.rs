@@ -68,7 +68,7 @@ pub trait Behaviour {
         let cell = match write {
             Write::Set(_, value) => replaced(old, Content::Value(value.clone()), timestamp)?,
             Write::Add(_, delta) => added(old, *delta, timestamp)?,
-            Write::Put(..) | Write::Take(_) => unreachable!("a valid part suits its variables"),
+            _ => unreachable!("a valid part suits its variables"),
         };
         Some(Effect { cell, besides: None })
     }

@@ -57,7 +57,7 @@ impl Behaviour for Items {
                 accesses.push(KeyAccess::new(item, Access::WRITE));
             }
             Write::Set(key, _) if key.index != 0 => return Err(Refusal::Missing(key)),
-            Write::Set(key, _) | Write::Add(key, _) => return Err(Refusal::WrongKind(key)),
+            _ => return Err(Refusal::WrongKind(write.cell())),
         }
         Ok(())
     }
@@ -79,7 +79,7 @@ impl Behaviour for Items {
                 (cell, item)
             }
             Write::Take(item) => (added(&self.head, -1, timestamp)?, Mutation::Item(*item, None)),
-            Write::Set(..) | Write::Add(..) => unreachable!("a valid part suits its variables"),
+            _ => unreachable!("a valid part suits its variables"),
         };
         Some(Effect { cell, besides: Some(item) })
     }

@@ -178,8 +178,8 @@ impl State {
     pub fn recollect(&self, id: TxId) -> Recollection {
         let is_late = self.enrolled_at.get(&id.session).is_some_and(|&at| at > id.born)
             && rules::LateEnrolmentProvesNothing.kept();
-        match self.outcome(id) {
-            Some(&Outcome::Committed(timestamp)) => Recollection::Committed(timestamp),
+        match self.outcome(id).and_then(Outcome::committed_at) {
+            Some(timestamp) => Recollection::Committed(timestamp),
             _ if self.holders.contains_key(&id.session) && !is_late => Recollection::SessionLasts,
             _ if id.born >= self.forgotten => Recollection::NoneForgotten,
             _ => Recollection::PerhapsForgotten,
@@ -297,10 +297,17 @@ impl State {
     }
 
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
-        match outcome {
+        if let Some(Outcome::Returned(new)) = &outcome {
+            self.variables.references.add_results(new);
+        }
+        let old = match outcome {
             Some(new) => self.outcomes.insert(id, new),
             None => self.outcomes.swap_remove(&id),
+        };
+        if let Some(Outcome::Returned(old)) = &old {
+            self.variables.references.remove_results(old);
         }
+        old
     }
 
     /// The mutations that build this state from the default one. None is much larger than a transaction.

@@ -1,7 +1,7 @@
 //! What a host knows of references, for garbage collection.
 //!
-//! - The counts are exactly the references that the host's variables hold, to any host's variables.
-//!   They follow from the variables, so they are not logged. They lag during a
+//! - The counts are exactly the references that the host's variables and commits' results hold, to any
+//!   host's variables. They follow from those, so they are not logged. They lag during a
 //!   [recount](super::recount).
 //! - The list of a variable's referrers only grows, until the variable is deleted.
 //! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference
@@ -13,6 +13,7 @@
 use std::iter::{from_fn, once};
 
 use imbl::OrdMap;
+use tessel_wire::deferred::Returns;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::Counts;
 use tessel_wire::{Block, HostId, VarId};
@@ -125,6 +126,20 @@ impl References {
             later => later == 1,
         };
         self.add(source, refs, is_later);
+    }
+
+    /// Counts the references in a commit's results, which keep their variables until the commit is
+    /// forgotten. By then its worker has declared its own holds.
+    pub(super) fn add_results(&mut self, returns: &Returns) {
+        for result in returns.results.iter().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
+            self.add(Source::Name, result.value.refs(), |_| false);
+        }
+    }
+
+    pub(super) fn remove_results(&mut self, returns: &Returns) {
+        for result in returns.results.iter().filter(|_| crate::rules::ResultsKeepVariables.kept()) {
+            self.remove(Source::Name, result.value.refs());
+        }
     }
 
     fn add(&mut self, source: Source, refs: &[VarId], may_close_cycle: impl Fn(VarId) -> bool) {

@@ -6,4 +6,6 @@ tessel_base::rules! {
     /// An enrolment shows that a record was not dropped only for the commits that began after the
     /// enrolment.
     LateEnrolmentProvesNothing,
+    /// The results of a commit keep the variables that they refer to, until it is forgotten.
+    ResultsKeepVariables,
 }

@@ -15,7 +15,7 @@ use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limi
 use super::changes::{Change, Changes};
 use super::error::check_size;
 use super::view::View;
-use super::{Error, Hold, Items, Stop};
+use super::{Error, Hold, Items, Later, Stop};
 
 /// Why an operation did not complete.
 pub enum Halt {
@@ -46,6 +46,9 @@ pub struct Attempt {
     /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
     pub presumed: BTreeMap<Key, Bounds>,
+    /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
+    pub may_defer: bool,
+    pub results: Vec<Later>,
 }
 
 impl Attempt {
@@ -115,6 +118,7 @@ impl Attempt {
     /// What the key held before this attempt's changes, if that is known exactly.
     fn stored(&self, key: Key) -> Result<Option<&Content>, Error> {
         static EMPTY: LazyLock<Content> = LazyLock::new(|| Content::Value(Value::default()));
+        self.changes.deferred.note_use(key);
         let content = match self.changes.created(key.var) {
             Some(Shape::One(content)) => (key.index == 0).then_some(content),
             Some(Shape::Array { len, fill }) => (key.index < *len).then_some(fill),

@@ -113,6 +113,7 @@ impl Drop for Branch {
     /// A retry outside the branch may rest on writes of the branch that would never have stood. So
     /// may anything else, if the branch is dropped before its end.
     fn drop(&mut self) {
+        self.tx.count_branch(false);
         let is_unfinished = self.paused.is_some();
         if is_unfinished || self.was_seen {
             _ = self.tx.clone().with(|state| {
@@ -159,6 +160,7 @@ impl Tx {
     /// Starts a branch that the caller drives by hand. Nothing else may use the attempt, except
     /// between [`Self::step`]s.
     pub fn branch(&self) -> Branch {
+        self.count_branch(true);
         let mut branch = Branch {
             tx: self.clone(),
             start: None,

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use tessel_wire::deferred::Returned;
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
+use super::deferred::{Deferred, Later, Step};
 use super::view::View;
 
 #[derive(Clone)]
@@ -41,6 +43,8 @@ enum Undo {
     Put(Items),
     TakeStored(Items),
     TakeOwn(Items),
+    Defer,
+    Provide(Later),
 }
 
 /// A point to go back to.
@@ -52,6 +56,7 @@ pub struct Changes {
     created: BTreeMap<VarId, Shape>,
     cells: BTreeMap<Key, Change>,
     traffic: BTreeMap<Items, Traffic>,
+    pub deferred: Deferred,
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
     mutations: u64,
@@ -76,6 +81,7 @@ impl Changes {
     }
 
     pub fn cell(&self, key: Key) -> Option<&Change> {
+        self.deferred.note_use(key);
         self.cells.get(&key).inspect(|_| self.note_look(key))
     }
 
@@ -88,6 +94,25 @@ impl Changes {
 
     pub fn is_empty(&self) -> bool {
         self.cells.is_empty() && self.created.is_empty() && self.traffic.is_empty()
+    }
+
+    /// Whether the attempt has created or changed `key`, or the bag or queue whose head it is.
+    pub fn touches(&self, key: Key) -> bool {
+        let items = [Items::Bag(key.var), Items::Queue(key.var)];
+        self.created.contains_key(&key.var)
+            || self.cells.contains_key(&key)
+            || items.iter().any(|it| self.traffic.contains_key(it))
+    }
+
+    pub fn defer(&mut self, step: Step) {
+        self.deferred.steps.push(step);
+        self.log(Undo::Defer);
+    }
+
+    /// Records the result of an operation that has been run in place.
+    pub fn provide(&mut self, later: &Later, result: Returned) {
+        later.provide(Some(result));
+        self.log(Undo::Provide(later.clone()));
     }
 
     /// Whether it creates a variable, or stores a reference to one.
@@ -154,10 +179,13 @@ impl Changes {
     /// Whether a look after the first `looks` was at something that changed between two savepoints.
     pub fn was_seen(&self, from: Savepoint, to: Savepoint, looks: u64) -> bool {
         let Looks { count, latest } = &*self.looks.lock();
-        let mut keys = self.undo.iter().take(to.0).skip(from.0).map(|undo| match undo {
-            Undo::Create(var) => var.head(),
-            Undo::Change(key, _) => *key,
-            Undo::Put(items) | Undo::TakeStored(items) | Undo::TakeOwn(items) => items.var().head(),
+        let mut keys = self.undo.iter().take(to.0).skip(from.0).filter_map(|undo| match undo {
+            Undo::Create(var) => Some(var.head()),
+            Undo::Change(key, _) => Some(*key),
+            Undo::Put(items) | Undo::TakeStored(items) | Undo::TakeOwn(items) => {
+                Some(items.var().head())
+            }
+            Undo::Defer | Undo::Provide(_) => None,
         });
         *count > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
     }
@@ -177,6 +205,8 @@ impl Changes {
                 Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
                 Undo::Change(key, None) => drop(self.cells.remove(&key)),
                 Undo::Put(items) => drop(self.traffic_mut(items).puts.pop()),
+                Undo::Defer => self.deferred.abandon(),
+                Undo::Provide(later) => later.provide(None),
                 Undo::TakeOwn(items) => self.traffic_mut(items).own_taken -= 1,
                 Undo::TakeStored(items) => {
                     let traffic = self.traffic_mut(items);

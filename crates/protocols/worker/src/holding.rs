@@ -282,7 +282,7 @@ impl Attempt {
         let listed: BTreeSet<_> = self.view.refs().collect();
         let mut lists = BTreeMap::<(HostId, HostId), BTreeSet<VarId>>::new();
         for (&host, part) in parts.iter_mut().filter(|(_, part)| part.refs().next().is_some()) {
-            part.registration = Some(Box::default());
+            part.registration.get_or_insert_default();
             let is_new = |var: &VarId| {
                 var.host != host && !var.is_inborn() && !listed.contains(&(host, *var))
             };

@@ -15,6 +15,7 @@ mod attempt;
 mod branch;
 mod call;
 mod changes;
+mod deferred;
 mod doubt;
 mod error;
 mod fetch;
@@ -45,6 +46,7 @@ use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 
 pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
+pub use self::deferred::{Later, Store, Supply};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
 pub use self::operations::OperationId;
@@ -170,6 +172,11 @@ impl Worker {
     /// the driver will report it if the node [stalls](Self::stalled). Poll afterwards.
     pub fn connected(&self, watched: bool) {
         self.drive(|session, now| session.connected(watched, now));
+    }
+
+    /// Reports the newest format that the node of the next connection knows.
+    pub fn set_node_format(&self, format: tessel_wire::Format) {
+        self.session().node_format = format;
     }
 
     /// Reports that more has arrived of a message that is not yet whole. The answer to a ping may be

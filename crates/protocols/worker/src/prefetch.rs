@@ -43,6 +43,11 @@ impl Prefetch {
         }
     }
 
+    /// Reserves no item for the rerun.
+    pub fn forget_takes(&mut self) {
+        self.takes.clear();
+    }
+
     pub fn takes(&self) -> &[Key] {
         &self.takes
     }

@@ -5,10 +5,11 @@
 //! gone (`reclaim/outcomes.rs`). So the worker believes a refusal only if a participant says that
 //! it has dropped no record that old, or some host says that the session is still enrolled.
 
+use tessel_wire::deferred::Returned;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Query, Recollection, Timestamp};
 
-use super::{Error, InDoubt, Worker};
+use super::{Error, InDoubt, Later, Worker};
 use crate::rules;
 
 /// What became of a commit that was in doubt.
@@ -25,6 +26,15 @@ pub enum Resolution {
 impl Worker {
     /// Waits for a commit's outcome.
     pub async fn resolve(&self, doubt: &InDoubt) -> Result<Resolution, Error> {
+        Ok(self.resolve_with_results(doubt).await?.0)
+    }
+
+    /// As [`Self::resolve`], and also gives the results of the operations that a host ran for the commit.
+    /// Its record keeps what they refer to, for as long as the session that made it lasts.
+    pub async fn resolve_with_results(
+        &self,
+        doubt: &InDoubt,
+    ) -> Result<(Resolution, Vec<Later>), Error> {
         let found = loop {
             match self.ready().await {
                 // Returning this error would be mistaken for "not applied".
@@ -35,11 +45,28 @@ impl Worker {
         if found != doubt.cluster {
             return Err(Error::WrongCluster { expected: doubt.cluster, found });
         }
-        match self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() }).await? {
-            Response::Committed(timestamp) => Ok(Resolution::Committed(timestamp)),
-            _ if !rules::ForgottenIsNotRefused.kept() => Ok(Resolution::NotApplied),
-            _refused => self.await_explanation(doubt).await,
-        }
+        let request = Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() };
+        let resolution = match self.request(request).await? {
+            Response::Returned(returns) => {
+                let results =
+                    Vec::from_iter(returns.results.iter().map(|it| self.adopt_result(it)));
+                for var in returns.refs() {
+                    self.enrol_hold(var).await?;
+                }
+                return Ok((Resolution::Committed(returns.timestamp), results));
+            }
+            Response::Committed(timestamp) => Resolution::Committed(timestamp),
+            _ if !rules::ForgottenIsNotRefused.kept() => Resolution::NotApplied,
+            _refused => self.await_explanation(doubt).await?,
+        };
+        Ok((resolution, Vec::new()))
+    }
+
+    fn adopt_result(&self, result: &Returned) -> Later {
+        let vars = result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+        let later = Later::default();
+        later.finalise(result.clone(), vars.map(|var| self.adopt(var)).collect());
+        later
     }
 
     /// Waits to learn whether a commit that has been refused had been applied before.

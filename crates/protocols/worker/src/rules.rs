@@ -66,4 +66,11 @@ tessel_base::rules! {
     CommittersEnrol,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,
+
+    // Deferred operations.
+
+    /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
+    DeferredStepsComeLast,
+    /// A commit whose results hold references is released only on a connection that its decider has enrolled.
+    ReleasesFollowHolds,
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::thread::{self, ThreadId};
@@ -38,6 +39,8 @@ struct Shared {
     home: HostId,
     /// Held for each use of `state`, and across the several uses of [`Tx::alone`].
     turn: ReentrantMutex<()>,
+    /// How many branches have begun and not ended.
+    branches: AtomicUsize,
     /// None once the attempt has ended.
     state: Mutex<Option<State>>,
 }
@@ -283,10 +286,15 @@ impl Tx {
         home: HostId,
         locks: Locks,
         expected: Option<Pattern>,
+        may_defer: bool,
     ) -> Self {
         let priority = locks.priority;
         let state = State {
-            attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
+            attempt: Attempt {
+                may_presume: reason == Reason::First,
+                may_defer,
+                ..Attempt::default()
+            },
             locks,
             noted: None,
             retries: 0,
@@ -308,7 +316,23 @@ impl Tx {
             consumers: BTreeMap::new(),
         };
         let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
-        Self(Arc::new(Shared { worker, reason, priority, home, turn, state }))
+        Self(Arc::new(Shared { worker, reason, priority, home, turn, branches: 0.into(), state }))
+    }
+
+    /// A new handle on an attempt that has been [ended](Self::end). The body has no clone of it.
+    pub(super) fn reopen(&self, state: State) -> Self {
+        let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
+        let worker = self.worker().clone();
+        Self(Arc::new(Shared { worker, turn, branches: 0.into(), state, ..*self.0 }))
+    }
+
+    /// Counts a branch that begins, or one that ends.
+    pub(super) fn count_branch(&self, begins: bool) {
+        self.0.branches.fetch_add(if begins { 1 } else { usize::MAX }, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_in_branch(&self) -> bool {
+        self.0.branches.load(Ordering::Relaxed) > 0
     }
 
     /// Holds these until the attempt has finished.
@@ -350,7 +374,10 @@ impl Tx {
             return Err(doom.clone());
         }
         let activity = state.activity();
-        let result = act(state);
+        let mut result = act(state);
+        if state.attempt.changes.deferred.is_overtaken() {
+            result = Err(Stop::Conflict);
+        }
         if let Err(stop @ (Stop::Retry | Stop::Conflict)) = &result {
             state.note(stop.clone());
         }
@@ -361,7 +388,10 @@ impl Tx {
     }
 
     /// Runs an operation, fetching what it needs until it completes.
-    async fn run<T>(&self, operation: impl Fn(&mut Attempt) -> Result<T, Halt>) -> Result<T, Stop> {
+    pub(super) async fn run<T>(
+        &self,
+        operation: impl Fn(&mut Attempt) -> Result<T, Halt>,
+    ) -> Result<T, Stop> {
         let runs = self.with(|state| {
             state.runs += 1;
             Ok(state.runs)
@@ -372,7 +402,10 @@ impl Tx {
         loop {
             let step = self.with(|state| match operation(&mut state.attempt) {
                 Ok(result) => Ok(Ok(result)),
-                Err(Halt::Ask(asks)) => Ok(Err(asks)),
+                Err(Halt::Ask(asks)) => {
+                    state.attempt.changes.deferred.note_ask();
+                    Ok(Err(asks))
+                }
                 Err(Halt::Stop(stop)) => Err(stop),
             })?;
             match step {
@@ -382,11 +415,11 @@ impl Tx {
         }
     }
 
-    async fn run_as_consumer(
+    pub(super) async fn run_as_consumer<T>(
         &self,
         items: Items,
-        operation: impl Fn(&mut Attempt) -> Result<Value, Halt>,
-    ) -> Result<Value, Stop> {
+        operation: impl Fn(&mut Attempt) -> Result<T, Halt>,
+    ) -> Result<T, Stop> {
         let consumers = self.with(|state| {
             state.wants_queue |= matches!(items, Items::Queue(_));
             Ok(state.consumers.entry(items).or_default().clone())

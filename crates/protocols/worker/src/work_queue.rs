@@ -10,14 +10,15 @@
 
 use std::time::Duration;
 
-use tessel_wire::{Content, Delivery, Due, HostId, Schedule, Shape, Span, Value, VarId, limits};
+use tessel_wire::deferred::Returned;
+use tessel_wire::{
+    Content, Delivery, Due, HostId, LeaseTerms, Schedule, Shape, Span, TRIES_BYTES, Value, VarId,
+    limits, with_tries,
+};
 
 use super::error::check_size;
 use super::{Error, Items, Stop, Tx};
 use crate::rules;
-
-/// A job that is ready is followed by the number of times that it has been claimed.
-const TRIES_BYTES: usize = size_of::<u32>();
 
 /// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,13 @@ pub struct Claim {
     pub tries: u32,
     /// The claim's lease.
     pub lease: Lease,
+}
+
+impl Claim {
+    /// The claim that a deferred take has made, if it took from a work queue.
+    pub fn of(result: Returned) -> Option<Self> {
+        result.lease.map(|(timer, tries)| Self { job: result.value, tries, lease: Lease(timer) })
+    }
 }
 
 /// The right to finish a job. It is the timer that would put the job back.
@@ -72,6 +80,11 @@ impl WorkQueue {
         VarId { serial: dead_letters.serial.wrapping_add(2), ..dead_letters }
     }
 
+    /// The root of the work queue that has this bag of ready jobs.
+    pub fn root_of_ready(ready: VarId) -> VarId {
+        VarId { serial: ready.serial.wrapping_add(1), ..ready }
+    }
+
     /// Adds a job.
     pub fn put(self, tx: &Tx, job: &Value) -> Result<(), Stop> {
         tx.put(Items::Bag(self.ready()), new_job(job)?)
@@ -84,15 +97,20 @@ impl WorkQueue {
 
     /// Claims the oldest free job for `duration`. Retries while there is none.
     pub async fn claim(self, tx: &Tx, duration: Duration) -> Result<Claim, Stop> {
-        let (job, tries) = split_tries(&tx.pop(Items::Bag(self.ready())).await?);
-        let tries = tries.saturating_add(1);
-        let (target, item) = match tries >= self.max_tries && rules::LastTryIsDeadLettered.kept() {
-            true => (self.dead_letters(), job.clone()),
-            false => (self.ready(), with_tries(&job, tries)),
-        };
-        let schedule = Schedule::Unstarted(Span::Lease, duration);
-        let timer = tx.schedule(&Delivery { schedule, target, item })?;
-        Ok(Claim { job, tries, lease: Lease(timer) })
+        let item = tx.pop(Items::Bag(self.ready())).await?;
+        Ok(Claim::of(self.lease(tx, &item, duration)?).expect("it has just been given a lease"))
+    }
+
+    /// Takes a lease on an `item` that the attempt has taken from the ready bag.
+    pub(crate) fn lease(self, tx: &Tx, item: &Value, duration: Duration) -> Result<Returned, Stop> {
+        let timer = tx.worker().session().names.variable(self.root.host);
+        let (shape, claim) = self.terms(timer, duration).grant(self.ready(), item);
+        tx.create_as(timer, shape).map(|()| claim)
+    }
+
+    pub(crate) fn terms(self, timer: VarId, duration: Duration) -> LeaseTerms {
+        let max_tries = if rules::LastTryIsDeadLettered.kept() { self.max_tries } else { u32::MAX };
+        LeaseTerms { timer, duration, max_tries, dead_letters: self.dead_letters() }
     }
 }
 
@@ -121,22 +139,4 @@ impl Lease {
 fn new_job(job: &Value) -> Result<Value, Error> {
     check_size(job.weight(), limits::VALUE_BYTES - TRIES_BYTES - Delivery::OVERHEAD_BYTES)?;
     Ok(with_tries(job, 0))
-}
-
-/// The count goes last, so that the item still begins with a value that any tool can decode.
-fn with_tries(job: &Value, tries: u32) -> Value {
-    Value::new(&[job.bytes(), &tries.to_be_bytes()].concat(), job.refs().to_vec())
-}
-
-fn split_tries(item: &Value) -> (Value, u32) {
-    let split = item.bytes().split_last_chunk::<TRIES_BYTES>();
-    let (job, tries) = split.unwrap_or((item.bytes(), &[0; TRIES_BYTES]));
-    (Value::new(job, item.refs().to_vec()), u32::from_be_bytes(*tries))
-}
-
-/// While a job is claimed, only its lease keeps the variables that the job refers to.
-#[test]
-fn a_job_keeps_its_references_from_one_try_to_the_next() {
-    let job = Value::new(b"job", vec![VarId { host: HostId(1), maker: 2, serial: 3 }]);
-    assert_eq!(split_tries(&with_tries(&job, 7)), (job, 7));
 }

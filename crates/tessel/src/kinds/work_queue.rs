@@ -138,7 +138,7 @@ impl<T> TWorkQueue<T> {
         TQueue::wrap(self.any.part(Id { kind: Kind::Queue, var, extent: 0 }))
     }
 
-    fn core(&self, tx: &Tx) -> Result<worker::WorkQueue> {
+    pub(crate) fn core(&self, tx: &Tx) -> Result<worker::WorkQueue> {
         tx.admit(self).map(|_| self.untyped())
     }
 

@@ -57,6 +57,8 @@ pub(super) struct Connection {
     buffer: Vec<u8>,
     taken: usize,
     filled: usize,
+    /// The newest format that the node knows.
+    pub(super) format: tessel_wire::Format,
 }
 
 impl Connection {
@@ -129,12 +131,22 @@ impl Connection {
         let session = identity.map(|identity| Arc::new(Mutex::new(identity.dial())));
         let socket = watch(socket, Interest::READABLE)?;
         let (buffer, mut enclosed) = Default::default();
-        let mut connection = Self { socket, session, shm: None, buffer, taken: 0, filled: 0 };
+        let mut connection = Self {
+            socket,
+            session,
+            shm: None,
+            buffer,
+            taken: 0,
+            filled: 0,
+            format: Default::default(),
+        };
         loop {
             // After the first time, this sends only what the TLS handshake has to say.
             connection.write_opening(&std::mem::take(&mut hello))?;
             connection.read_socket(&mut enclosed).await?;
-            match connection.decode(handshake::take)? {
+            let greeting = connection.decode(handshake::take_with_format)?;
+            connection.format = greeting.as_ref().map_or(connection.format, |it| it.1);
+            match greeting.map(|it| it.0) {
                 None => {}
                 Some(Greeting::Worker { socket }) => return Ok((connection, socket)),
                 Some(Greeting::SharedMemory { seat }) => {

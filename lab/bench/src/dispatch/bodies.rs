@@ -42,7 +42,9 @@ pub struct Picked {
 pub trait Bodies: 'static {
     /// What a claim's body returns. It is converted only after the commit, so it may stand for a
     /// job that the body has not seen.
-    type Claimed: Into<Taken>;
+    type Claimed;
+    /// Whether a claim that finds no job waits after its body has returned, and not by retrying.
+    const CLAIMS_STAND: bool;
 
     fn warehouse(&self) -> &Warehouse;
 
@@ -53,6 +55,9 @@ pub trait Bodies: 'static {
     /// Takes a job from the rush queue, or else the worker's own, or else the overflow queue, and
     /// records it as claimed. Retries if there is none.
     async fn claim(&self, tx: &Tx) -> Attempt<Self::Claimed>;
+
+    /// The job of a claim that has committed.
+    fn taken(claimed: Self::Claimed) -> tessel::Result<Taken>;
 
     /// Clears the hand, moves the stock that its job names, and completes the job's order. Returns
     /// `None` if the hand is empty.

@@ -10,6 +10,7 @@ pub struct Classic(pub Warehouse);
 
 impl Bodies for Classic {
     type Claimed = Taken;
+    const CLAIMS_STAND: bool = false;
 
     fn warehouse(&self) -> &Warehouse {
         &self.0
@@ -43,6 +44,10 @@ impl Bodies for Classic {
             hand.write(tx, Some(taken.job.clone()))?;
         }
         Ok(taken)
+    }
+
+    fn taken(claimed: Taken) -> tessel::Result<Taken> {
+        Ok(claimed)
     }
 
     async fn pick(&self, tx: &Tx) -> Attempt<Option<Picked>> {

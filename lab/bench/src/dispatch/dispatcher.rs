@@ -239,16 +239,23 @@ impl<B: Bodies> Dispatcher<B> {
             // The park has ended, however long the setting then takes to read.
             wake();
             reader.read(tx).await?;
-            let park = async |tx: &Tx| {
+            let note_park = || {
                 self.waited_for_core.set(self.worker.waited_for_core());
                 parked.set(Some(now()));
+            };
+            if B::CLAIMS_STAND {
+                // The body cannot tell whether its claim will wait, so it counts as parked from now on.
+                return self.bodies.claim(tx).await.inspect(|_| note_park());
+            }
+            let park = async |tx: &Tx| {
+                note_park();
                 tx.retry()
             };
             tx.or_else(async |tx| self.bodies.claim(tx).await, park).await
         };
         let (claimed, timing) = self.worker.call(now(), body).await?;
         wake();
-        let taken = claimed.map(Into::into);
+        let taken = claimed.map(B::taken).transpose()?;
         if let Some(Taken { job, tries, .. }) = &taken {
             reader.record_commit(&self.worker);
             let operation = if *tries == 1 { Operation::Claim } else { Operation::ClaimAgain };

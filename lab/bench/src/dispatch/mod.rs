@@ -3,6 +3,7 @@
 
 mod bodies;
 mod classic;
+mod deferred;
 mod dispatcher;
 mod jobs;
 mod late;
@@ -195,7 +196,7 @@ fn describe(options: &Options, report: &mut Report) {
     report.set("ordered", options.is_ordered());
     report.set("setting", options.setting_kind());
     report.set("real", options.real);
-    report.set("bodies", BodySet::chosen(options.classic));
+    report.set("bodies", BodySet::chosen(options.classic || options.plain));
 }
 
 impl Ledger for Ledgers {

@@ -16,7 +16,7 @@ pub struct Options {
     /// How unevenly bins are chosen
     #[arg(long, value_enum, default_value_t = Skew::Host)]
     pub skew: Skew,
-    /// Run the bodies that look at what they take or update. They are also the default
+    /// Run the bodies that look at what they take or update
     #[arg(long)]
     pub classic: bool,
     /// Use only variables that are read and then written, not counters and bags

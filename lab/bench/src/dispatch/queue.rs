@@ -24,7 +24,7 @@ pub const RUSH: QueueId = QueueId { host: 0, index: OVERFLOW + 1 };
 /// With `--ordered`, the most jobs that a queue holds.
 pub const CAPACITY: u64 = 256;
 /// With `--leases`, how long a claim lasts, and how many a job may have.
-const LEASE: Duration = Duration::from_secs(3);
+pub const LEASE: Duration = Duration::from_secs(3);
 const MAX_TRIES: u32 = 100;
 
 /// An instruction to move `units` between two bins of one host.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bodies::Warehouse;
 use super::classic::Classic;
+use super::deferred::Deferred;
 use super::dispatcher::{Dispatcher, Workload};
 use super::options::Options;
 use super::queue::Queue;
@@ -39,7 +40,7 @@ impl Work {
         let (rush, flood) = (options.has_rush(), options.flood);
         Self {
             workload: Workload { picker, rush, death_rate, flood },
-            bodies: BodySet::chosen(options.classic),
+            bodies: BodySet::chosen(options.classic || options.plain),
             bins: bins.ids(),
             ask_first: options.ask_first,
             queues: queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect(),
@@ -61,6 +62,9 @@ impl Work {
         };
         let setting = self.setting.as_ref().map(|ids| Setting::open(tessel, ids)).transpose()?;
         match self.bodies {
+            BodySet::Deferred => {
+                Dispatcher::run(worker, self.workload, Deferred(Classic(warehouse)), setting).await
+            }
             BodySet::Classic => {
                 Dispatcher::run(worker, self.workload, Classic(warehouse), setting).await
             }

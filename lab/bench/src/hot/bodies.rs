@@ -37,11 +37,14 @@ impl Variable {
 pub trait Bodies {
     /// What a take's body returns. It is converted to the item only after the commit, so it may
     /// stand for an item that the body has not seen. A counter's units are no items.
-    type Taken: Into<Option<Serial>>;
+    type Taken;
 
     /// Increments the variable, or adds an item to it.
     async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Operation>;
 
     /// Takes an item and writes it to `hand`, or retries if there is none.
     async fn take(&self, tx: &Tx, hand: Option<&Hand>) -> Attempt<Self::Taken>;
+
+    /// The item of a take that has committed.
+    fn item(taken: Self::Taken) -> tessel::Result<Option<Serial>>;
 }

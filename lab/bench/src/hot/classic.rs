@@ -35,4 +35,8 @@ impl Bodies for Classic {
         }
         Ok(Some(item))
     }
+
+    fn item(taken: Option<Serial>) -> tessel::Result<Option<Serial>> {
+        Ok(taken)
+    }
 }

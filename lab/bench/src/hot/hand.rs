@@ -9,7 +9,7 @@ use crate::order::Commit;
 use crate::record::Serial;
 
 pub struct Hand {
-    variable: TVar<Option<Serial>>,
+    pub variable: TVar<Option<Serial>>,
     last: RefCell<LastTakes>,
 }
 

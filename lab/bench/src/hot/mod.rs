@@ -5,10 +5,12 @@
 
 mod bodies;
 mod classic;
+mod deferred;
 mod hand;
 mod ledger;
 
 use std::cell::Cell;
+use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,7 @@ use tokio::time::sleep;
 
 use self::bodies::{Bodies, Variable};
 use self::classic::Classic;
+use self::deferred::Deferred;
 use self::hand::Hand;
 use self::ledger::Contents;
 use crate::body_set::BodySet;
@@ -37,9 +40,12 @@ pub struct Options {
     /// What the variable is
     #[arg(long, value_enum, default_value_t = Kind::Var)]
     pub kind: Kind,
-    /// Run the bodies that look at what they take or update. They are also the default
+    /// Run the bodies that look at what they take or update
     #[arg(long)]
     pub classic: bool,
+    /// Run those bodies in only one of this many workers
+    #[arg(long, value_name = "N")]
+    pub classic_every: Option<NonZeroU32>,
     /// Have each taker also write what it took to a variable on its own host
     #[arg(long)]
     pub remote_hand: bool,
@@ -64,14 +70,14 @@ pub enum Kind {
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    let Options { kind, classic, remote_hand, ref common } = *options;
+    let Options { kind, classic, classic_every, remote_hand, ref common } = *options;
     let bodies = BodySet::chosen(classic);
     let has_items = matches!(kind, Kind::Queue | Kind::Bag);
     ensure!(has_items || !remote_hand, "--remote-hand needs --kind queue or --kind bag");
     ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
     let testbed = Testbed::open(common, observer).await?;
     let handle = create(&testbed.tessel.on(testbed.hosts[0].id), kind).await?;
-    let work = Work { kind, bodies, remote_hand, id: handle.id().to_string() };
+    let work = Work { kind, bodies, classic_every, remote_hand, id: handle.id().to_string() };
     let work = EncodedWork::new(Scenario::Hot, &work)?;
 
     let mut harness = Harness::start(common, testbed, work, Contents::default(), observer).await?;
@@ -112,6 +118,7 @@ async fn create(tessel: &Tessel, kind: Kind) -> Result<AnyHandle> {
 pub(crate) struct Work {
     kind: Kind,
     bodies: BodySet,
+    classic_every: Option<NonZeroU32>,
     remote_hand: bool,
     id: String,
 }
@@ -120,7 +127,10 @@ impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
         let handle = tessel::binding::adopt(&worker.tessel, self.id.parse()?);
         let variable = Variable::open(&handle, self.kind)?;
-        match self.bodies {
+        let is_mixed_in =
+            self.classic_every.is_some_and(|it| (worker.number / 2).is_multiple_of(it.get()));
+        match if is_mixed_in { BodySet::Classic } else { self.bodies } {
+            BodySet::Deferred => self.run_with(worker, &Deferred(Classic(variable))).await,
             BodySet::Classic => self.run_with(worker, &Classic(variable)).await,
         }
     }
@@ -163,9 +173,9 @@ async fn put(worker: &Worker, bodies: &impl Bodies, due: Micros) -> Result<()> {
 }
 
 /// When the putters stop, some takes may be left parked. Their worker then puts items for them.
-async fn take_all(
+async fn take_all<B: Bodies>(
     worker: &Worker,
-    bodies: &impl Bodies,
+    bodies: &B,
     hand: Option<&Hand>,
     round: &Round,
 ) -> Result<()> {
@@ -175,7 +185,7 @@ async fn take_all(
         open.update(|count| count + 1);
         let (taken, timing) = worker.call(due, body).await?;
         let outcome = taken.is_some().then_some(Outcome::Done);
-        let item = taken.and_then(Into::into);
+        let item = taken.map(B::item).transpose()?.flatten();
         if let (Some(hand), Some(item)) = (hand, item) {
             hand.acknowledge(item, timing.into());
         }

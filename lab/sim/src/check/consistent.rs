@@ -103,5 +103,5 @@ fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &
 fn dropped<'a>(history: &'a History, applied: &[TxId], host: HostId) -> Vec<&'a [Op]> {
     let commits = applied.iter().map(|id| &history.commits[id]);
     let lost = commits.filter(|commit| commit.timestamp().is_none() && commit.hosts == [host]);
-    lost.map(|commit| &history.attempt(commit.attempt).ops[..]).collect()
+    lost.map(|it| it.evaluated.as_deref().unwrap_or(&history.attempt(it.attempt).ops)).collect()
 }

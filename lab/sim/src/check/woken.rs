@@ -19,6 +19,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 /// faults have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
+        stood_briefly(history, serial, id)?;
         let Some(retried) = attempt.retried else { continue };
         let Some(change) = first_news(serial, id, attempt) else { continue };
         let call = &history.calls[number];
@@ -29,6 +30,30 @@ pub fn on_time(history: &History, serial: &Serial) -> Verdict {
             return Promise::Woken.broken(format!(
                 "attempt {id:?} of worker {} should have rerun by {due:?}, not {reran:?}: {attempt:?} after {:?}",
                 call.worker, change.commit
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// An attempt with deferred operations waits without having retried. Within a second of a change to
+/// what it depends on it must end, or rerun, or else read the change and then park.
+fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): AttemptId) -> Verdict {
+    let (call, attempt) = (&history.calls[number], history.attempt(id));
+    let Some((returned, own)) = attempt.returned.filter(|_| !attempt.deferred.is_empty()) else {
+        return Ok(());
+    };
+    let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began).min(history.now);
+    let deferred = attempt.deferred.iter().flat_map(|(operation, _)| operation.keys());
+    let deferred = deferred.map(|key| (key, attempt.retried.unwrap_or(reran)));
+    let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, reran));
+    for (key, answered) in deferred.chain(read) {
+        let news = serial.changes(key).iter().filter(|change| change.commit.sent > returned);
+        if let Some(start) = news.map(|change| change.commit.verdicts[0].0).min()
+            && answered > history.troubles.calm_by(call.worker, start, SECOND)
+        {
+            return Promise::Woken.broken(format!(
+                "attempt {id:?} stood until {answered:?}, though {key:?} changed by {start:?}: {attempt:?}"
             ));
         }
     }
@@ -68,6 +93,15 @@ pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
 
 fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
     let mut read = model::keys(&parked.ops, Act::observes);
+    if parked.parked.is_empty() && !parked.deferred.is_empty() {
+        // It stood at a host, which may have applied a commit across hosts long after it was acknowledged.
+        let is_news = |Change { commit, .. }: &Change| {
+            commit.sent < next.began
+                && (commit.verdicts[0].0 >= parked.began || commit.hosts.len() > 1)
+        };
+        let mut keys = parked.deferred.iter().flat_map(|it| it.0.keys()).chain(read);
+        return keys.any(|key| serial.changes(key).iter().any(is_news));
+    }
     // A missing element is watched at its variable's head, and one commit creates both.
     let missing = model::keys(&parked.ops, |act| matches!(act, Act::NotFound));
     let created = missing.iter().filter(|&&key| !serial.changes(key).is_empty());

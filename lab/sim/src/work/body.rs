@@ -143,6 +143,7 @@ impl Body<'_> {
             Step::Pop(items) => {
                 self.record_or(head(items), self.tx.pop(items).await, Act::Pop, Act::Count(0))
             }
+            Step::Later(ref operation) => Ok(self.defer(operation).await?),
             Step::Peek(queue) => {
                 let result = self.tx.peek(Items::Queue(queue)).await;
                 self.record_or(queue.head(), result, Act::Peek, Act::Count(0))

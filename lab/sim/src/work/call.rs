@@ -91,6 +91,10 @@ impl Context {
             Either::Right(_) => (End::Abandoned, None),
         };
         if end == End::Done {
+            let results =
+                Vec::from_iter(handle_use.results.borrow().iter().filter_map(|it| it.get()));
+            let vars = results.iter().flat_map(|result| result.value.refs());
+            handle_use.kept.borrow_mut().extend(vars.map(|&var| (var, self.worker.hold(var))));
             self.kept_handles.borrow_mut().settle(
                 &handle_use,
                 self.number,

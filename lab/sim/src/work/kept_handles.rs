@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use tessel_base::Time;
 use tessel_wire::VarId;
-use tessel_worker::Hold;
+use tessel_worker::{Hold, Later};
 
 use crate::history::{Handle, History};
 
@@ -25,6 +25,8 @@ pub struct HandleUse {
     /// What the program keeps and lets go of, if the call succeeds.
     pub kept: RefCell<Vec<(VarId, Hold)>>,
     pub dropped: RefCell<Vec<VarId>>,
+    /// The results of its deferred operations. The program keeps the handles in those too.
+    pub results: RefCell<Vec<Later>>,
 }
 
 impl KeptHandles {

@@ -3,6 +3,7 @@
 mod body;
 mod call;
 mod context;
+mod deferring;
 mod kept_handles;
 mod step;
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tessel_wire::{HostId, Key, Shape, VarId};
 use tessel_worker::Items;
 
+use crate::deferred::Deferred;
+
 /// One step of a transaction's body. Every value that it writes or puts is unique in the run.
 #[derive(Clone, Debug)]
 pub enum Step {
@@ -67,6 +69,8 @@ pub enum Step {
     PutBounded(VarId, i64),
     /// Removes an item. Retries while there is none.
     Pop(Items),
+    /// An operation that a host may run. It keeps any handle that it takes.
+    Later(Deferred),
     /// Looks at the front of a queue. Retries while it is empty.
     Peek(VarId),
     /// Counts the items.

@@ -79,7 +79,7 @@ impl World {
         let Some(&Connection { node, broken, .. }) = self.connections.get(conn.0 as usize) else {
             return self.operator.receive(conn, message);
         };
-        if let Response::Committed(_) = message.response {
+        if message.response.committed_at().is_some() {
             self.sight("sent: commit acknowledged", node, node);
         }
         if !broken {

@@ -131,7 +131,7 @@ impl Packet {
             (Some(Request::Forget(_)), _) => "sent: forget",
             (Some(Request::Watch(_)), _) => "sent: watch",
             (_, Some(Reply::Vote(Vote::Yes(_)))) => "sent: yes",
-            (_, Some(Reply::Vote(Vote::Committed(_)))) => "sent: committed",
+            (_, Some(Reply::Vote(Vote::Committed(_)) | Reply::Returned(_))) => "sent: committed",
             (_, Some(Reply::Vote(Vote::No(Refusal::NotEnrolled)))) => "sent: not enrolled",
             (_, Some(Reply::Vote(Vote::Absent))) => "sent: absent",
             (_, Some(Reply::News(news))) if news.changes.is_empty() => "sent: new leader",

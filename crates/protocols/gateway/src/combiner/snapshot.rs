@@ -255,6 +255,7 @@ impl Snapshot {
                 (change.by, change.taken) = (Some(id), change.taken + 1);
                 change.add(-1)
             }
+            _ => None,
         }
     }
 }

@@ -21,6 +21,7 @@
 //! The coordinator passes priorities on to the hosts, but no decision here depends on one.
 
 mod batch;
+mod claims;
 mod decider;
 mod forgetting;
 mod recovery;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_wire::activity::{Histogram, Stage};
+use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
 use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
@@ -40,7 +42,7 @@ use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 pub use self::batch::BatchCommit;
 use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
-use self::round::{Origin, Phase, Round};
+use self::round::{Origin, Phase, Round, Stand};
 use super::activity::CallSummary;
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
@@ -64,7 +66,7 @@ pub struct Commit {
 pub enum Outcome {
     Committed {
         callers: Vec<Caller>,
-        timestamp: Timestamp,
+        response: Response,
         /// The call that has now finished, if it sent its commit to this gateway.
         call: Option<Priority>,
         /// The participants, which release that call's locks without being asked.
@@ -104,10 +106,12 @@ pub struct Coordinator {
     /// The rounds in [`Phase::Unsent`] that are not [held](Event::Held), and when they were last checked.
     unsent: Vec<TxId>,
     unsent_checked: Time,
+    /// The claims that await an item, oldest first, each with when its host is overdue.
+    awaiting: VecDeque<(Time, TxId)>,
     /// The rounds that recover a transaction for a participant. Some may have ended.
     recoveries: Vec<TxId>,
     /// The commit decisions that are to be sent once their outcomes have been reported.
-    decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
+    decisions: VecDeque<(TxId, Request, Arc<[HostId]>)>,
     forgetting: Forgetting,
     pub queues: ContendedQueues,
     events: VecDeque<Event>,
@@ -158,14 +162,22 @@ impl Coordinator {
         // Report every variable that a part which stores references uses, and not only those
         // references. The part may arm a timer, which makes the timer a root for garbage
         // collection.
-        let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
+        let storing = parts
+            .iter()
+            .filter(|(_, part)| part.refs().next().is_some() || part.takes().next().is_some());
         let refs = storing.flat_map(|(_, part)| part.used()).collect();
-        let decider = self.queues.decider(&parts);
+        let operating = parts.iter().position(|(_, part)| part.has_operations());
+        let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
+        let is_claim = operating.is_some_and(|at| parts[at].1.claim().is_some());
+        let stand = if is_claim { Stand::Unasked } else { Stand::Never };
         let proposals = parts.into_iter().map(proposal).collect();
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
-        let earlier = self.rounds.insert(id, Round { refs, ..round });
+        let earlier = self.rounds.insert(id, Round { refs, stand, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
-        self.try_prepare(id, transport, now);
+        match operating {
+            Some(_) => self.send_operations(id, transport, now),
+            None => self.try_prepare(id, transport, now),
+        }
     }
 
     /// The variables named by the commits that store references and whose outcome is not known yet.
@@ -174,11 +186,28 @@ impl Coordinator {
         undecided.flat_map(|round| &round.refs).copied()
     }
 
+    /// As [`Self::on_vote`], for a participant that has committed a transaction with these results.
+    pub fn on_returned(
+        &mut self,
+        id: TxId,
+        returns: Arc<Returns>,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        if let Some(round @ Round { phase: Phase::Voting { .. }, .. }) = self.rounds.get_mut(&id) {
+            let timestamp = round.returns.insert(returns).timestamp;
+            self.succeed(id, timestamp, transport, now);
+        }
+    }
+
     /// Counts a participant's answer to a prepare or to a status query.
     pub fn on_vote(&mut self, id: TxId, vote: Vote, transport: &mut Transport, now: Time) {
         let Some(Round { phase: Phase::Voting { missing, timestamp, last }, requests, .. }) =
             self.rounds.get_mut(&id)
         else {
+            if let Vote::No(refusal) = vote {
+                self.on_awaited(id, Some(refusal), transport, now);
+            }
             return;
         };
         match vote {
@@ -210,6 +239,7 @@ impl Coordinator {
                 self.try_prepare(id, transport, now);
             }
         }
+        self.poll_awaiting(transport, now);
         self.poll_forgetting(transport, now);
     }
 
@@ -231,7 +261,8 @@ impl Coordinator {
 
     pub fn next_timer(&self) -> Time {
         let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
-        check.unwrap_or(Time::NEVER).min(self.forgetting.next_timer())
+        let overdue = self.awaiting.front().map_or(Time::NEVER, |&(at, _)| at);
+        check.unwrap_or(Time::NEVER).min(overdue).min(self.forgetting.next_timer())
     }
 
     /// Returns the next event. Once none is left, sends the decisions of the commits just reported.
@@ -240,15 +271,16 @@ impl Coordinator {
     /// does next is ordered after it.
     pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
         if let Some(event) = self.events.pop_front() {
-            if let Event::Outcome(Outcome::Committed { timestamp, .. }) = event {
+            if let Event::Outcome(Outcome::Committed { response, .. }) = &event
+                && let Some(timestamp) = response.committed_at()
+            {
                 transport.clock.observe(timestamp, now);
             }
             return Some(event);
         }
-        while let Some((id, timestamp, hosts)) = self.decisions.pop_front() {
+        while let Some((id, decide, hosts)) = self.decisions.pop_front() {
             for &host in hosts.iter() {
-                let decide = Request::Decide(id, Decision::Commit(timestamp));
-                transport.ask(host, decide, Purpose::Decide(id), now);
+                transport.ask(host, decide.clone(), Purpose::Decide(id), now);
             }
         }
         None
@@ -295,7 +327,11 @@ impl Coordinator {
             self.commit_members(members, timestamp, transport, now);
         }
         if round.hosts.len() > 1 {
-            self.decisions.push_back((id, timestamp, round.hosts.clone()));
+            let decide = match &round.returns {
+                Some(returns) => Request::DecideWith(id, returns.clone()),
+                None => Request::Decide(id, Decision::Commit(timestamp)),
+            };
+            self.decisions.push_back((id, decide, round.hosts.clone()));
             round.phase = Phase::Deciding { missing: round.hosts.len(), timestamp, released };
             self.rounds.insert(id, round);
         } else if released {
@@ -317,11 +353,18 @@ impl Coordinator {
         let mut call = None;
         if let Origin::Call { priority, since } = round.origin {
             self.stats.commits += 1;
-            self.stats.latency.record((now - since).as_micros() as u64);
+            if round.stand == Stand::Never {
+                self.stats.latency.record((now - since).as_micros() as u64);
+            }
             (call, round.origin) = (Some(priority), Origin::Other);
         }
         let (callers, hosts) = (std::mem::take(&mut round.callers), round.hosts.clone());
-        self.report(Outcome::Committed { callers, timestamp, call, hosts });
+        self.report(Outcome::Committed {
+            callers,
+            response: round.success(timestamp),
+            call,
+            hosts,
+        });
         round
     }
 
@@ -344,14 +387,20 @@ impl Coordinator {
                 || matches!(round.phase, Phase::Unsent { .. } | Phase::InBatch),
             "once prepares may be out, only a participant's vote fails a worker's commit"
         );
+        if let Phase::Unsent { .. } = round.phase {
+            round.withdraw(id, transport, now);
+        }
         round.cancel_requests(transport);
         let Round { hosts, callers, origin, .. } = round;
+        let is_unmet = matches!(response, Response::Refused(Refusal::Unmet(_)));
         self.report(Outcome::Failed { callers, response });
         if let Some(decision) = decision.filter(|_| hosts.len() > 1) {
             hosts.iter().for_each(|&host| transport.tell(host, Request::Decide(id, decision)));
         }
         match origin {
-            Origin::Call { .. } => self.stats.conflicts += u64::from(decision.is_some()),
+            Origin::Call { .. } => {
+                self.stats.conflicts += u64::from(decision.is_some() && !is_unmet)
+            }
             Origin::Batch { priority, members } => {
                 hosts.iter().for_each(|&host| transport.tell(host, Request::Leave(priority)));
                 self.fail_batch(members, decision, transport, now);

@@ -72,8 +72,10 @@ impl Coordinator {
         });
         if let (Some(caller), Some(timestamp)) = (caller, round.phase.committed_at()) {
             let (callers, hosts) = (vec![caller], round.hosts.clone());
-            return self.report(Outcome::Committed { callers, timestamp, call: None, hosts });
+            let response = round.success(timestamp);
+            return self.report(Outcome::Committed { callers, response, call: None, hosts });
         }
+        round.withdraw(id, transport, now);
         round.callers.extend(caller);
         if matches!(round.phase, Phase::Unsent { .. }) {
             self.fail(id, None, CONFLICT, transport, now);
@@ -87,6 +89,7 @@ impl Coordinator {
     pub fn cancel(&mut self, caller: Caller, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
         round.callers.retain(|&other| other != caller);
+        round.withdraw(id, transport, now);
         let may_end = match round.phase {
             Phase::Unsent { .. } => true,
             Phase::Voting { .. } => matches!(round.origin, Origin::Other),

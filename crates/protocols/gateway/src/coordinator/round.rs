@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tessel_base::Time;
+use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Proposal, Request};
+use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
 
 use crate::ids::Caller;
@@ -25,6 +27,19 @@ pub struct Round {
     pub requests: Vec<RequestId>,
     /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
     pub seek_help_at: Time,
+    pub stand: Stand,
+    /// The results of its deferred operations, once a participant has reported them.
+    pub returns: Option<Arc<Returns>>,
+}
+
+/// Whether the round has a [claim](super::claims) that may be standing at a host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stand {
+    #[default]
+    Never,
+    /// It is a claim, and has not awaited its item. If it is voting, it stands as a commit.
+    Unasked,
+    Awaiting(HostId),
 }
 
 /// Why this gateway runs a round.
@@ -71,8 +86,18 @@ impl Phase {
 
 impl Round {
     pub fn new(hosts: Arc<[HostId]>, phase: Phase, origin: Origin) -> Self {
-        let (callers, requests, seek_help_at) = Default::default();
-        Self { hosts, phase, origin, refs: Vec::new(), callers, requests, seek_help_at }
+        let (callers, requests, seek_help_at, stand, returns) = Default::default();
+        Self {
+            hosts,
+            phase,
+            origin,
+            refs: Vec::new(),
+            callers,
+            requests,
+            seek_help_at,
+            stand,
+            returns,
+        }
     }
 
     /// The round for a commit that a worker has just sent.
@@ -98,6 +123,8 @@ impl Round {
         let Phase::Unsent { proposals, decider } = &mut self.phase else { return };
         assert_eq!(proposals.len(), self.hosts.len(), "every participant must vote");
         let mut last = None;
+        let purpose =
+            if self.stand == Stand::Unasked { Purpose::Claim(id) } else { Purpose::Vote(id) };
         for (at, (proposal, &host)) in proposals.drain(..).zip(self.hosts.iter()).enumerate() {
             let request = match (Arc::new(proposal), *decider == Some(at)) {
                 (proposal, false) => Request::Commit(proposal),
@@ -107,7 +134,7 @@ impl Round {
                 }
                 (proposal, true) => Request::CommitLast(proposal, Timestamp::NEVER),
             };
-            self.requests.push(transport.ask(host, request, Purpose::Vote(id), now));
+            self.requests.push(transport.ask(host, request, purpose, now));
         }
         self.phase = Phase::Voting { missing: self.hosts.len(), timestamp: Timestamp::NEVER, last };
     }
@@ -120,6 +147,11 @@ impl Round {
         let ask = |&host| transport.ask(host, Request::QueryAndFence(id), Purpose::Vote(id), now);
         self.requests = self.hosts.iter().map(ask).collect();
         self.phase = Phase::voting(&self.hosts);
+    }
+
+    /// What to tell a worker of the transaction, which has committed at `timestamp`.
+    pub fn success(&self, timestamp: Timestamp) -> Response {
+        self.returns.clone().map_or(Response::Committed(timestamp), Response::Returned)
     }
 
     pub fn cancel_requests(&mut self, transport: &mut Transport) {

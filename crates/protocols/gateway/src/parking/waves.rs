@@ -140,9 +140,10 @@ impl Waves {
         let key = self.waves[&rerun.wave].interest.key;
         let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
         rerun.changes_key = writes.any(|write| match *write {
-            Write::Set(written, _) | Write::Add(written, _) => written == key,
-            Write::Put(var, _) => var == key.var,
+            Write::Put(var, _) | Write::PutResult(var, _) => var == key.var,
             Write::Take(item) => item.var == key.var,
+            Write::TakeFirst(ref take) => take.sources.iter().any(|it| it.var == key.var),
+            _ => write.cell() == key,
         });
     }
 

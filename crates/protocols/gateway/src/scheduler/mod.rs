@@ -20,6 +20,7 @@ use tessel_wire::worker::Request;
 use tessel_wire::{HostId, Key, Part, Priority, Query, host};
 
 use self::admission::Admission;
+pub use self::admission::LARGE_BYTES;
 #[cfg(feature = "sabotage")]
 pub use self::admission::with_stuck_limit;
 use self::call::Call;

@@ -247,7 +247,7 @@ impl Sessions {
     /// Queues a response. It carries the gateway's clock, which the worker's clock follows. The
     /// session's credits are filled in when the response is sent.
     pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
-        if let Response::Answers(_) | Response::Committed(_) = response {
+        if let Response::Answers(_) | Response::Committed(_) | Response::Returned(_) = response {
             self.conns.entry(to.conn).and_modify(|conn| conn.served += 1);
         }
         let clock = transport.clock.read(now);

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_base::detector::Detector;
 use tessel_base::{Clock, Time};
+use tessel_wire::deferred::Look;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
@@ -44,7 +45,12 @@ pub enum Purpose {
     /// The snapshot of the batch that has this priority.
     Snapshot(Priority),
     Vote(TxId),
+    /// A claim's vote, or its wait for an item. Either may take long at a host that is well.
+    Claim(TxId),
     Decide(TxId),
+    /// The results of a transaction that is known to have committed.
+    Results(TxId),
+    Look(u64),
     Watch,
     /// The reply only shows that the request need not be sent again.
     Tidy,
@@ -73,6 +79,10 @@ pub enum Event {
     Holding(HostId, Vec<Priority>),
     /// A participant has been waiting a long time for this transaction's decision.
     Undecided(TxId, Vec<HostId>),
+    /// A participant needs the results of this transaction.
+    NeedsResults(TxId),
+    /// This host wants a look taken at another.
+    Look(HostId, Arc<Look>),
     /// The host has a new leader, or may have, so the locks and watches that the last leader kept
     /// in memory are gone.
     NewTerm(HostId),
@@ -349,7 +359,12 @@ impl Transport {
         // An unprompted message does not show that the leader gets this gateway's requests.
         let is_prompted = !matches!(
             reply,
-            Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..) | Reply::Stuck
+            Reply::News(_)
+                | Reply::Holding(_)
+                | Reply::Undecided(..)
+                | Reply::Stuck
+                | Reply::NeedsResults(_)
+                | Reply::Look(_)
         );
         let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
         // A host that was lost may have come back from old disks, and be in its last term again.
@@ -414,6 +429,8 @@ impl Transport {
             }
             Reply::Holding(priorities) => Event::Holding(host, priorities),
             Reply::Undecided(id, hosts) => Event::Undecided(id, hosts),
+            Reply::NeedsResults(id) => Event::NeedsResults(id),
+            Reply::Look(look) => Event::Look(host, look),
             Reply::Stuck => match self.pending.get(&id) {
                 Some(&Pending { purpose: Purpose::Query(fetch), .. }) => Event::Stuck(fetch, host),
                 _ => return,

@@ -9,6 +9,7 @@ use tessel_state::{State, Variable};
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
+use super::evaluate::is_plain;
 use crate::rules;
 
 /// A view of the state that includes the variables which a part creates.
@@ -79,7 +80,11 @@ impl<'a> Preview<'a> {
         accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
         for write in &part.writes {
             let variable = self.variable(write.cell().var).ok_or(Refusal::Missing(write.cell()))?;
-            variable.add_accesses(write, &mut accesses)?;
+            match write.storing(Value::default()) {
+                Some(_) if !is_plain(variable) => return Err(Refusal::WrongKind(write.cell())),
+                Some(stored) => variable.add_accesses(&stored, &mut accesses)?,
+                None => variable.add_accesses(write, &mut accesses)?,
+            }
         }
         accesses.sort_by_key(|entry| entry.key);
         let mut overflowed = None;
@@ -120,7 +125,8 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
     let writable = |write: &Write| match write {
         Write::Set(_, value) | Write::Put(_, value) => is_storable(value),
         Write::Take(key) => key.index != 0,
-        Write::Add(..) => true,
+        Write::Add(..) | Write::SetResult(..) | Write::PutResult(..) => true,
+        Write::TakeFirst(_) | Write::Update(_) => false,
     };
     part.creates.iter().all(creatable)
         && part.writes.iter().all(writable)

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tessel_base::Rule;
 use tessel_shapes::Effect;
+use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Key, Shape, Timestamp, Write};
@@ -23,13 +24,22 @@ use crate::rules;
 
 impl Participant {
     /// Commits a transaction that needs no other vote. Returns the keys that it changed.
-    pub fn commit(&mut self, asker: Asker, valid: Valid, step: &mut Step) -> Vec<Key> {
+    /// `results` are those of the deferred operations that the part has come from, if it has.
+    pub fn commit(
+        &mut self,
+        asker: Asker,
+        valid: Valid,
+        results: Vec<Returned>,
+        step: &mut Step,
+    ) -> Vec<Key> {
         let timestamp = self.accept(&valid, step);
-        let changed = self.apply(valid.proposal, timestamp, step);
-        if valid.votes.is_some() {
+        let returns = (!results.is_empty()).then(|| Arc::new(Returns { timestamp, results }));
+        let changed = self.apply(valid.proposal, timestamp, returns.clone(), step);
+        if valid.proposal.hosts.len() > 1 {
             self.decisions.add(timestamp, step.speculative.head());
         }
-        self.reply_with_vote(asker, Vote::Committed(timestamp), step);
+        let reply = returns.map_or(Reply::Vote(Vote::Committed(timestamp)), Reply::Returned);
+        self.reply_with_vote(asker, reply, step);
         changed
     }
 
@@ -68,10 +78,17 @@ impl Participant {
         &mut self,
         proposal: &Proposal,
         timestamp: Timestamp,
+        returns: Option<Arc<Returns>>,
         step: &mut Step,
     ) -> Vec<Key> {
-        let changed = self.apply_part(proposal, timestamp, step);
-        self.record(proposal, timestamp, step);
+        let results = returns.as_ref().map_or(&[][..], |it| &it.results);
+        let changed = self.apply_part(proposal, timestamp, results, step);
+        match returns {
+            Some(it) => step
+                .speculative
+                .mutation(Mutation::Outcome(proposal.id, Some(Outcome::Returned(it)))),
+            None => self.record(proposal, timestamp, step),
+        }
         changed
     }
 
@@ -80,6 +97,7 @@ impl Participant {
         &mut self,
         proposal: &Proposal,
         timestamp: Timestamp,
+        results: &[Returned],
         step: &mut Step,
     ) -> Vec<Key> {
         step.speculative.begin_transaction(proposal.part.weight());
@@ -112,7 +130,13 @@ impl Participant {
                 step.speculative.mutation(Mutation::Outcome(member.id, outcome));
             }
         }
-        changed.extend(writes.filter_map(|write| self.write(write, version, step)));
+        for write in writes {
+            let result = write.stored_result().map(|number| results.get(usize::from(number)));
+            let stored = result
+                .and_then(|it| write.storing(it.map(|it| it.value.clone()).unwrap_or_default()));
+            changed.extend(self.write(stored.as_ref().unwrap_or(write), version, step));
+        }
+        self.barrier.record(results.iter().flat_map(|it| it.value.refs()).copied());
         self.timer_clocks.log_for_starts(step);
         self.clock.note_unflushed(version, step);
         changed.extend(proposal.part.creates.iter().map(|(var, _)| var.head()));
@@ -153,8 +177,7 @@ impl Participant {
     }
 
     /// Sends a vote once everything logged so far is durable.
-    pub(super) fn reply_with_vote(&mut self, asker: Asker, vote: Vote, step: &Step) {
-        let reply = Reply::Vote(vote);
+    pub(super) fn reply_with_vote(&mut self, asker: Asker, reply: Reply, step: &Step) {
         match rules::VoteWaitsForDisk.kept() {
             true => self.outbox.when_durable(asker, reply, step),
             false => self.outbox.now(asker, reply),

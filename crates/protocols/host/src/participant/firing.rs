@@ -68,7 +68,7 @@ impl Participant {
         if self.is_being_created(target, step.state()) && rules::FiringWaitsForTarget.kept() {
             return Err(Unfired::Wait(Wait::Queued(target.head(), Access::READ)));
         }
-        let commit = Commit { proposal: self.propose(firing, restarts, step), votes: None };
+        let commit = Commit::new(self.propose(firing, restarts, step), None);
         let valid = self.validate(&commit, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
             // The proposal was made from the state as it is, so only a full target can refuse it.
@@ -80,7 +80,7 @@ impl Participant {
             _ => Unfired::Busy,
         })?;
         let timestamp = self.accept(&valid, step);
-        Ok(self.apply_part(&commit.proposal, timestamp, step))
+        Ok(self.apply_part(&commit.proposal, timestamp, &[], step))
     }
 
     fn propose(

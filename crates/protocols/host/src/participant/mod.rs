@@ -22,6 +22,7 @@ mod commit;
 mod decider;
 mod enrolment;
 mod escrow;
+mod evaluate;
 mod firing;
 mod intents;
 mod old_spans;
@@ -37,9 +38,11 @@ mod validate;
 mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use tessel_base::Time;
 use tessel_state::{Position, SpeculativeState, State};
+use tessel_wire::deferred::Returns;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
 use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
@@ -50,6 +53,7 @@ use self::batch::BatchMembers;
 use self::clock::HostClock;
 use self::decider::Decisions;
 use self::enrolment::Enrolments;
+pub use self::evaluate::evaluate;
 pub use self::firing::Unfired;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
@@ -144,7 +148,7 @@ impl Participant {
                     // voted.
                     self.cast_vote(id, step.now);
                 }
-                Outcome::Committed(_) => {}
+                Outcome::Committed(_) | Outcome::Returned(_) => {}
             }
         }
     }
@@ -154,6 +158,7 @@ impl Participant {
         host: HostId,
         (image, clocks): (State, TimerClocks),
         is_in: impl Fn(TxId) -> bool,
+        returns: &BTreeMap<TxId, Arc<Returns>>,
     ) -> State {
         let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
         let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
@@ -163,9 +168,18 @@ impl Participant {
         participant.timer_clocks = clocks;
         for id in ids {
             let timestamp = participant.cast_vote(id, step.now);
-            participant.finish(id, timestamp, &mut step);
+            participant.finish(id, timestamp, returns.get(&id).cloned(), &mut step);
         }
         speculative.state().clone()
+    }
+
+    pub fn host(&self) -> HostId {
+        self.host
+    }
+
+    /// The highest timestamp that the host has shown or given.
+    pub fn last_timestamp(&self) -> Timestamp {
+        self.clock.last()
     }
 
     pub fn term(&self) -> Term {

@@ -11,7 +11,10 @@
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So
 //!   a leader acts on the absence of a record, its own or another host's, only after a read index.
 
+use std::sync::Arc;
+
 use tessel_base::{Rule, Time};
+use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Key, Recollection, Timestamp, TxId};
@@ -48,6 +51,10 @@ impl Participant {
             Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
             Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
             Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
+            Some(Outcome::Returned(returns)) => {
+                self.reply_with_vote(asker, Reply::Returned(returns.clone()), step);
+                return None;
+            }
             Some(Outcome::Fenced) => absent,
             None => {
                 if id.born >= step.state().watermark() && rules::FenceBeforeNo.kept() {
@@ -64,7 +71,7 @@ impl Participant {
                 || !rules::FenceBeforeNo.kept(),
             "a transaction that is reported absent is never accepted"
         );
-        self.reply_with_vote(asker, vote, step);
+        self.reply_with_vote(asker, Reply::Vote(vote), step);
         self.intents.get(id).map(|prepared| &*prepared.proposal)
     }
 
@@ -73,6 +80,7 @@ impl Participant {
         asker: Asker,
         id: TxId,
         decision: Decision,
+        returns: Option<Arc<Returns>>,
         step: &mut Step,
     ) -> Option<Resolved> {
         let needs_read_index = rules::AbsenceUsesReadIndex.kept();
@@ -82,8 +90,13 @@ impl Participant {
                 None
             }
             Decision::Absent | Decision::Refused => self.abort(id, step),
+            Decision::Commit(_) if returns.is_none() && self.needs_results(id) => {
+                self.outbox.now(Asker::unprompted(asker.node), Reply::NeedsResults(id));
+                self.outbox.now(asker, Reply::Busy);
+                None
+            }
             Decision::Commit(timestamp) => {
-                let resolved = self.finish(id, timestamp, step);
+                let resolved = self.finish(id, timestamp, returns, step);
                 match step.state().outcome(id) {
                     None if needs_read_index => {
                         self.outbox.after_read_index(asker, Reply::Done, step.speculative.head())
@@ -93,6 +106,12 @@ impl Participant {
                 resolved
             }
         }
+    }
+
+    /// A worker's receipt says that a commit succeeded, but not with what results.
+    fn needs_results(&self, id: TxId) -> bool {
+        self.intents.get(id).is_some_and(|prepared| prepared.proposal.part.stores_results())
+            && rules::DecisionsCarryResults.kept()
     }
 
     /// Carries out the next abort that was waiting for a read index round up to `confirmed`.
@@ -109,6 +128,7 @@ impl Participant {
         &mut self,
         id: TxId,
         timestamp: Timestamp,
+        returns: Option<Arc<Returns>>,
         step: &mut Step,
     ) -> Option<Resolved> {
         let prepared = self.remove_prepared(id, step)?;
@@ -120,7 +140,7 @@ impl Participant {
         if rules::DecisionRaisesClock.kept() {
             self.clock.raise(timestamp, step);
         }
-        let changed = Some(self.apply(&prepared.proposal, timestamp, step));
+        let changed = Some(self.apply(&prepared.proposal, timestamp, returns, step));
         Some(Resolved { prepared, changed })
     }
 
@@ -147,7 +167,9 @@ impl Participant {
             return self.outbox.now(asker, Reply::Busy);
         }
         for id in ids {
-            if let Some(Outcome::Committed(_) | Outcome::Arrived(_)) = step.state().outcome(id) {
+            if let Some(Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Returned(_)) =
+                step.state().outcome(id)
+            {
                 step.speculative.mutation(Mutation::Outcome(id, None));
             }
         }
@@ -189,7 +211,7 @@ impl Participant {
                     self.sweep_later(step.now);
                 }
                 Outcome::Fenced | Outcome::Arrived(_) => self.sweep_later(step.now),
-                Outcome::Prepared(_) | Outcome::Committed(_) => {}
+                Outcome::Prepared(_) | Outcome::Committed(_) | Outcome::Returned(_) => {}
             }
         }
         if let Some(last) = swept.iter().max() {

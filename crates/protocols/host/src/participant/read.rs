@@ -99,6 +99,33 @@ impl Participant {
         Ok(())
     }
 
+    /// Confirms that these bags and queues are empty from `at` on, if they surely are. Returns whether so.
+    pub fn confirm_empty(
+        &mut self,
+        asker: Asker,
+        vars: &[VarId],
+        at: Timestamp,
+        step: &mut Step,
+    ) -> bool {
+        let mut since = Timestamp::NEVER;
+        for var in vars {
+            match self.within_since(var.head(), Bounds::exactly(0), self.view(step)) {
+                Some(version) => since = since.max(version),
+                None => return false,
+            }
+        }
+        self.clock.raise(at, step);
+        let reply = Reply::Sight(deferred::Sight::Empty(self.clock.show(step)));
+        if self.clock.is_under_bound() && rules::ConfirmUsesReadIndex.kept() {
+            let emptied =
+                self.clock.durable_at(since).filter(|_| rules::ConfirmWaitsForDisk.kept());
+            self.outbox.after_read_index(asker, reply, emptied.unwrap_or_default());
+        } else {
+            self.confirm(asker, reply, step);
+        }
+        true
+    }
+
     fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
         let shown = match rules::ConfirmWaitsForDisk.kept() {
             true => step.speculative.head(),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tessel_state::State;
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Access, Bounds, Refusal, Timestamp, TxId, VarId};
+use tessel_wire::{Access, Bounds, ReadCondition, Refusal, Timestamp, TxId, VarId};
 
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
@@ -115,6 +115,20 @@ impl Participant {
             }
         }
         Ok(Valid { proposal, accesses, votes: commit.votes })
+    }
+
+    /// Whether a proposal is new, and what it has read still seems to hold.
+    pub fn could_be_valid(&self, proposal: &Proposal, step: &Step) -> bool {
+        let is_within = |condition: &ReadCondition| match *condition {
+            ReadCondition::Within(key, bounds) => {
+                let reachable = escrow::range(key, self.view(step));
+                reachable.is_none_or(|(_, it)| it.and(bounds).min <= it.and(bounds).max)
+            }
+            _ => true,
+        };
+        self.is_new(proposal.id, step.state())
+            && access::versions_match(step.state(), &proposal.part)
+            && proposal.part.conditions.iter().all(is_within)
     }
 
     /// Tells the gateway that its part was not accepted.

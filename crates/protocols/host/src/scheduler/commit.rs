@@ -26,9 +26,11 @@ impl Scheduler {
 }
 
 impl CommitAttempt<'_> {
-    /// Whether the commit waits for whatever is in its way, rather than being refused.
+    /// Whether the commit waits for whatever is in its way, rather than being refused. A decider
+    /// that runs operations does too. Its worker would otherwise soon be holding the same busy key.
     pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        now < arrived + timing::COMMIT_WAIT_TIMEOUT && self.commit.is_alone()
+        now < arrived + timing::COMMIT_WAIT_TIMEOUT
+            && (self.commit.is_alone() || self.commit.proposal.part.has_operations())
     }
 }
 
@@ -54,20 +56,20 @@ impl CommitPolicy for CommitAttempt<'_> {
     }
 }
 
-/// The policy for one attempt to fire a timer. A firing waits for older transactions' locks, and is
-/// never refused: it is made afresh at each attempt, so it has read nothing that could go stale.
-pub struct FiringAttempt<'a> {
+/// The policy for a timer's firing, or for deferred operations. It waits for older transactions' locks,
+/// and never refuses: the part is made afresh at each attempt, so it has read nothing that could go stale.
+pub struct FreshAttempt<'a> {
     scheduler: &'a Scheduler,
     priority: Priority,
 }
 
 impl Scheduler {
-    pub fn start_firing(&self, priority: Priority) -> FiringAttempt<'_> {
-        FiringAttempt { scheduler: self, priority }
+    pub fn start_fresh(&self, priority: Priority) -> FreshAttempt<'_> {
+        FreshAttempt { scheduler: self, priority }
     }
 }
 
-impl CommitPolicy for FiringAttempt<'_> {
+impl CommitPolicy for FreshAttempt<'_> {
     fn refuses(&self, _: &[KeyAccess]) -> bool {
         false
     }

@@ -69,12 +69,24 @@ impl Image {
     fn read(self, host: HostId, order: Order) -> Option<(Option<Self>, Report)> {
         match (order, self) {
             (Order::Find(mut ids), Self::Held(state, taken)) => {
+                let returns =
+                    Vec::from_iter(ids.iter().filter_map(|&id| match state.outcome(id)? {
+                        Outcome::Returned(returns) => Some((id, returns.clone())),
+                        _ => None,
+                    }));
                 ids.retain(|&id| matches!(state.outcome(id), None | Some(Outcome::Fenced)));
-                Some((Some(Self::Held(state, taken)), Report::Lacks(ids)))
+                let report = if returns.is_empty() {
+                    Report::Lacks(ids)
+                } else {
+                    Report::Found(ids, returns)
+                };
+                Some((Some(Self::Held(state, taken)), report))
             }
-            (Order::Settle(out), Self::Held(state, taken)) => {
-                let out = BTreeSet::from_iter(out);
-                let state = Leader::settle(host, (*state, taken.clone()), |id| !out.contains(&id));
+            (Order::Settle(out), held) => held.read(host, Order::SettleWith(out, Vec::new())),
+            (Order::SettleWith(out, returns), Self::Held(state, taken)) => {
+                let (out, returns) = (BTreeSet::from_iter(out), BTreeMap::from_iter(returns));
+                let is_in = |id| !out.contains(&id);
+                let state = Leader::settle(host, (*state, taken.clone()), is_in, &returns);
                 // Another cluster has other clocks, so a backup has what is left of each delay and lease.
                 let mutations = state.into_mutations().map(move |mutation| match mutation {
                     Mutation::Create(var, Shape::Timer(cell), version) => {
@@ -99,7 +111,7 @@ impl Image {
 fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
     let prepared = state.outcomes().filter_map(|(id, outcome)| match outcome {
         Outcome::Prepared(proposal) => Some((id, proposal.hosts.clone())),
-        Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Fenced => None,
+        _ => None,
     });
     prepared.collect()
 }

@@ -68,17 +68,17 @@ pub fn cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<(), L::Error
             _ => return Err(Spoilt::Lapsed(host).into()),
         }
     }
-    let out = find_out(hosts, &undecided, leaders)?;
-    Ok(expect_done(hosts, &leaders.order(everyone(Order::Settle(out)))?)?)
+    let settle = find_out(hosts, &undecided, leaders)?;
+    Ok(expect_done(hosts, &leaders.order(everyone(settle))?)?)
 }
 
-/// Returns the undecided transactions that some participant's image lacks. They are left out of the
-/// backup.
+/// Returns the order that settles the undecided transactions. It leaves out those that some
+/// participant's image lacks.
 fn find_out<L: Leaders>(
     hosts: &[HostId],
     undecided: &BTreeMap<TxId, Vec<HostId>>,
     leaders: &mut L,
-) -> Result<Vec<TxId>, L::Error> {
+) -> Result<Order, L::Error> {
     if let Some(&stranger) = undecided.values().flatten().find(|host| !hosts.contains(host)) {
         return Err(Spoilt::Joined(stranger).into());
     }
@@ -86,12 +86,19 @@ fn find_out<L: Leaders>(
         let shared = undecided.iter().filter(|(_, participants)| participants.contains(&host));
         (host, Order::Find(shared.map(|(&id, _)| id).collect()))
     };
-    let mut out = BTreeSet::new();
+    let (mut out, mut returns) = (BTreeSet::new(), BTreeMap::new());
     for (&host, report) in hosts.iter().zip(leaders.order(hosts.iter().map(find).collect())?) {
-        let Report::Lacks(ids) = report else { return Err(Spoilt::Lapsed(host).into()) };
-        out.extend(ids);
+        match report {
+            Report::Lacks(ids) => out.extend(ids),
+            Report::Found(ids, found) => {
+                out.extend(ids);
+                returns.extend(found);
+            }
+            _ => return Err(Spoilt::Lapsed(host).into()),
+        }
     }
-    Ok(out.into_iter().collect())
+    let (out, returns) = (Vec::from_iter(out), Vec::from_iter(returns));
+    Ok(if returns.is_empty() { Order::Settle(out) } else { Order::SettleWith(out, returns) })
 }
 
 fn expect_done(hosts: &[HostId], reports: &[Report]) -> Result<(), Spoilt> {

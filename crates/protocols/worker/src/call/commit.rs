@@ -14,39 +14,72 @@ use crate::{Error, InDoubt, Resolution, rules};
 /// What a commit asks of each of its hosts.
 pub type Parts = BTreeMap<HostId, Part>;
 
+/// What has come of sending a commit.
+pub enum Sent {
+    Committed(Response),
+    Refused(Refusal),
+    /// The gateway has handed it back, since one of these hosts is down.
+    Stuck(Vec<HostId>),
+    InDoubt(InDoubt),
+}
+
 impl Call {
     pub(super) async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let mut parts = attempt.changes.parts(&attempt.view);
+        let parts = attempt.changes.parts(&attempt.view);
         if parts.is_empty() {
             let presumed = !attempt.presumed.is_empty();
             return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
         }
+        match self.send(attempt, parts).await? {
+            Sent::Committed(_) => Ok(Finish::Done),
+            Sent::Refused(refusal) => self.refused(attempt, refusal).await,
+            Sent::Stuck(hosts) => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
+            Sent::InDoubt(doubt) => Ok(Finish::InDoubt(doubt)),
+        }
+    }
+
+    /// Sends one commit, which has these writes and relies on all that the attempt has read.
+    pub(super) async fn send(
+        &mut self,
+        attempt: &Attempt,
+        mut parts: Parts,
+    ) -> Result<Sent, Error> {
+        let operations = attempt.changes.deferred.operations().count();
         let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
         add_conditions(attempt, &mut parts);
         let hosts = Vec::from_iter(parts.keys().copied());
         let id = self.draw_id(attempt, &hosts);
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let request = Request::Commit { id, priority, parts };
+        self.stands = request.may_stand();
         let connections_lost = self.worker.session().connections_lost;
         let pending = self.worker.submit(request, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);
         let response = match self.await_outcome(pending, id, &hosts).await {
             Ok(response) => response,
-            Err(doubt) => return Ok(Finish::InDoubt(doubt)),
+            Err(doubt) => return Ok(Sent::InDoubt(doubt)),
         };
         self.was_interrupted = self.worker.session().connections_lost != connections_lost;
-        if let Ok(Response::Committed(timestamp)) = response {
+        if let Some(timestamp) = response.as_ref().ok().and_then(Response::committed_at) {
             (self.timestamp, self.locks) = (Some(timestamp), None);
-            return Ok(Finish::Done);
+            let results =
+                if let Ok(Response::Returned(it)) = &response { it.results.len() } else { 0 };
+            if results != operations {
+                // The worker has been declared gone, and the decider has dropped its record.
+                let cluster = self.worker.session().cluster();
+                return Ok(Sent::InDoubt(InDoubt { cluster, id, hosts }));
+            }
+            return Ok(Sent::Committed(response?));
         }
         self.worker.set_uncommitted(&attempt.changes, true);
         match response? {
-            Response::Refused(Refusal::NotEnrolled) => {
-                self.note_revoked(enrolled_at);
-                Ok(Finish::Rerun)
+            Response::Refused(refusal) => {
+                if refusal == Refusal::NotEnrolled {
+                    self.note_revoked(enrolled_at);
+                }
+                Ok(Sent::Refused(refusal))
             }
-            Response::Refused(refusal) => self.refused(attempt, refusal).await,
-            Response::Stuck => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
+            Response::Stuck => Ok(Sent::Stuck(hosts)),
             _ => unreachable!("the session passes on only a response that suits"),
         }
     }
@@ -95,7 +128,9 @@ impl Call {
     async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
         let error = match refusal {
             _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
-            Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
+            Refusal::Conflict | Refusal::NotEnrolled | Refusal::Unmet(_) => {
+                return Ok(Finish::Rerun);
+            }
             Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
             Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
             Refusal::Missing(key) => Error::NotFound(key),
@@ -123,7 +158,7 @@ impl Call {
         self.confirm_conditions(attempt, must_stand).await
     }
 
-    async fn confirm_conditions(
+    pub(super) async fn confirm_conditions(
         &mut self,
         attempt: &Attempt,
         must_stand: bool,

@@ -7,6 +7,7 @@
 
 mod commit;
 mod compare;
+mod deferring;
 mod park;
 mod protect;
 
@@ -15,7 +16,9 @@ use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
 use std::task::Poll;
+use std::time::Duration;
 
+use tessel_base::Time;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
@@ -28,6 +31,9 @@ use super::tx::State;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
 
+/// From this attempt on a call defers nothing, so that its locks cover all that it uses.
+const IN_PLACE_FROM: u32 = 4;
+
 /// The result of a call to [`Worker::atomically`].
 #[derive(Debug)]
 pub struct Outcome<T, E> {
@@ -37,6 +43,8 @@ pub struct Outcome<T, E> {
     pub attempts: u32,
     /// The commit's timestamp, if it wrote anything.
     pub timestamp: Option<Timestamp>,
+    /// See [`Call::is_standing`].
+    pub was_standing: bool,
 }
 
 /// What follows an attempt.
@@ -73,6 +81,14 @@ pub struct Call {
     retried: bool,
     /// Whether a connection ended while the last attempt's commit was pending.
     was_interrupted: bool,
+    /// Whether the next attempt is to defer nothing.
+    runs_in_place: bool,
+    /// The latest time until which a claim of this call may stand at its host.
+    stands_until: Time,
+    /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
+    has_stood: bool,
+    /// Whether the commit that was last sent may stand.
+    stands: bool,
     /// The prefetched answers that came with the wakeup.
     handed: Option<(Asks, Vec<Answer>)>,
     /// The pending commit is kept here, so that it outlives a `finish` future that is dropped.
@@ -102,20 +118,26 @@ impl Worker {
         // A backlog of millions may wait here, so the state of a running call is allocated only
         // later. Touching that much new memory would take the CPU that the running calls need.
         if let Err(error) = until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
-            return Outcome { result: Err(error.into()), attempts: 0, timestamp: None };
+            return Outcome {
+                result: Err(error.into()),
+                attempts: 0,
+                timestamp: None,
+                was_standing: false,
+            };
         }
         Box::pin(async {
             let mut call = self.call(kind);
             call.has_credit = true;
             let result = call.run(body, cancel).await;
-            let (attempts, timestamp) = (call.attempts, call.timestamp);
+            let (attempts, timestamp, was_standing) =
+                (call.attempts, call.timestamp, call.is_standing());
             let result = match result {
                 Err(Failure::Error(Error::Timeout)) => {
                     Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
                 }
                 result => result,
             };
-            Outcome { result, attempts, timestamp }
+            Outcome { result, attempts, timestamp, was_standing }
         })
         .await
     }
@@ -137,6 +159,10 @@ impl Worker {
             prefetch: Prefetch::default(),
             retried: false,
             was_interrupted: false,
+            runs_in_place: false,
+            stands_until: Time::NEVER,
+            has_stood: false,
+            stands: false,
             commit: None,
             doubt: None,
         }
@@ -147,6 +173,18 @@ impl Call {
     /// How many attempts have begun.
     pub fn attempts(&self) -> u32 {
         self.attempts
+    }
+
+    /// Has the call's claims stand at their hosts for no longer than this from now. After that they park,
+    /// and so can be given up with no doubt.
+    pub fn stand_at_most(&mut self, span: Duration) {
+        self.stands_until = self.worker.0.driver.now() + span;
+    }
+
+    /// Whether its commit is a claim that may be waiting for an item. Giving up withdraws the claim, so a
+    /// prompt [`Worker::resolve`] will nearly always find that it was not applied.
+    pub fn is_standing(&self) -> bool {
+        self.stands && self.commit.is_some()
     }
 
     /// Begins an attempt.
@@ -164,7 +202,9 @@ impl Call {
         let mut expected = self.worker.session().patterns.of(self.kind);
         expected.is_read_only &= self.attempts == 0;
         let expected = (locks.attempt == 1).then_some(expected);
-        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
+        let may_defer = !mem::take(&mut self.runs_in_place) && locks.attempt < IN_PLACE_FROM;
+        self.has_stood = false;
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
         if self.attempts > 0 {
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
@@ -194,6 +234,13 @@ impl Call {
         {
             return Err(error);
         }
+        if succeeded
+            && tx.with(|it| Ok(it.noted.is_none() && !it.attempt.changes.deferred.steps.is_empty()))
+                == Ok(true)
+            && let Some(finish) = Box::pin(self.finish_deferred()).await?
+        {
+            return Ok(finish);
+        }
         let State { attempt, locks, noted, asked, first_pop, .. } =
             self.tx.take().expect("as above").end();
         self.locks = Some(locks);
@@ -202,6 +249,7 @@ impl Call {
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
+            _ if !attempt.changes.deferred.steps.is_empty() => return Ok(self.rerun_in_place()),
             // Only a commit checks a presumed deduction. An attempt that would end in any other way
             // reruns without presuming.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
@@ -215,10 +263,22 @@ impl Call {
         };
         if finish == Finish::Rerun {
             self.plan_rerun(&attempt, noted.is_none(), may_pop_in_batch);
-        } else if finish == Finish::Done && attempt.is_holding() {
-            self.worker.session().holds.confirm(attempt.obtained());
+            self.runs_in_place = !attempt.may_defer;
+        } else if finish == Finish::Done {
+            self.on_done(&attempt, succeeded);
         }
         Ok(finish)
+    }
+
+    /// Makes final the holds of an attempt that has committed or been confirmed. If its body `succeeded`,
+    /// its results become final too.
+    fn on_done(&self, attempt: &Attempt, succeeded: bool) {
+        if attempt.is_holding() {
+            self.worker.session().holds.confirm(attempt.obtained());
+        }
+        for later in attempt.results.iter().filter(|_| succeeded) {
+            later.provisional().into_iter().for_each(|it| self.worker.deliver(later, it));
+        }
     }
 
     /// Ends the call at its deadline. Unless this returns an `InDoubt`, nothing is ever applied.

@@ -32,14 +32,18 @@ impl Call {
         if reads.is_empty() {
             return Err(Error::EmptyRetry);
         }
-        let mut repeated = false;
+        // A change may have been made while the claim stood. Its rerun will defer its take again.
+        let mut repeated = self.has_stood;
+        if self.has_stood {
+            self.prefetch.forget_takes();
+        }
         if reads.iter().any(Parked::needs_pin) {
             let began = self.worker.0.driver.now();
             if Box::pin(self.wakes_while_enrolling(&attempt.view, &reads)).await? {
                 return Ok(Finish::Rerun);
             }
             // A new park may be woken late, as if its change had only just been made.
-            repeated = self.worker.0.driver.now() - began > timing::SLOW_ENROLMENT;
+            repeated |= self.worker.0.driver.now() - began > timing::SLOW_ENROLMENT;
         }
         self.await_change(&attempt.view, reads, true, repeated).await?;
         Ok(Finish::Rerun)

@@ -71,6 +71,8 @@ pub struct Enrolments {
     patient_until: Option<Time>,
     /// The hosts that have told this connection that they list its sponsors, each with its term.
     listing: BTreeMap<HostId, Term>,
+    /// The hosts that have accepted an enrolment of the latest connection.
+    accepted: BTreeSet<HostId>,
     /// The unacknowledged adoptions, each with its number in the count of adoptions.
     adopted: BTreeMap<VarId, u64>,
     adoptions: u64,
@@ -96,6 +98,7 @@ impl Enrolments {
             vouching,
             patient_until: None,
             listing,
+            accepted: BTreeSet::new(),
             adopted,
             adoptions: 0,
             untold,
@@ -107,7 +110,7 @@ impl Enrolments {
     /// Starts afresh on a new connection, which `holder` already names.
     pub fn reconnect(&mut self, offered: Sponsors) {
         (self.offered, self.patient_until, self.due) = (offered, None, Time(0));
-        (self.vouching, self.listing, self.with_gateway) = Default::default();
+        (self.vouching, self.listing, self.accepted, self.with_gateway) = Default::default();
         self.direct.values_mut().for_each(|enrolment| *enrolment = None);
         self.untold =
             self.direct.keys().copied().chain(self.adopted.keys().map(|var| var.host)).collect();
@@ -155,6 +158,11 @@ impl Enrolments {
     /// Whether the latest connection may do this at `host` now.
     pub fn allows(&self, host: HostId, usage: Use) -> bool {
         self.registration(host).is_some() || usage == Use::Get && self.listing.contains_key(&host)
+    }
+
+    /// Whether `host` has accepted an enrolment of the latest connection.
+    pub fn has_accepted(&self, host: HostId) -> bool {
+        self.accepted.contains(&host)
     }
 
     /// The clock to register commits with at `host`, if the latest connection is enrolled there directly.
@@ -217,6 +225,7 @@ impl Enrolments {
     }
 
     fn note_accepted(&mut self, Application { host, enrolment, adoptions }: Application) {
+        self.accepted.insert(host);
         self.vouching
             .extend(enrolment.sponsors.is_some_and(|it| it.includes(host)).then_some(host));
         for var in enrolment.adopted {

@@ -73,6 +73,8 @@ pub struct Holds {
     /// existence yet.
     uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
+    /// The holds on what commits have returned, from their releases until their calls have taken over.
+    undelivered: Vec<(VarId, Hold)>,
     children: Vec<Child>,
     /// The variables that the last heartbeat found unused and has yet to drop, in order. They may
     /// be in use again.
@@ -95,6 +97,7 @@ impl Holds {
             derived: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
+            undelivered: Vec::new(),
             children: Vec::new(),
             unused: Vec::new(),
             has_held: false,
@@ -115,6 +118,20 @@ impl Holds {
             child.inherited.push((var, count.clone()));
         }
         Hold(count.clone(), None)
+    }
+
+    /// Holds a variable in a commit's results, so that no release can be sent ahead of the hold.
+    pub fn take_for_delivery(&mut self, var: VarId) {
+        let hold = self.take(var);
+        self.undelivered.push((var, hold));
+    }
+
+    /// As [`Self::take`], but it takes over a hold of [`Self::take_for_delivery`] if there is one.
+    pub fn deliver(&mut self, var: VarId) -> Hold {
+        match self.undelivered.iter().position(|it| it.0 == var) {
+            Some(at) => self.undelivered.swap_remove(at).1,
+            None => self.take(var),
+        }
     }
 
     pub fn is_uncommitted(&self, var: VarId) -> bool {

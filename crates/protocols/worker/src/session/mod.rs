@@ -26,7 +26,7 @@ use smallvec::SmallVec;
 use tessel_base::Time;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
-use tessel_wire::{ClusterId, HostId, Refusal, RequestId};
+use tessel_wire::{ClusterId, Format, HostId, Refusal, RequestId, VarId, limits};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -61,6 +61,10 @@ pub struct Session {
     pub patterns: Patterns,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
+    /// The newest format that the connection's node knows.
+    pub node_format: Format,
+    /// The first of the guard of the session's last claim, if that seemed to have a backlog.
+    pub stocked_guard: Option<VarId>,
     closed: bool,
     /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
     refuses_calls: bool,
@@ -112,6 +116,8 @@ impl Session {
             take_history: TakeHistory::default(),
             patterns: Patterns::default(),
             welcome: None,
+            node_format: Format::NEWEST,
+            stocked_guard: None,
             closed: false,
             refuses_calls: false,
             link: Link::Down,
@@ -175,6 +181,11 @@ impl Session {
         Ok(self.last_id)
     }
 
+    /// Whether one more claim may stand. Each takes some of the room for open requests, as a park does not.
+    pub fn may_stand(&self) -> bool {
+        self.parks + self.unsent.len() < limits::OPEN_REQUESTS / 4
+    }
+
     pub fn notify(&mut self, request: Request) {
         if self.link == Link::Up {
             self.notices.push(FromWorker { id: NO_ID, request });
@@ -205,8 +216,19 @@ impl Session {
     pub fn abandon(&mut self, id: RequestId, now: Time) {
         let Some(open) = self.open.get_mut(&id) else { return };
         match open.stage {
-            Stage::Ended(_) => drop(self.retire(id, now)),
-            _ if open.left.is_some() => (open.wanted, open.waker) = (false, None),
+            Stage::Ended(_) => {
+                open.wanted = false;
+                drop(self.retire(id, now))
+            }
+            _ if let Some((commit, hosts)) = &open.left => {
+                (open.wanted, open.waker) = (false, None);
+                if open.stands {
+                    // Asking for its outcome withdraws a claim.
+                    self.last_id.0 += 1;
+                    let request = Request::Resolve { id: *commit, hosts: hosts.clone() };
+                    self.notices.push(FromWorker { id: self.last_id, request });
+                }
+            }
             _ => drop(self.cancel(id)),
         }
     }
@@ -265,11 +287,22 @@ impl Session {
     }
 
     fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
-        let Some(Open { stage: Stage::Ended(result), left, .. }) = self.open.remove(&id) else {
+        let Some(Open { stage: Stage::Ended(result), left, wanted, .. }) = self.open.remove(&id)
+        else {
             unreachable!("only a request that has ended is retired");
         };
-        if let (Some((id, hosts)), &Ok(Response::Committed(timestamp))) = (left, &result) {
+        if let (Some((id, hosts)), Ok(response)) = (left, &result)
+            && let Some(timestamp) = response.committed_at()
+        {
             self.releases.push(Receipt { id, hosts, timestamp, secret: self.names.secret }, now);
+            if let Response::Returned(returns) = response
+                && wanted
+                && returns.refs().next().is_some()
+                && let Some(source) = returns.results.iter().find_map(|result| result.source)
+            {
+                self.releases.note_references(source.host);
+                returns.refs().for_each(|var| self.holds.take_for_delivery(var));
+            }
         }
         result
     }
@@ -326,7 +359,7 @@ impl Session {
 
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
         let ToWorker { id, clock, credits, response } = message;
-        if let Response::Committed(_) | Response::Answers(_) = response {
+        if let Response::Committed(_) | Response::Returned(_) | Response::Answers(_) = response {
             self.releases.note_service(self.open.get(&id).into_iter().flat_map(Open::hosts), now);
         }
         if id == NO_ID && matches!(response, Response::Pong) {
@@ -334,7 +367,10 @@ impl Session {
         }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
-            (Link::Up, Response::Enrolled(host)) => self.holds.enrolments.note_enrolled(host),
+            (Link::Up, Response::Enrolled(host)) => {
+                self.holds.enrolments.note_enrolled(host);
+                self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
+            }
             (Link::Up, Response::Fallbacks(fallbacks)) => {
                 let welcome = self.welcome.as_mut().expect("a link is up only after a welcome");
                 Arc::make_mut(welcome).fallbacks = fallbacks;
@@ -375,7 +411,7 @@ impl Session {
         let (park, is_commit) = (open.is_park(), open.was_sent_as_commit());
         let is_resolve = !is_commit && matches!(open.request, Request::Resolve { .. });
         *self.tally(park) -= 1;
-        if let Response::Committed(timestamp) = response {
+        if let Some(timestamp) = response.committed_at() {
             self.names.clock.observe(timestamp, now);
         }
         self.deferred.note_back(id);

@@ -3,8 +3,9 @@
 use std::mem;
 use std::task::Waker;
 
+use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
+use tessel_wire::{Answer, Format, HostId, Part, Query, Refusal, TxId};
 
 use super::Use;
 use super::holds::Holds;
@@ -25,6 +26,8 @@ pub struct Open {
     pub left: Option<(TxId, Vec<HostId>)>,
     /// Whether it was sent on an earlier connection.
     resolving: bool,
+    /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
+    pub stands: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
     pub waker: Option<Waker>,
@@ -40,6 +43,7 @@ impl Open {
     pub fn new(request: Request, enrolled_at: Vec<HostId>, has_locks: bool) -> Self {
         Self {
             need: Need::of(&request, has_locks),
+            stands: request.may_stand(),
             request,
             enrolled_at,
             stage: Stage::Unsent,
@@ -51,7 +55,7 @@ impl Open {
     }
 
     pub fn is_park(&self) -> bool {
-        matches!(self.request, Request::Park(_))
+        self.stands || matches!(self.request, Request::Park(_))
     }
 
     /// The hosts that it is a query or a commit for, once it has been sent.
@@ -72,8 +76,11 @@ impl Open {
     }
 
     /// The response to give locally, if the request must not be sent because the connection is not
-    /// enrolled.
-    pub fn unenrolled(&self, holds: &Holds) -> Option<Response> {
+    /// enrolled, or because its node's `format` is too old.
+    pub fn unsendable(&self, holds: &Holds, format: Format) -> Option<Response> {
+        if format < Format::V0_3 && self.request.parts().any(Part::has_operations) {
+            return Some(Response::Refused(Refusal::Unmet(Unmet::Unfit)));
+        }
         let parts =
             if let Request::Commit { parts, .. } = &self.request { &parts[..] } else { &[] };
         let is_enrolled = self.enrolled_at.iter().all(|&host| {
@@ -119,7 +126,7 @@ impl Open {
     pub fn unsend(&mut self) {
         self.stage = Stage::Unsent;
         if self.left.is_some() {
-            self.need = Need::of(&self.request, false);
+            (self.need, self.stands) = (Need::of(&self.request, false), false);
         }
     }
 
@@ -156,7 +163,10 @@ impl Open {
             )
             | (
                 Request::Commit { .. } | Request::Resolve { .. },
-                Response::Committed(_) | Response::Refused(_) | Response::Stuck,
+                Response::Committed(_)
+                | Response::Returned(_)
+                | Response::Refused(_)
+                | Response::Stuck,
             ) => true,
             // "Nothing was done" says nothing of a commit sent on an earlier connection.
             (_, Response::Unreachable(_) | Response::Invalid(_)) => !self.resolving,

@@ -4,6 +4,9 @@
 //! acknowledged, so the recent ones are repeated on the next connection. A release counts as recent
 //! until each of its hosts has been seen to be up some time afterwards. A lost release only costs a
 //! host a little memory.
+//!
+//! A commit's record keeps the variables that its results refer to. Its release is therefore sent only
+//! on a connection that has declared its holds, and that the decider has enrolled.
 
 use std::collections::VecDeque;
 
@@ -13,7 +16,7 @@ use tessel_base::Time;
 use tessel_wire::HostId;
 use tessel_wire::worker::{Receipt, Request};
 
-use crate::timing;
+use crate::{rules, timing};
 
 /// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
 /// its speed. An overloaded node may still lose a release a second after it was sent, so this is more
@@ -26,6 +29,8 @@ pub struct Releases {
     recent: VecDeque<Release>,
     /// How many of them have been sent on this connection.
     sent: usize,
+    /// The releases that wait for the connection to be enrolled.
+    held_back: Vec<Release>,
     /// When each host last answered.
     heard: FxHashMap<HostId, Time>,
 }
@@ -38,6 +43,8 @@ struct Release {
     /// The hosts are stored inline, because memory that is freed seconds later has left the cache and
     /// is the next to be allocated.
     hosts: SmallVec<[HostId; 4]>,
+    /// The decider, if the commit's results hold references.
+    keeper: Option<HostId>,
 }
 
 impl Releases {
@@ -48,7 +55,32 @@ impl Releases {
             review_at: now + timing::RELEASE_KEPT,
             receipt,
             hosts,
+            keeper: None,
         });
+    }
+
+    /// Notes that the results of the commit that was last pushed hold references, from `keeper`.
+    pub fn note_references(&mut self, keeper: HostId) {
+        self.recent.back_mut().expect("a release has just been pushed").keeper = Some(keeper);
+    }
+
+    /// Sets aside the unsent releases whose keepers are `unenrolled`, and brings back the others.
+    pub fn hold_back(&mut self, unenrolled: impl Fn(HostId) -> bool, now: Time) {
+        let waits =
+            |it: &Release| it.keeper.is_some_and(&unenrolled) && rules::ReleasesFollowHolds.kept();
+        if self.held_back.is_empty() && !self.recent.range(self.sent..).any(waits) {
+            return;
+        }
+        let mut unsent = Vec::from_iter(self.recent.drain(self.sent..));
+        let review_at = now + timing::RELEASE_KEPT;
+        unsent.extend(self.held_back.drain(..).map(|it| Release { known: now, review_at, ..it }));
+        for release in unsent {
+            if waits(&release) {
+                self.held_back.push(release)
+            } else {
+                self.recent.push_back(release)
+            }
+        }
     }
 
     /// When the oldest unsent release has waited long enough.

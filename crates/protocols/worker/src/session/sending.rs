@@ -114,7 +114,7 @@ impl Session {
             && let Some(id) = self.next_to_send()
         {
             let open = self.open.get_mut(&id).expect("an unsent request is open");
-            if let Some(conflict) = open.unenrolled(&self.holds) {
+            if let Some(conflict) = open.unsendable(&self.holds, self.node_format) {
                 // The request was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;
@@ -128,6 +128,7 @@ impl Session {
         if self.awaited > 0 {
             self.health.asked(now);
         }
+        self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
         out.extend(self.releases.take_unsent().map(|request| FromWorker { id: NO_ID, request }));
     }
 

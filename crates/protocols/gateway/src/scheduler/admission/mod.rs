@@ -39,6 +39,7 @@ use tessel_wire::*;
 use self::congestion::Congestion;
 use self::credits::{Accounts, Use};
 use self::fairness::{Gate, Place, Queues};
+pub use self::large::LARGE_BYTES;
 use self::large::{Large, LargeCommits, as_large};
 use self::requests::{has_no_refs, hosts_of, is_new, keys_to_lock};
 use self::stuck::StuckRequests;

@@ -1,0 +1,266 @@
+//! Serving the claims that have a **guard**: bags and queues of another host that must be empty.
+//!
+//! A prepare there would log every such claim, and keep that host's puts waiting. Instead this host
+//! notes a [mark](super::uses), and then has the guard [looked at](super::looks). If the guard was
+//! empty, the claims take effect as of the moment of that look, though they are applied later. For
+//! that to be so, a claim is served by a look only if:
+//!
+//! - the claim and its item were both here before the mark, and the same leader made the mark;
+//! - it commutes with everything that this host has shown or done since the mark, other than the
+//!   claims that the same look serves;
+//! - its timestamp is above the one at which the guard was empty.
+//!
+//! A claim whose guard is prepared shows that the guard is empty as it commits. The claims of a look
+//! at the same guard can take effect just after it, so they need not commute with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use tessel_base::Time;
+use tessel_wire::deferred::{Look, Sight, TakeFirst, Unmet};
+use tessel_wire::host::Reply;
+use tessel_wire::{NodeId, Part, Timestamp, VarId, Write};
+
+use super::lines::Ticket;
+use super::promises::len_of;
+use crate::participant::Obstacle;
+use crate::request::{Asker, Commit};
+use crate::{Leader, Step, rules, timing};
+
+/// After this many looks that others have made useless, a claim is to have its guard prepared.
+const MAX_DISTURBANCES: u32 = 3;
+
+/// A look that may find the guard empty.
+#[derive(Clone, Debug)]
+struct Check {
+    look: Arc<Look>,
+    mark: u64,
+    /// The last claim that arrived before the mark.
+    arrivals: u64,
+    /// The versions that the sources had at the mark. An item's index is the version that its put gave.
+    versions: BTreeMap<VarId, Timestamp>,
+}
+
+/// What is kept for the claims that have one guard.
+#[derive(Clone, Debug, Default)]
+struct Guarded {
+    claims: BTreeSet<Ticket>,
+    /// Those of them that are to be answered after the next check, whatever it finds.
+    impatient: Vec<Ticket>,
+    /// The sources that have items for them.
+    stocked: BTreeSet<VarId>,
+    /// The looks that are out, and when each is given up. The lookout waits only for an item.
+    check: Option<(Time, Check)>,
+    lookout: Option<(Time, Arc<Look>)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Guards {
+    by_guard: BTreeMap<Vec<VarId>, Guarded>,
+    /// The guards that may need a look.
+    due: BTreeSet<Vec<VarId>>,
+    swept_at: Time,
+    looks: u64,
+}
+
+impl Guards {
+    pub fn add(&mut self, take: &TakeFirst, ticket: Ticket, is_impatient: bool) {
+        if take.guard.is_empty() {
+            return;
+        }
+        if !self.by_guard.contains_key(&take.guard) {
+            self.by_guard.insert(take.guard.clone(), Guarded::default());
+        }
+        let guarded = self.by_guard.get_mut(&take.guard).expect("it was just added");
+        guarded.claims.insert(ticket);
+        guarded.impatient.extend(is_impatient.then_some(ticket));
+        if guarded.lookout.is_none() {
+            self.make_due(&take.guard);
+        }
+    }
+
+    pub fn remove(&mut self, take: &TakeFirst, ticket: Ticket) {
+        if let Some(guarded) = self.by_guard.get_mut(&take.guard) {
+            guarded.claims.remove(&ticket);
+        }
+    }
+
+    /// Notes that `source` has an item for a claim that stands with this guard.
+    pub fn note_stocked(&mut self, guard: &[VarId], source: VarId) {
+        let guarded = self.by_guard.get_mut(guard).expect("a claim with this guard stands");
+        guarded.stocked.insert(source);
+        if guarded.check.is_none() {
+            self.make_due(guard);
+        }
+    }
+
+    /// The mark of the check of this guard that is out.
+    pub fn mark_of(&self, guard: &[VarId]) -> Option<u64> {
+        Some(self.by_guard.get(guard)?.check.as_ref()?.1.mark)
+    }
+
+    fn make_due(&mut self, guard: &[VarId]) {
+        if !self.due.contains(guard) {
+            self.due.insert(guard.to_vec());
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        match (self.due.is_empty(), self.by_guard.is_empty()) {
+            (false, _) => Time(0),
+            (true, false) => self.swept_at + timing::LOOK_TIMEOUT,
+            (true, true) => Time::NEVER,
+        }
+    }
+}
+
+impl Leader {
+    /// Asks the gateway of this node, `me`, for the looks that are needed.
+    pub(super) fn send_looks(&mut self, me: NodeId, step: &mut Step) {
+        let (claims, now, term) = (&mut self.claims, step.now, self.participant.term());
+        let Guards { by_guard, due, swept_at, looks } = &mut claims.guards;
+        if now >= *swept_at + timing::LOOK_TIMEOUT {
+            *swept_at = now;
+            by_guard.retain(|guard, it| {
+                let lost = it.check.take_if(|(until, _)| *until <= now);
+                lost.inspect(|(_, check)| claims.uses.end(check.mark));
+                it.lookout.take_if(|(until, _)| *until <= now);
+                due.insert(guard.clone());
+                !it.claims.is_empty() || it.check.is_some()
+            });
+        }
+        for guard in mem::take(due) {
+            let Some(it) = by_guard.get_mut(&guard).filter(|it| !it.claims.is_empty()) else {
+                continue;
+            };
+            let (until, takers) = (now + 2 * timing::LOOK_TIMEOUT, it.claims.len() as u32);
+            let shown = self.participant.last_timestamp();
+            let mut send = |empty_at| {
+                *looks += 1;
+                let look = Look { guard: guard.clone(), takers, empty_at, term, number: *looks };
+                let look = Arc::new(look);
+                self.participant.outbox().now(Asker::unprompted(me), Reply::Look(look.clone()));
+                look
+            };
+            if it.check.is_none() && !(it.stocked.is_empty() && it.impatient.is_empty()) {
+                let version = |var: VarId| (var, step.state().version(var.head()));
+                let versions = mem::take(&mut it.stocked).into_iter().map(version).collect();
+                let (mark, arrivals) = (claims.uses.mark(), claims.lines.arrivals());
+                it.check =
+                    Some((until, Check { look: send(Some(shown)), mark, arrivals, versions }));
+            }
+            it.lookout.get_or_insert_with(|| (until, send(None)));
+        }
+    }
+
+    /// Acts on the answer to a look.
+    pub(crate) fn on_sight(&mut self, look: &Look, sight: Sight, step: &mut Step) {
+        let Some(it) = self.claims.guards.by_guard.get_mut(&look.guard) else { return };
+        it.lookout.take_if(|(_, out)| **out == *look);
+        let check = it.check.take_if(|(_, out)| *out.look == *look).map(|(_, check)| check);
+        let offered = if let Sight::Items(count) = sight { count as usize } else { 0 };
+        for ticket in Vec::from_iter(it.claims.iter().copied().take(offered)) {
+            self.turn_away(ticket, Unmet::Elsewhere, step);
+        }
+        self.claims.guards.make_due(&look.guard);
+        let Some(check) = check else { return };
+        if let Sight::Empty(at) = sight
+            && self.claims.uses.is_in_force(check.mark)
+        {
+            let mut served = Vec::new();
+            for &source in check.versions.keys() {
+                self.serve_by_check(source, &check, at, &mut served, step);
+            }
+            self.claims.uses.end(check.mark);
+            served.iter().for_each(|commit| self.claims.uses.note_part(&commit.proposal.part));
+        }
+        self.claims.uses.end(check.mark);
+        self.claims.stirred.extend(check.versions.keys().map(|var| var.head()));
+        self.review_impatient(&look.guard, step);
+    }
+
+    /// Answers the claims that may not wait for an item, unless there is one for them.
+    fn review_impatient(&mut self, guard: &[VarId], step: &mut Step) {
+        let Some(it) = self.claims.guards.by_guard.get_mut(guard) else { return };
+        let (lines, mut unmet) = (&mut self.claims.lines, Vec::new());
+        it.impatient.retain(|&ticket| {
+            let Some(claim) = lines.get_mut(ticket) else { return false };
+            let mut sources = claim.take().sources.iter().map(|source| source.var);
+            let stocked = sources.find(|&var| len_of(var, step.state()) > Some(0));
+            it.stocked.extend(stocked);
+            unmet.extend(stocked.is_none().then_some(ticket));
+            stocked.is_some()
+        });
+        unmet.into_iter().for_each(|ticket| self.turn_away(ticket, Unmet::Retry, step));
+    }
+
+    /// Serves the line at `source`, for as long as it has items from before the check's mark.
+    fn serve_by_check(
+        &mut self,
+        source: VarId,
+        check: &Check,
+        empty_at: Timestamp,
+        served: &mut Vec<Commit>,
+        step: &mut Step,
+    ) {
+        let is_old = |var, index| {
+            check.versions.get(&var).is_some_and(|version| index <= version.0)
+                || !rules::GuardedItemsAreOld.kept()
+        };
+        let oldest =
+            |var, step: &Step| Some(step.state().variable(var)?.items()?.items.get_min()?.0);
+        let mut last = None;
+        while oldest(source, step).is_some_and(|index| is_old(source, index))
+            && let Some((ticket, claim)) = self.claims.lines.next(source.head(), last)
+        {
+            last = Some(ticket);
+            let take = claim.take();
+            let first = take.sources.iter().find_map(|it| Some((it.var, oldest(it.var, step)?)));
+            if claim.only_awaits
+                || take.guard != check.look.guard
+                || ticket.1 > check.arrivals && rules::GuardedClaimsAreOld.kept()
+                || first.is_none_or(|(var, index)| !is_old(var, index))
+            {
+                continue;
+            }
+            let votes =
+                claim.commit.votes.max(rules::ClaimsFollowTheirLook.kept().then_some(empty_at));
+            let (asker, commit) = (claim.asker, Commit { votes, ..claim.commit.clone() });
+            let take = commit.proposal.part.claim().expect("only a claim stands");
+            let commutes = |part: &Part, leader: &Self| {
+                part.writes
+                    .iter()
+                    .all(|it| !matches!(it, Write::Take(key) if !is_old(key.var, key.index)))
+                    && (leader.claims.uses.commutes_since(check.mark, part, take)
+                        || !rules::GuardedClaimsCommute.kept())
+            };
+            let outcome = match self.evaluate(&commit, step) {
+                Ok((plain, _)) if !commutes(&plain.proposal.part, self) => None,
+                Ok((plain, results)) => {
+                    Some(self.commit_evaluated(asker, &plain, results, step).map(|()| plain))
+                }
+                Err(unmet) => Some(Err(unmet.into())),
+            };
+            match outcome {
+                Some(Ok(plain)) => {
+                    served.push(plain);
+                    self.claims.remove(ticket);
+                }
+                None | Some(Err(Obstacle::Wait(_))) => self.on_disturbed(ticket, step),
+                Some(Err(obstacle)) => {
+                    self.claims.remove(ticket);
+                    self.participant.refuse(asker, commit.proposal.id, obstacle, step);
+                }
+            }
+        }
+    }
+
+    fn on_disturbed(&mut self, ticket: Ticket, step: &mut Step) {
+        let claim = self.claims.lines.get_mut(ticket).expect("the claim still stands");
+        claim.disturbances += 1;
+        if claim.disturbances == MAX_DISTURBANCES {
+            self.turn_away(ticket, Unmet::Disturbed, step);
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! Commits with [deferred operations](tessel_wire::deferred), and the **claims** among them: those
+//! with one take, which may wait here for an item.
+//!
+//! A claim that finds no item **stands** in [`lines`], with no lock, and commits in the turn in which
+//! an item comes. One that has other participants only awaits the item, which is then
+//! [promised](promises) to it while they prepare. One that prefers another host's items is served as
+//! [`guards`] describes.
+//!
+//! - A claim that stands has had no effect. It is validated as a new commit is when its turn comes, so
+//!   a fence withdraws it.
+//! - No claim waits for an item while its other participants have intents.
+//! - A claim stands for half a second at most. After that its worker reruns it if a source has changed,
+//!   and otherwise parks it. So wakeups, idle workers and failovers need no rules of their own here.
+
+mod guards;
+mod lines;
+mod looks;
+mod promises;
+mod uses;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_base::Time;
+use tessel_wire::deferred::{MAX_PATIENCE, Returned, TakeFirst, Unmet};
+use tessel_wire::host::{Proposal, Reply, Vote};
+use tessel_wire::{Key, NodeId, ReadCondition, Refusal, TxId, VarId};
+
+use self::guards::Guards;
+use self::lines::{Lines, Standing, Ticket, fingerprint};
+use self::looks::Looks;
+use self::promises::{Promises, len_of};
+use self::uses::Uses;
+use crate::participant::{Obstacle, evaluate};
+use crate::request::{Asker, Commit, Work};
+use crate::{Leader, MAX_WAITING, Step, rules, timing, wake_dormant};
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Claims {
+    lines: Lines,
+    promises: Promises,
+    guards: Guards,
+    looks: Looks,
+    pub uses: Uses,
+    /// The keys whose lines may be able to move.
+    stirred: Vec<Key>,
+}
+
+impl Claims {
+    pub fn len(&self) -> usize {
+        self.lines.len()
+    }
+
+    /// Notes that `key` has changed, or that an item of its variable has become free.
+    pub fn stir(&mut self, key: Key) {
+        if self.lines.has_line(key) && self.stirred.last() != Some(&key) {
+            self.stirred.push(key);
+        }
+        if key.index == 0 {
+            self.looks.stir(key.var);
+        }
+    }
+
+    /// Drops what is kept for a commit. Returns its request, if that has not been answered.
+    pub fn withdraw(&mut self, id: TxId) -> Option<Asker> {
+        self.promises.end(id).inspect(|var| self.stir(var.head()));
+        Some(self.leave(self.lines.ticket_of(id)?).asker)
+    }
+
+    /// Drops the claims of a gateway that may have died. One that lives asks about them.
+    pub fn on_broken_link(&mut self, node: NodeId) {
+        self.lines.tickets(Some(node)).into_iter().for_each(|ticket| drop(self.leave(ticket)));
+    }
+
+    /// Every request that waits here.
+    pub fn askers(&mut self) -> Vec<Asker> {
+        let claims = self.lines.tickets(None).into_iter().map(|it| self.lines.remove(it).asker);
+        claims.chain(self.looks.askers()).collect()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let stirred = if self.stirred.is_empty() { Time::NEVER } else { Time(0) };
+        (self.lines.next_timer().min(self.promises.next_timer()))
+            .min(self.guards.next_timer().min(self.looks.next_timer()))
+            .min(stirred)
+    }
+
+    fn remove(&mut self, ticket: Ticket) -> Standing {
+        let claim = self.lines.remove(ticket);
+        self.guards.remove(claim.take(), ticket);
+        claim
+    }
+
+    /// As [`Self::remove`], for a claim that takes nothing. Others may have been waiting behind it.
+    fn leave(&mut self, ticket: Ticket) -> Standing {
+        let claim = self.remove(ticket);
+        self.stir_sources(claim.take());
+        claim
+    }
+
+    fn stir_sources(&mut self, take: &TakeFirst) {
+        take.sources.iter().for_each(|source| self.stir(source.var.head()));
+    }
+}
+
+fn needs_look(take: &TakeFirst) -> bool {
+    !take.guard.is_empty() && !take.is_guard_prepared && rules::GuardsAreLookedAt.kept()
+}
+
+impl From<Unmet> for Obstacle {
+    fn from(unmet: Unmet) -> Self {
+        Self::Refuse(Refusal::Unmet(unmet))
+    }
+}
+
+/// Running operations.
+impl Leader {
+    /// Commits a part that has operations, or has it stand. Its request came at `arrived`.
+    pub(crate) fn run_operations(
+        &mut self,
+        asker: Asker,
+        commit: &Commit,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Obstacle> {
+        let claim = commit.proposal.part.claim();
+        if let Some(take) = claim {
+            self.claims.promises.end(commit.proposal.id);
+            let patience = if commit.is_alone() { take.patience_ms } else { 0 };
+            let until = commit.stands_until.unwrap_or_else(|| deadline(patience, arrived));
+            let is_patient = step.now < until;
+            let mut sources = take.sources.iter().map(|source| source.var);
+            let must_stand = match sources.clone().map(|it| len_of(it, step.state())).sum() {
+                None => false,
+                Some(0_usize) => is_patient,
+                Some(_) if needs_look(take) => true,
+                Some(_) => {
+                    is_patient && sources.all(|it| self.claims.promises.free(it, step.state()) == 0)
+                }
+            };
+            if must_stand {
+                return self.stand(asker, commit, false, until, step);
+            }
+        }
+        let result = self.run_now(asker, commit, step);
+        // It may have left the item that it was served for.
+        if let Some(take) = claim.filter(|_| !matches!(result, Err(Obstacle::Wait(_)))) {
+            self.claims.stir_sources(take);
+        }
+        result
+    }
+
+    fn run_now(&mut self, asker: Asker, commit: &Commit, step: &mut Step) -> Result<(), Obstacle> {
+        let claim = commit.proposal.part.claim();
+        let (plain, results) = self.evaluate(commit, step)?;
+        let source = results[0].source;
+        self.commit_evaluated(asker, &plain, results, step)?;
+        if let (Some(TakeFirst { patience_ms: 0, .. }), Some(source), true) =
+            (claim, source, commit.is_alone())
+        {
+            self.claims.promises.end_offer(source);
+        }
+        let mark = claim.and_then(|take| self.claims.guards.mark_of(&take.guard));
+        if !mark.is_some_and(|mark| self.claims.uses.is_only(mark)) {
+            self.claims.uses.note_part(&plain.proposal.part);
+        }
+        Ok(())
+    }
+
+    /// The ordinary commit that `commit` comes to now, and its results.
+    fn evaluate(&self, commit: &Commit, step: &Step) -> Result<(Commit, Vec<Returned>), Unmet> {
+        let (proposal, view) = (&commit.proposal, self.participant.view(step));
+        let is_free = |item| !self.scheduler.is_reserved(item) && !view.intents.any_on(item);
+        let mut done = evaluate(&proposal.part, view.state, is_free)?;
+        done.list_referrers(self.participant.host(), &proposal.hosts)?;
+        let (hosts, members) = (proposal.hosts.clone(), Default::default());
+        let plain = Proposal { part: done.part, hosts, members, ..**proposal };
+        Ok((Commit::new(Arc::new(plain), commit.votes), done.results))
+    }
+
+    fn commit_evaluated(
+        &mut self,
+        asker: Asker,
+        plain: &Commit,
+        results: Vec<Returned>,
+        step: &mut Step,
+    ) -> Result<(), Obstacle> {
+        let policy = self.scheduler.start_fresh(plain.proposal.priority);
+        let valid = self.participant.validate(plain, &policy, step)?;
+        let changed = self.participant.commit(asker, valid, results, step);
+        self.on_committed(&plain.proposal, changed, step);
+        Ok(())
+    }
+}
+
+fn deadline(patience_ms: u16, arrived: Time) -> Time {
+    arrived + Duration::from_millis(patience_ms.into()).min(MAX_PATIENCE)
+}
+
+/// Standing.
+impl Leader {
+    /// Tells a claim's gateway when there is an item for it, so that its other participants may prepare.
+    pub(crate) fn await_item(&mut self, asker: Asker, proposal: Arc<Proposal>, step: &mut Step) {
+        let (id, commit) = (proposal.id, Commit::new(proposal, None));
+        let Some(take) = commit.proposal.part.claim() else {
+            return self.reply(asker, Reply::Ready);
+        };
+        let mut sources = take.sources.iter().map(|source| source.var);
+        if !wake_dormant(sources.clone(), step) {
+            return self.reply(asker, Reply::Busy);
+        }
+        // The request is repeated after a broken link.
+        self.claims.withdraw(id);
+        let promises = &mut self.claims.promises;
+        if take.patience_ms == 0 {
+            sources.clone().any(|var| promises.end_offer(var));
+        }
+        let is_fit = sources.clone().all(|var| len_of(var, step.state()).is_some());
+        let stood = match sources.find(|&var| promises.free(var, step.state()) > 0) {
+            Some(source) => return self.call(asker, id, source, step.now),
+            None if !is_fit => Err(Unmet::Unfit.into()),
+            None if take.patience_ms == 0 => Err(Unmet::Retry.into()),
+            None => self.stand(asker, &commit, true, deadline(take.patience_ms, step.now), step),
+        };
+        stood.unwrap_or_else(|obstacle| self.participant.refuse(asker, id, obstacle, step));
+    }
+
+    fn call(&mut self, asker: Asker, id: TxId, source: VarId, now: Time) {
+        self.claims.promises.promise(source, id, now);
+        self.reply(asker, Reply::Ready);
+    }
+
+    fn stand(
+        &mut self,
+        asker: Asker,
+        commit: &Commit,
+        only_awaits: bool,
+        until: Time,
+        step: &mut Step,
+    ) -> Result<(), Obstacle> {
+        let (claims, part) = (&mut self.claims, &commit.proposal.part);
+        if claims.lines.len() >= MAX_WAITING {
+            return Err(Unmet::Unfit.into());
+        }
+        if !self.participant.could_be_valid(&commit.proposal, step) {
+            return Err(Refusal::Conflict.into());
+        }
+        let is_impatient = until <= step.now;
+        let ticket = claims.lines.add(Standing {
+            asker,
+            commit: Commit { stands_until: Some(until), ..commit.clone() },
+            only_awaits,
+            until: if is_impatient { step.now + timing::COMMIT_WAIT_TIMEOUT } else { until },
+            fingerprint: fingerprint(part, step.state()),
+            disturbances: 0,
+        });
+        let take = part.claim().expect("only a claim stands");
+        claims.guards.add(take, ticket, is_impatient);
+        for source in take.sources.iter().filter(|_| needs_look(take) && !only_awaits) {
+            if len_of(source.var, step.state()) > Some(0) {
+                claims.guards.note_stocked(&take.guard, source.var);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves one line that has been stirred. Returns false if there is none.
+    pub(crate) fn serve_next_line(&mut self, step: &mut Step) -> bool {
+        let Some(key) = self.claims.stirred.pop() else { return false };
+        let (mut free, mut last) = (self.claims.promises.free(key.var, step.state()), None);
+        let version = step.state().version(key);
+        while let Some((ticket, claim)) = self.claims.lines.next(key, last) {
+            last = Some(ticket);
+            let is_stale = |it: &ReadCondition| matches!(*it, ReadCondition::Version(read, seen) if read == key && seen != version);
+            if claim.commit.proposal.part.conditions.iter().any(is_stale) {
+                self.turn_away(ticket, Unmet::Woken, step);
+                continue;
+            }
+            if free == 0 {
+                break;
+            }
+            if !claim.take().sources.iter().any(|source| source.var.head() == key) {
+                continue;
+            }
+            free -= 1;
+            if claim.only_awaits {
+                let claim = self.claims.remove(ticket);
+                self.call(claim.asker, claim.commit.proposal.id, key.var, step.now);
+            } else if needs_look(claim.take()) {
+                self.claims.guards.note_stocked(&claim.take().guard, key.var);
+            } else {
+                let Standing { asker, commit, .. } = self.claims.remove(ticket);
+                self.submit(asker, Work::Commit(commit), step);
+            }
+        }
+        true
+    }
+
+    /// Ends the waits that are over, and asks this node, `me`, for the looks that are needed.
+    pub(crate) fn poll_claims(&mut self, me: NodeId, step: &mut Step) {
+        while let Some(var) = self.claims.promises.next_lapsed(step.now) {
+            self.claims.stir(var.head());
+        }
+        while let Some(ticket) = self.claims.lines.next_expired(step.now) {
+            let claim = self.claims.lines.get_mut(ticket).expect("it stands until it is answered");
+            let has_changed =
+                fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
+            self.turn_away(ticket, if has_changed { Unmet::Woken } else { Unmet::Retry }, step);
+        }
+        self.retry_ready(step);
+        self.poll_looks(step);
+        self.send_looks(me, step);
+    }
+
+    fn turn_away(&mut self, ticket: Ticket, why: Unmet, step: &Step) {
+        let (asker, no) = (self.claims.leave(ticket).asker, Vote::No(Refusal::Unmet(why)));
+        match why == Unmet::Woken && rules::WakeWaitsForDisk.kept() {
+            true => self.participant.outbox().when_durable(asker, Reply::Vote(no), step),
+            false => self.reply(asker, Reply::Vote(no)),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Which keys have been used since a **mark**. It is recorded only while some mark is in force.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::deferred::TakeFirst;
+use tessel_wire::{Key, Part, Query, ReadCondition, Write};
+
+/// The record is not pruned until it has at least this many keys.
+const MIN_PRUNED: usize = 4096;
+
+/// The latest mark that came before each kind of use of one key.
+#[derive(Clone, Copy, Debug, Default)]
+struct LastUse {
+    read: u64,
+    written: u64,
+    /// A put, or a reliance on there being room for one. Both commute with a take of an older item.
+    put: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Uses {
+    in_force: BTreeSet<u64>,
+    latest: u64,
+    keys: FxHashMap<Key, LastUse>,
+    prune_at: usize,
+}
+
+impl Uses {
+    pub fn mark(&mut self) -> u64 {
+        self.latest += 1;
+        self.in_force.insert(self.latest);
+        self.latest
+    }
+
+    /// Whether `mark` is in force, and no other is.
+    pub fn is_only(&self, mark: u64) -> bool {
+        self.in_force.len() == 1 && self.is_in_force(mark)
+    }
+
+    pub fn is_in_force(&self, mark: u64) -> bool {
+        self.in_force.contains(&mark)
+    }
+
+    pub fn end(&mut self, mark: u64) {
+        self.in_force.remove(&mark);
+        let Some(&oldest) = self.in_force.first() else { return self.keys.clear() };
+        if self.keys.len() > self.prune_at.max(MIN_PRUNED) {
+            self.keys.retain(|_, it| it.read.max(it.written).max(it.put) >= oldest);
+            self.prune_at = 2 * self.keys.len();
+        }
+    }
+
+    /// Ends every mark, as if all keys had been read.
+    pub fn end_all(&mut self) {
+        self.in_force.clear();
+        self.keys.clear();
+    }
+
+    pub fn note_query(&mut self, query: &Query) {
+        if self.in_force.is_empty() {
+            return;
+        }
+        let conditions = match query {
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => &conditions[..],
+            _ => &[],
+        };
+        let asked = query.asks().iter().map(|ask| ask.key);
+        for key in asked.chain(conditions.iter().map(|it| it.key())) {
+            self.keys.entry(key).or_default().read = self.latest;
+        }
+    }
+
+    /// Notes a key that a timer's firing has changed. Only its target can be a claim's source.
+    pub fn note_firing(&mut self, key: Key) {
+        if !self.in_force.is_empty() {
+            self.keys.entry(key).or_default().put = self.latest;
+        }
+    }
+
+    pub fn note_part(&mut self, part: &Part) {
+        if self.in_force.is_empty() {
+            return;
+        }
+        for &condition in &part.conditions {
+            let last = self.keys.entry(condition.key()).or_default();
+            match condition {
+                ReadCondition::Within(_, bounds) if bounds.min <= 0 => last.put = self.latest,
+                _ => last.read = self.latest,
+            }
+        }
+        for write in &part.writes {
+            let last = self.keys.entry(write.cell()).or_default();
+            match write {
+                Write::Put(..) | Write::PutResult(..) => last.put = self.latest,
+                _ => last.written = self.latest,
+            }
+        }
+        for (var, _) in &part.creates {
+            self.keys.entry(var.head()).or_default().written = self.latest;
+        }
+    }
+
+    /// Whether `part`, which is what `take` has come to, commutes with every use since `mark`. The
+    /// item that it takes must be from before the mark.
+    pub fn commutes_since(&self, mark: u64, part: &Part, take: &TakeFirst) -> bool {
+        let is_clear = |key: Key, is_changed: bool| {
+            self.keys.get(&key).is_none_or(|last| {
+                let is_source = take.sources.iter().any(|it| it.var.head() == key);
+                last.written < mark
+                    && (last.read < mark || !is_changed)
+                    && (last.put < mark || is_source)
+            })
+        };
+        let is_clear_to_write = |write: &Write| match write {
+            Write::Take(item) => is_clear(write.cell(), true) && is_clear(*item, true),
+            _ => self
+                .keys
+                .get(&write.cell())
+                .is_none_or(|it| it.read.max(it.written).max(it.put) < mark),
+        };
+        part.conditions.iter().all(|condition| is_clear(condition.key(), false))
+            && part.creates.iter().all(|(var, _)| is_clear(var.head(), true))
+            && part.writes.iter().all(is_clear_to_write)
+    }
+}

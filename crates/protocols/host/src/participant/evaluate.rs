@@ -1,0 +1,146 @@
+//! Running a part's [deferred operations](tessel_wire::deferred).
+//!
+//! The leader turns them into the ordinary part that a worker would have sent, had it read the state
+//! as it is now. That part is validated and applied in the same step, so followers evaluate nothing.
+//!
+//! - An operation is never undecided, and is run at most once.
+//! - Its result is logged with the commit's outcome, and is shown only once that is durable.
+
+use tessel_state::{Items, State, Variable};
+use tessel_wire::deferred::{RESULT_BYTES, Returned, TakeFirst, Unapplied, Unmet, Update};
+use tessel_wire::*;
+
+use crate::rules;
+
+/// A part with no deferred operations left, and what they gave.
+pub struct Evaluated {
+    pub part: Part,
+    pub results: Vec<Returned>,
+}
+
+/// How many of a bag's oldest items are looked at for one that no other transaction is using.
+const CANDIDATES: usize = 256;
+
+/// Evaluates `part`. Among a bag's items it prefers those that are `is_free`.
+pub fn evaluate(
+    part: &Part,
+    state: &State,
+    is_free: impl Fn(Key) -> bool,
+) -> Result<Evaluated, Unmet> {
+    let plain = Part {
+        conditions: part.conditions.clone(),
+        creates: part.creates.clone(),
+        writes: Default::default(),
+        registration: part.registration.clone(),
+    };
+    let mut done = Evaluated { part: plain, results: Vec::new() };
+    for write in &part.writes {
+        match write {
+            Write::TakeFirst(take) => done.take(take, state, &is_free)?,
+            Write::Update(update) => done.update(update, state)?,
+            other => done.part.writes.push(other.filled(&done.results).ok_or(Unmet::Unfit)?),
+        }
+    }
+    Ok(done)
+}
+
+impl Evaluated {
+    fn take(
+        &mut self,
+        take: &TakeFirst,
+        state: &State,
+        is_free: &impl Fn(Key) -> bool,
+    ) -> Result<(), Unmet> {
+        for source in &take.sources {
+            let var = source.var;
+            let items = state.variable(var).and_then(Variable::items).ok_or(Unmet::Unfit)?;
+            let Some((index, item)) = self.next_item(var, items, is_free) else {
+                // An undecided put may have committed already.
+                let len = Bounds::exactly(items.items.len() as i64);
+                if rules::PassedSourcesStayEmpty.kept() {
+                    self.part.conditions.push(ReadCondition::Within(var.head(), len));
+                }
+                continue;
+            };
+            if item.weight() > RESULT_BYTES {
+                return Err(Unmet::Unfit);
+            }
+            self.part.writes.push(Write::Take(var.at(index)));
+            self.results.push(match source.lease {
+                Some(terms) => {
+                    let (timer, claim) = terms.grant(var, item);
+                    self.part.creates.push((terms.timer, timer));
+                    claim
+                }
+                None => Returned { value: item.clone(), source: Some(var), lease: None },
+            });
+            return Ok(());
+        }
+        Err(Unmet::Retry)
+    }
+
+    fn next_item<'a>(
+        &self,
+        var: VarId,
+        items: &'a Items,
+        is_free: &impl Fn(Key) -> bool,
+    ) -> Option<(u64, &'a Value)> {
+        let is_left = |index| !self.part.writes.contains(&Write::Take(var.at(index)));
+        let suits = |index| items.is_queue() || is_free(var.at(index));
+        let (first, item) = items.items.get_min()?;
+        if is_left(*first) && suits(*first) {
+            return Some((*first, item));
+        }
+        let left = || items.items.iter().map(|(&at, item)| (at, item)).filter(|it| is_left(it.0));
+        left().take(CANDIDATES).find(|it| suits(it.0)).or_else(|| left().next())
+    }
+
+    fn update(&mut self, update: &Update, state: &State) -> Result<(), Unmet> {
+        let key = update.key;
+        let variable = state.variable(key.var).filter(|it| is_plain(it));
+        let Some(Content::Value(stored)) =
+            variable.and_then(|it| Some(&it.cell(key.index)?.content))
+        else {
+            return Err(Unmet::Unfit);
+        };
+        let written = self.part.writes.iter().rev().find_map(|write| match write {
+            Write::Set(set, value) if *set == key => Some(value),
+            _ => None,
+        });
+        let old = written.unwrap_or(stored);
+        if old.weight() > RESULT_BYTES {
+            return Err(Unmet::Unfit);
+        }
+        let (new, sum) = update.apply(old).map_err(|why| match why {
+            Unapplied::Guarded => Unmet::Retry,
+            Unapplied::Overflow | Unapplied::NoNumber => Unmet::Unfit,
+        })?;
+        self.part.writes.push(Write::Set(key, new));
+        self.results.push(Returned { value: sum, ..Returned::default() });
+        Ok(())
+    }
+
+    /// Lists the commit's other `hosts` as referrers of the variables in the results, since they may
+    /// store those. Only a variable's own host can do that.
+    pub fn list_referrers(&mut self, own: HostId, hosts: &[HostId]) -> Result<(), Unmet> {
+        let refs = Vec::from_iter(self.results.iter().flat_map(|it| it.value.refs()).copied());
+        if refs.is_empty() {
+            return Ok(());
+        }
+        let registration = self.part.registration.as_mut().ok_or(Unmet::Unfit)?;
+        for &other in hosts.iter().filter(|&&it| it != own && rules::ResultsAreListed.kept()) {
+            let foreign = refs.iter().copied().filter(|var| var.host != other && !var.is_inborn());
+            let foreign = Vec::from_iter(foreign);
+            if foreign.iter().any(|var| var.host != own) {
+                return Err(Unmet::Unfit);
+            }
+            registration.referrers.push((other, foreign));
+        }
+        Ok(())
+    }
+}
+
+/// Whether any value may go in the variable's cells. Those of timers and tables have rules of their own.
+pub fn is_plain(variable: &Variable) -> bool {
+    variable.timer().is_none() && variable.table().is_none()
+}

@@ -1,0 +1,256 @@
+//! Committing an attempt that has [deferred](crate::deferred) steps.
+//!
+//! A host's refusal to run them is no reason to run the body again. The call may send several commits for
+//! one attempt, each with a new id and only after the last has been refused. In the end it runs the steps
+//! in place, and then commits or parks as any attempt does. So progress and wakeups rest on nothing here.
+//!
+//! A take whose supplies are on two hosts is sent to one of them at a time. The first host's supplies are
+//! the guard of the second's.
+
+use std::mem;
+
+use tessel_base::Time;
+use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
+use tessel_wire::worker::{Reason, Response};
+use tessel_wire::{Bounds, HostId, ReadCondition, Refusal, VarId, Write};
+
+use super::commit::{Parts, Sent};
+use super::{Call, Finish};
+use crate::attempt::Attempt;
+use crate::deferred::{Action, Step, Store, Supply};
+use crate::prefetch::Prefetch;
+use crate::tx::State;
+use crate::{Error, Later, Stop, Worker};
+
+/// How many commits one attempt may send before it runs its steps in place.
+const MAX_SENDS: usize = 8;
+/// How many of those may be refused for a conflict.
+const MAX_CONFLICTS: usize = 3;
+
+/// Which of a take's supplies a commit is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    /// Those on the first of two hosts.
+    Guard,
+    Last {
+        is_guard_prepared: bool,
+    },
+}
+
+/// A take's supplies on its first host, if it has two, and those on its last.
+fn split(supplies: &[Supply]) -> (&[Supply], &[Supply]) {
+    let last = supplies.last().map(|it| it.var().host);
+    supplies.split_at(supplies.iter().take_while(|it| Some(it.var().host) != last).count())
+}
+
+impl Call {
+    /// Ends an attempt whose body has returned. Returns `None` if its steps have instead been run in
+    /// place, so that it is still to be ended as one that has none.
+    pub(super) async fn finish_deferred(&mut self) -> Result<Option<Finish>, Error> {
+        let tx = self.tx.take().expect("an attempt has begun");
+        let mut state = tx.clone().end();
+        let stand_in = crate::locks::Locks::new(state.locks.priority);
+        self.locks = Some(mem::replace(&mut state.locks, stand_in));
+        if let Some(finish) = self.offer(&mut state).await? {
+            return Ok(Some(finish));
+        }
+        let steps = mem::take(&mut state.attempt.changes.deferred.steps);
+        if steps.iter().any(|step| step.is_in_branch) {
+            return Ok(Some(self.rerun_in_place()));
+        }
+        state.locks = self.locks.take().expect("the call has not ended");
+        let tx = self.tx.insert(tx.reopen(state)).clone();
+        for Step { action, result, .. } in &steps {
+            match Box::pin(tx.run_in_place(action, result)).await {
+                Ok(()) => {}
+                Err(Stop::Retry | Stop::Conflict) => break,
+                Err(Stop::Error(error @ (Error::Unreachable(_) | Error::Closed))) => {
+                    return Err(error);
+                }
+                // The body may have a use for the error.
+                Err(Stop::Error(_)) => {
+                    self.locks = self.tx.take().map(|tx| tx.end().locks);
+                    return Ok(Some(self.rerun_in_place()));
+                }
+            }
+        }
+        self.has_stood = true;
+        Ok(None)
+    }
+
+    /// Has the next attempt defer nothing.
+    pub(super) fn rerun_in_place(&mut self) -> Finish {
+        (self.reason, self.runs_in_place) = (Reason::Conflict, true);
+        (self.prefetch, self.retried) = (Prefetch::default(), false);
+        Finish::Rerun
+    }
+
+    /// Asks hosts to run the steps, until one does or that seems to be of no use.
+    async fn offer(&mut self, state: &mut State) -> Result<Option<Finish>, Error> {
+        let attempt = &mut state.attempt;
+        let steps = &attempt.changes.deferred.steps;
+        let guard = match &steps[0].action {
+            Action::Take(supplies) => split(supplies).0.first().map(|it| it.var()),
+            _ => None,
+        };
+        let began = self.worker.0.driver.now();
+        let may_stand = !self.locks().may_hold && !steps.iter().any(|step| step.is_in_branch);
+        let until = if may_stand { self.stands_until.min(began + MAX_PATIENCE) } else { began };
+        let last = Aim::Last { is_guard_prepared: false };
+        let was_stocked = guard.is_some() && self.worker.session().stocked_guard == guard;
+        let (mut aim, mut conflicts) = (if was_stocked { Aim::Guard } else { last }, 0);
+        for sends in 0..MAX_SENDS {
+            let parts = self.deferred_parts(attempt, aim, until);
+            let refusal = match self.send(attempt, parts).await? {
+                Sent::InDoubt(doubt) => return Ok(Some(Finish::InDoubt(doubt))),
+                Sent::Committed(response) => {
+                    let Response::Returned(returns) = response else {
+                        unreachable!("a commit whose results are lost is in doubt")
+                    };
+                    let operations = attempt.changes.deferred.operations();
+                    for (step, result) in operations.zip(&returns.results) {
+                        self.worker.deliver(&step.result, result.clone());
+                    }
+                    if guard.is_some() {
+                        // A claim that stood for its item shows that there is no backlog there.
+                        let is_stocked =
+                            aim == Aim::Guard && (sends == 0 || self.was_prompt(began));
+                        self.worker.session().stocked_guard = guard.filter(|_| is_stocked);
+                    }
+                    self.on_done(attempt, true);
+                    return Ok(Some(Finish::Done));
+                }
+                Sent::Refused(refusal) => refusal,
+                Sent::Stuck(_) => return Ok(None),
+            };
+            aim = match refusal {
+                Refusal::Unmet(Unmet::Retry) if aim == Aim::Guard => last,
+                // Another call has taken the item that this one's other hosts were preparing for.
+                Refusal::Unmet(Unmet::Retry) if self.is_still_patient(attempt, until) => aim,
+                Refusal::Unmet(Unmet::Elsewhere) if guard.is_some() => Aim::Guard,
+                Refusal::Unmet(Unmet::Disturbed) => Aim::Last { is_guard_prepared: true },
+                Refusal::Unmet(Unmet::Woken) if may_stand => {
+                    (self.reason, self.locks) = (Reason::Woken, None);
+                    (self.prefetch, self.retried) = (Prefetch::default(), false);
+                    return Ok(Some(Finish::Rerun));
+                }
+                Refusal::NotEnrolled => aim,
+                Refusal::Conflict | Refusal::Unmet(Unmet::Woken) => {
+                    if !attempt.presumed.is_empty() || self.is_stale(attempt).await? {
+                        (self.prefetch, self.retried) = (mem::take(&mut state.asked), false);
+                        // A rerun with locks could not stand.
+                        self.was_interrupted = true;
+                        self.plan_rerun(&state.attempt, true, false);
+                        self.prefetch.may_batch = false;
+                        return Ok(Some(Finish::Rerun));
+                    }
+                    conflicts += 1;
+                    if aim == Aim::Guard { aim } else { last }
+                }
+                _ => return Ok(None),
+            };
+            if conflicts == MAX_CONFLICTS {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn was_prompt(&self, began: Time) -> bool {
+        self.worker.0.driver.now() - began < crate::timing::KEEPALIVE
+    }
+
+    fn is_still_patient(&self, attempt: &Attempt, until: Time) -> bool {
+        let mut operations = attempt.changes.deferred.operations();
+        matches!(
+            (operations.next(), operations.next()),
+            (Some(Step { action: Action::Take(_), .. }), None)
+        ) && self.worker.0.driver.now() + crate::timing::KEEPALIVE < until
+            && self.worker.session().may_stand()
+    }
+
+    async fn is_stale(&mut self, attempt: &Attempt) -> Result<bool, Error> {
+        Ok(!attempt.view.is_empty()
+            && Box::pin(self.confirm_conditions(attempt, true)).await? != Finish::Done)
+    }
+
+    /// The parts of a commit that takes from the supplies in `aim`, and may stand until `until`.
+    fn deferred_parts(&self, attempt: &mut Attempt, aim: Aim, until: Time) -> Parts {
+        let mut parts = attempt.changes.parts(&attempt.view);
+        let deferred = &attempt.changes.deferred;
+        for Step { action, result, .. } in &deferred.steps {
+            let write = match action {
+                Action::Update(update) => Write::Update(update.clone()),
+                Action::Store(to) => {
+                    let number = deferred.operations().position(|it| it.result == *result);
+                    let number = number.expect("a result is stored after it is made") as u8;
+                    match *to {
+                        Store::Cell(key) => Write::SetResult(key, number),
+                        Store::Items(items, _) => Write::PutResult(items.var(), number),
+                    }
+                }
+                Action::Take(supplies) => {
+                    let take = self.take_first(supplies, aim, until);
+                    let leases = take.sources.iter().filter_map(|it| it.lease).take(1);
+                    attempt
+                        .holds
+                        .extend(leases.map(|it| self.worker.session().holds.take(it.timer)));
+                    // An item may hold references, and a lease is a new variable.
+                    let host = take.sources[0].var.host;
+                    parts.entry(host).or_default().registration = Some(Box::default());
+                    for var in take.guard.iter().filter(|_| take.is_guard_prepared) {
+                        let is_empty = ReadCondition::Within(var.head(), Bounds::exactly(0));
+                        parts.entry(var.host).or_default().conditions.push(is_empty);
+                    }
+                    Write::TakeFirst(take.into())
+                }
+            };
+            parts.entry(write.cell().host()).or_default().writes.push(write);
+        }
+        parts
+    }
+
+    fn take_first(&self, supplies: &[Supply], aim: Aim, until: Time) -> TakeFirst {
+        let (guard, supplies) = match (split(supplies), aim) {
+            ((first, _), Aim::Guard) => (&[][..], first),
+            (both, _) => both,
+        };
+        let (now, session) = (self.worker.0.driver.now(), &mut *self.worker.session());
+        let (mut timer, host): (Option<VarId>, HostId) = (None, supplies[0].var().host);
+        let source =
+            |&supply: &Supply| Source {
+                var: supply.var(),
+                lease: match supply {
+                    Supply::Items(_) => None,
+                    Supply::Jobs(queue, duration) => Some(queue.terms(
+                        *timer.get_or_insert_with(|| session.names.variable(host)),
+                        duration,
+                    )),
+                },
+            };
+        let sources = supplies.iter().map(source).collect();
+        let stands = aim != Aim::Guard && now < until && session.may_stand();
+        TakeFirst {
+            sources,
+            guard: guard.iter().map(|it| it.var()).collect(),
+            is_guard_prepared: aim == Aim::Last { is_guard_prepared: true },
+            patience_ms: if stands { (until - now).as_millis() as u16 } else { 0 },
+        }
+    }
+}
+
+impl Worker {
+    /// Gives `later` the result of an operation that has committed. The commit's record keeps what the
+    /// result refers to until it is released, and these holds are declared before that.
+    pub(super) fn deliver(&self, later: &Later, result: Returned) {
+        let vars = || result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+        let mut holds = Vec::new();
+        if vars().next().is_some() {
+            self.update(|session, _| {
+                holds.extend(vars().map(|var| session.holds.deliver(var)));
+                session.holds.confirm(vars());
+            });
+        }
+        later.finalise(result, holds);
+    }
+}

@@ -1,0 +1,65 @@
+//! Running a deferred step in the worker, by ordinary reads and writes. This defines what it means.
+
+use tessel_wire::deferred::{Returned, Unapplied, Update};
+
+use super::{Action, Later, Store, Supply};
+use crate::attempt::Halt;
+use crate::{Error, Items, Stop, Tx};
+
+impl Tx {
+    pub(crate) async fn run_in_place(&self, action: &Action, result: &Later) -> Result<(), Stop> {
+        let returned = match action {
+            Action::Take(supplies) => self.take_first(supplies).await?,
+            Action::Update(update) => self.update(update).await?,
+            &Action::Store(to) => return self.store(to, result).await,
+        };
+        self.with(|state| {
+            state.attempt.changes.provide(result, returned);
+            Ok(())
+        })
+    }
+
+    async fn take_first(&self, supplies: &[Supply]) -> Result<Returned, Stop> {
+        for &supply in supplies {
+            let items = if let Supply::Items(it) = supply { it } else { Items::Bag(supply.var()) };
+            let popping = self.run_as_consumer(items, |attempt| match attempt.pop(items) {
+                Err(Halt::Stop(Stop::Retry)) => Ok(None),
+                popped => popped.map(Some),
+            });
+            let Some(value) = popping.await? else { continue };
+            return match supply {
+                Supply::Jobs(queue, duration) => queue.lease(self, &value, duration),
+                Supply::Items(_) => Ok(Returned { value, source: Some(items.var()), lease: None }),
+            };
+        }
+        Err(self.retry())
+    }
+
+    async fn update(&self, update: &Update) -> Result<Returned, Stop> {
+        let key = update.key;
+        self.run(|attempt| match update.apply(&attempt.read(key)?) {
+            Ok((new, value)) => {
+                attempt.write(key, new)?;
+                Ok(Returned { value, ..Returned::default() })
+            }
+            Err(Unapplied::Guarded) => Err(Halt::Stop(Stop::Retry)),
+            Err(Unapplied::Overflow) => Err(Error::Overflow(key).into()),
+            Err(Unapplied::NoNumber) => {
+                let place = update.path.iter().map(|name| format!(" at {name:?}"));
+                let (var, place) = (key.var, String::from_iter(place));
+                Err(Error::Invalid(format!("variable {var} has no 64-bit integer{place}")).into())
+            }
+        })
+        .await
+    }
+
+    async fn store(&self, to: Store, result: &Later) -> Result<(), Stop> {
+        let abandoned = || Error::Invalid("the branch that made this result was abandoned".into());
+        let value = result.provisional().ok_or_else(abandoned)?.value;
+        match to {
+            Store::Cell(key) => self.write(key, value),
+            Store::Items(items, None) => self.put(items, value),
+            Store::Items(items, Some(capacity)) => self.put_bounded(items, capacity, value).await,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Operations that a host runs at the commit. This is the typed wrapper of the worker's deferred steps.
+
+mod take;
+mod update;
+
+use std::fmt;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::deferred::Returned;
+use tessel_wire::{HostId, VarId};
+use tessel_worker::{self as worker, Items, Resolution, Store};
+
+pub use self::take::Source;
+pub use self::update::Integer;
+use crate::handle::holding;
+use crate::handle::sealed::Wrap;
+use crate::{
+    AnyHandle, Attempt, DoubtId, Error, Id, Kind, Lease, Outcome, Result, TBag, TBoundedBag,
+    TQueue, TVar, Tessel, Tx, value,
+};
+
+/// The result of an operation that a host runs at the commit, such as [`Tx::take_later`] or
+/// [`TVar::add_later`].
+///
+/// The body can store it or return it, but not look at it. So the transaction holds no key while its
+/// worker thinks, and any number of them can use one queue or number at once without conflict.
+///
+/// Such an operation means just what reading and then writing would, and composes in the same way. It is
+/// fastest if the body does its other reads first, and if its operations are all on one host. A body
+/// that reads after an operation that could have retried is run again, and then does it all itself.
+///
+/// ```
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let (rush, routine) = (tessel.queue::<u32>().await?, tessel.bag::<u32>().await?);
+/// let hand = tessel.var(None::<u32>).await?;
+/// tessel.atomically(async |tx| routine.put(tx, 7)).await?;
+///
+/// let claim = async |tx: &tessel::Tx| {
+///     let job = tx.take_later(&[&rush, &routine]).await?;
+///     hand.write_result(tx, &job).await?;
+///     Ok(job)
+/// };
+/// assert_eq!(tessel.atomically(claim).await?.get()?, 7);
+/// assert_eq!(tessel.atomically(async |tx| hand.read(tx).await).await?, Some(7));
+/// # Ok(()) }
+/// ```
+pub struct Later<T> {
+    pub(crate) core: worker::Later,
+    tx: Tx,
+    /// The variable to name if the result is not a `T`, unless it came from another.
+    from: Id,
+    decode: fn(&Tx, Returned, Id) -> Result<T>,
+}
+
+impl<T> Later<T> {
+    /// The result. It fails with [`Error::Misuse`] unless its transaction has committed.
+    ///
+    /// If it fails with [`Error::WrongType`], the transaction has committed all the same, and
+    /// [`untyped`](Self::untyped) still has the item.
+    pub fn get(&self) -> Result<T> {
+        let result = self.returned()?;
+        let from = Id { var: result.source.unwrap_or(self.from.var), ..self.from };
+        (self.decode)(&self.tx, result, from)
+    }
+
+    /// The result, as [`Tessel::resolve_with_results`] would give it.
+    pub fn untyped(&self) -> Result<AnyResult> {
+        let (cluster, worker) = (self.tx.welcome.cluster, self.tx.core.worker().clone());
+        Ok(AnyResult { result: self.returned()?, _holds: self.core.clone(), cluster, worker })
+    }
+
+    fn returned(&self) -> Result<Returned> {
+        let why =
+            "a `Later` has no result until its transaction has committed; return it from the body";
+        self.core.get().ok_or_else(|| Error::Misuse(why.into()))
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Later<T> {
+    fn plain(tx: &Tx, core: worker::Later, from: Id) -> Self {
+        Self { core, tx: tx.share(), from, decode: |tx, result, id| tx.decode(&result.value, id) }
+    }
+}
+
+impl<T> fmt::Debug for Later<T> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Later").field("from", &self.from).finish_non_exhaustive()
+    }
+}
+
+/// A type of variable in which a `T` can be stored as it is.
+pub trait Holds<T> {}
+impl<T> Holds<T> for T {}
+impl<T> Holds<T> for Option<T> {}
+
+impl Tx {
+    fn store_later<T>(
+        &self,
+        name: &'static str,
+        to: Result<Store>,
+        result: &Later<T>,
+    ) -> impl Future<Output = Attempt<()>> {
+        self.operation(name, async move { Ok(self.core.store_later(to?, &result.core).await?) })
+    }
+}
+
+impl<T> TVar<T> {
+    /// Sets it to the result of one of this attempt's operations.
+    pub fn write_result<U>(&self, tx: &Tx, result: &Later<U>) -> impl Future<Output = Attempt<()>>
+    where
+        T: Holds<U>,
+    {
+        tx.store_later(
+            "`TVar::write_result`",
+            tx.admit(self).map(|id| Store::Cell(id.key())),
+            result,
+        )
+    }
+}
+
+fn room(capacity: u64) -> i64 {
+    capacity.try_into().unwrap_or(i64::MAX)
+}
+
+impl<T> TQueue<T> {
+    /// [Pushes](Self::push) the result of one of this attempt's operations.
+    pub fn push_result(&self, tx: &Tx, item: &Later<T>) -> impl Future<Output = Attempt<()>> {
+        let to = |id: Id| Store::Items(Items::Queue(id.var), self.capacity().map(room));
+        tx.store_later("`TQueue::push_result`", tx.admit(self).map(to), item)
+    }
+}
+
+impl<T> TBag<T> {
+    /// [Puts](Self::put) the result of one of this attempt's operations.
+    pub fn put_result(&self, tx: &Tx, item: &Later<T>) -> impl Future<Output = Attempt<()>> {
+        let to = |id: Id| Store::Items(Items::Bag(id.var), None);
+        tx.store_later("`TBag::put_result`", tx.admit(self).map(to), item)
+    }
+}
+
+impl<T> TBoundedBag<T> {
+    /// [Puts](Self::put) the result of one of this attempt's operations.
+    pub fn put_result(&self, tx: &Tx, item: &Later<T>) -> impl Future<Output = Attempt<()>> {
+        let to = |id: Id| Store::Items(Items::Bag(id.var), Some(room(self.capacity())));
+        tx.store_later("`TBoundedBag::put_result`", tx.admit(self).map(to), item)
+    }
+}
+
+/// The result of an operation of a transaction that has committed, of whatever type.
+pub struct AnyResult {
+    result: Returned,
+    _holds: worker::Later,
+    cluster: crate::ClusterId,
+    worker: worker::Worker,
+}
+
+impl AnyResult {
+    /// The item or job that was taken, or the number after its update.
+    pub fn get<T: DeserializeOwned>(&self) -> Result<T> {
+        let var = self.result.source.unwrap_or(VarId::root(HostId::DIRECTORY));
+        let id = Id { kind: Kind::Bag, var, extent: 0 };
+        holding::decoding_for(&self.worker, || value::decode(&self.result.value, id))
+    }
+
+    /// If it is a claimed job, its lease and how many times it has been claimed.
+    pub fn lease(&self) -> Option<(Lease, u32)> {
+        let (var, tries) = self.result.lease?;
+        let id = Id { kind: Kind::Lease, var, extent: 0 };
+        Some((Lease::wrap(AnyHandle::new(self.cluster, id, &self.worker)), tries))
+    }
+}
+
+impl fmt::Debug for AnyResult {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.result.fmt(f)
+    }
+}
+
+impl Tessel {
+    /// As [`resolve`](Self::resolve). If the commit was applied, it also gives the results of its
+    /// [`Later`] operations, in the order in which the body made them.
+    pub async fn resolve_with_results(&self, id: &DoubtId) -> Result<(Outcome, Vec<AnyResult>)> {
+        let worker = &self.link().worker;
+        // This is boxed so that it does not enlarge every future that might need it.
+        let (resolution, results) =
+            Box::pin(worker.resolve_with_results(&id.0)).await.map_err(Error::from_core)?;
+        let outcome = match resolution {
+            Resolution::Committed(_) => Outcome::Committed,
+            Resolution::NotApplied => Outcome::NotApplied,
+            Resolution::Forgotten => Outcome::Forgotten,
+        };
+        let untyped = |later: worker::Later| {
+            Some(AnyResult {
+                result: later.get()?,
+                _holds: later,
+                cluster: self.cluster(),
+                worker: worker.clone(),
+            })
+        };
+        Ok((outcome, results.into_iter().filter_map(untyped).collect()))
+    }
+}
