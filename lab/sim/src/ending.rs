@@ -166,12 +166,10 @@ impl World {
     fn idle_until_reclaimed(&mut self) -> Verdict {
         self.scrap_removed_machines();
         let history = self.history();
-        let reachable = reclaimed::reachable(
-            &history,
-            &Serial::replay(&history)?,
-            Time::NEVER,
-            Timestamp::LIMIT,
-        );
+        let serial = Serial::replay(&history)?;
+        let mut reachable = reclaimed::reachable(&history, &serial, Time::NEVER, Timestamp::LIMIT);
+        reachable.extend(reclaimed::resolvable(self, &serial));
+        drop(serial);
         drop(history);
         let limit = self.now() + self.pace().0 * COLLECTIONS_TO_RECLAIM;
         while reclaimed::nothing_else(self, &reachable).is_err() && self.now() < limit {

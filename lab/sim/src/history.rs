@@ -369,9 +369,14 @@ impl History {
             self.batched_pops.extend(items.filter_map(|found| found.left_by()));
             let writers = seen.iter().filter_map(|found| found.left_by());
             // A rerun's reads are fetched before it begins, unless the attempt before it retried.
-            match self.priorities.get(&priority).filter(|id| self.running.contains(id)) {
-                Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
-                None => _ = self.speculative_values.insert(priority, writers.collect()),
+            // An attempt whose body has returned may still read, to run its deferred operations.
+            let id = self.priorities.get(&priority).copied();
+            let is_running = id.is_some_and(|id| self.running.contains(&id));
+            if let Some(id) = id.filter(|&id| is_running || !self.attempt(id).deferred.is_empty()) {
+                self.attempt_mut(id).speculative_values.extend(writers.clone());
+            }
+            if !is_running {
+                self.speculative_values.insert(priority, writers.collect());
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]
@@ -400,6 +405,11 @@ impl History {
         match self.commits.get_mut(&id) {
             Some(commit) => commit.verdicts.push((self.now, verdict)),
             None => assert!(verdict.is_none(), "a commit that was never sent has a timestamp"),
+        }
+        if let Some(Commit { attempt, evaluated: Some(ops), .. }) =
+            verdict.and(self.commits.get(&id))
+        {
+            self.calls[attempt.0].attempts[attempt.1].ops.clone_from(ops);
         }
         verdict.inspect(|&timestamp| self.timestamp_batch_of(id, timestamp));
     }

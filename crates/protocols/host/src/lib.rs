@@ -131,7 +131,7 @@ impl Leader {
     /// Notes that messages to or from `node` may have been lost.
     pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
         self.watches.on_broken_link(node, now);
-        self.claims.on_broken_link(node);
+        self.claims.drop_claims_of(node).into_iter().for_each(|it| self.reply(it, Reply::Dropped));
     }
 
     /// Runs the timers. `confirmed` is the latest read index round that has succeeded.
@@ -436,7 +436,9 @@ impl Leader {
             }
             self.reply(asker, Reply::Answer(Answer::Conflict));
         }
-        self.claims.uses.note_query(query);
+        let view = self.participant.view(step);
+        let holds = |key, bounds| self.participant.within_since(key, bounds, view).is_some();
+        self.claims.uses.note_query(query, holds);
         self.scheduler.lift_barrier(asker);
         Ok(())
     }

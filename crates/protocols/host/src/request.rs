@@ -39,11 +39,13 @@ pub struct Commit {
     pub votes: Option<Timestamp>,
     /// When its patience ends, if it is a claim that has stood already.
     pub stands_until: Option<Time>,
+    /// Its timestamp, if it is a claim that takes effect as of a look at its guard.
+    pub as_of: Option<Timestamp>,
 }
 
 impl Commit {
     pub fn new(proposal: Arc<Proposal>, votes: Option<Timestamp>) -> Self {
-        Self { proposal, votes, stands_until: None }
+        Self { proposal, votes, stands_until: None, as_of: None }
     }
 
     /// Whether the transaction has no other participant.

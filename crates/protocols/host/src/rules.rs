@@ -78,7 +78,7 @@ tessel_base::rules! {
     GuardedItemsAreOld,
     /// A look serves only claims that commute with all that the host has done since its mark.
     GuardedClaimsCommute,
-    /// A claim's timestamp is above the one at which its guard was empty.
+    /// A claim's timestamp is one at which its guard was empty.
     ClaimsFollowTheirLook,
 
     // Batches.

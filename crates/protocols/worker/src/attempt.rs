@@ -5,7 +5,8 @@
 //!
 //! Everything that the body is told comes from the attempt's view. The only operation that does not
 //! ask first is a *presumed* deduction, which tells the body nothing and is checked only by the
-//! commit.
+//! commit. A body that has been told nothing yet may also presume that one bag or queue has room. That is
+//! checked before the body is told anything more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -16,6 +17,7 @@ use super::changes::{Change, Changes};
 use super::error::check_size;
 use super::view::View;
 use super::{Error, Hold, Items, Later, Stop};
+use crate::rules;
 
 /// Why an operation did not complete.
 pub enum Halt {
@@ -46,6 +48,8 @@ pub struct Attempt {
     /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
     pub presumed: BTreeMap<Key, Bounds>,
+    /// The head among those whose bounds are that there is room for a put.
+    pub presumed_room: Option<Key>,
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
     pub may_defer: bool,
     pub results: Vec<Later>,
@@ -235,6 +239,39 @@ impl Attempt {
         let max = capacity.saturating_sub(self.changes.traffic(items).growth() + 1);
         self.require(items.var().head(), Bounds { max, ..Bounds::ANY }, capacity)?;
         Ok(self.put(items, value)?)
+    }
+
+    /// As [`Self::put_bounded`], but it presumes that there is room if the body knows nothing so far.
+    pub fn put_presuming(
+        &mut self,
+        items: Items,
+        capacity: i64,
+        value: Value,
+    ) -> Result<bool, Error> {
+        let head = items.var().head();
+        let knows_nothing = self.view.is_empty()
+            && self.presumed.is_empty()
+            && self.changes.deferred.steps.is_empty();
+        if !self.may_presume || !knows_nothing || self.changes.touches(head) || capacity < 1 {
+            return Ok(false);
+        }
+        self.put(items, value)?;
+        self.presumed.insert(head, Bounds { max: capacity - 1, ..Bounds::ANY });
+        self.presumed_room = Some(head);
+        Ok(true)
+    }
+
+    /// Replaces the presumption of room with a host's word.
+    pub fn check_room(&mut self) -> Result<(), Halt> {
+        if let Some(head) = self.presumed_room.filter(|_| rules::PresumedRoomIsChecked.kept()) {
+            self.check_presumed(head).map_err(|halt| match halt {
+                Halt::Stop(_) => Halt::Stop(Stop::Conflict),
+                ask => ask,
+            })?;
+            self.presumed.remove(&head);
+            self.presumed_room = None;
+        }
+        Ok(())
     }
 
     pub fn len(&self, items: Items) -> Result<i64, Halt> {

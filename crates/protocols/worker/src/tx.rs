@@ -248,6 +248,11 @@ impl Tx {
     /// Adds an item to a bag or queue that was made with this capacity. Retries while it is full.
     pub async fn put_bounded(&self, items: Items, capacity: i64, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
+        if self.with(|it| {
+            Ok(it.rounds_open == 0 && it.attempt.put_presuming(items, capacity, value.clone())?)
+        })? {
+            return Ok(());
+        }
         self.run(|attempt| attempt.put_bounded(items, capacity, value.clone())).await
     }
 
@@ -400,13 +405,15 @@ impl Tx {
             yield_now().await;
         }
         loop {
-            let step = self.with(|state| match operation(&mut state.attempt) {
-                Ok(result) => Ok(Ok(result)),
-                Err(Halt::Ask(asks)) => {
-                    state.attempt.changes.deferred.note_ask();
-                    Ok(Err(asks))
+            let step = self.with(|state| {
+                match state.attempt.check_room().and_then(|()| operation(&mut state.attempt)) {
+                    Ok(result) => Ok(Ok(result)),
+                    Err(Halt::Ask(asks)) => {
+                        state.attempt.changes.deferred.note_ask();
+                        Ok(Err(asks))
+                    }
+                    Err(Halt::Stop(stop)) => Err(stop),
                 }
-                Err(Halt::Stop(stop)) => Err(stop),
             })?;
             match step {
                 Ok(result) => return Ok(result),

@@ -89,8 +89,9 @@ pub struct Look {
     pub guard: Vec<VarId>,
     /// How many of the takes could go there for an item.
     pub takers: u32,
-    /// If this is set, "empty" is an answer too, and is true from this timestamp on.
-    pub empty_at: Option<Timestamp>,
+    /// If this is set, "empty" is an answer too. It must hold at this timestamp or a later one, and at
+    /// this many that follow.
+    pub empty_at: Option<(Timestamp, u32)>,
     /// These tell the look apart from all others of the asking host.
     pub term: Term,
     pub number: u64,
@@ -173,6 +174,7 @@ pub fn are_well_formed(parts: &[(HostId, Part)]) -> bool {
     if operations == 0 {
         return stores().next().is_none();
     }
+    let is_step = |write: &Write| write.is_operation() || write.stored_result().is_some();
     let is_sound = |host: HostId, take: &TakeFirst| {
         let guard_host = take.guard.first().map(|var| var.host);
         (1..=MAX_STEPS).contains(&take.sources.len())
@@ -182,6 +184,7 @@ pub fn are_well_formed(parts: &[(HostId, Part)]) -> bool {
             && guard_host.is_none_or(|it| operations == 1 && it != host && it != HostId::DIRECTORY)
     };
     parts.iter().filter(|(_, part)| part.has_operations()).count() == 1
+        && parts.iter().all(|(_, part)| part.writes.is_sorted_by_key(is_step))
         && operations + stores().count() <= MAX_STEPS
         && stores().all(|number| usize::from(number) < operations)
         && parts.iter().all(|(host, part)| part.takes().all(|take| is_sound(*host, take)))

@@ -21,7 +21,12 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let saw_one_state = |ops: &[Op]| {
             serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
         };
-        let ops = without_reads_of_own_writes(&attempt.ops);
+        // A body has not seen what a host did for it. That is checked with the commit.
+        let hosted =
+            attempt.returned.filter(|_| !attempt.deferred.is_empty() && attempt.retried.is_none());
+        let ops = without_reads_of_own_writes(
+            &attempt.ops[..hosted.map_or(attempt.ops.len(), |it| it.1)],
+        );
         let mut writers = attempt.speculative_values.iter().map(|id| &history.commits[id]);
         let was_batch_lost = writers.any(|writer| writer.timestamp().is_none());
         let is_explained = saw_one_state(&ops)

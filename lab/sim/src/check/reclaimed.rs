@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
+use tessel_wire::log::Outcome;
 use tessel_wire::{Timestamp, VarId};
 
+use super::residue::{is_orphan, may_be_asked_about};
 use super::serial::Serial;
 use crate::history::History;
 use crate::verdict::{Promise, Verdict};
@@ -21,7 +23,35 @@ pub fn reachable(
     timestamp: Timestamp,
 ) -> BTreeSet<VarId> {
     let handles = history.handles.iter().filter(|it| it.from <= time && time <= it.until);
-    let mut found: Vec<_> = handles.map(|handle| handle.var).chain(serial.roots()).collect();
+    reached_from(
+        handles.map(|handle| handle.var).chain(serial.roots()).collect(),
+        serial,
+        timestamp,
+    )
+}
+
+/// What a program could still reach by resolving a commit of a worker that is alive.
+pub fn resolvable(world: &World, serial: &Serial) -> BTreeSet<VarId> {
+    let replicas = world
+        .map()
+        .hosts
+        .iter()
+        .flat_map(|(&host, ids)| ids.iter().map(move |&id| (host, id)))
+        .collect::<Vec<_>>();
+    let states = replicas.into_iter().filter_map(|(host, id)| world.node(id)?.state(host));
+    let mut found = Vec::new();
+    for (id, outcome) in states.flat_map(|it| it.state().outcomes()) {
+        if let Outcome::Returned(returns) = outcome
+            && may_be_asked_about(world, id)
+            && !is_orphan(world, id)
+        {
+            found.extend(returns.refs());
+        }
+    }
+    reached_from(found, serial, Timestamp::LIMIT)
+}
+
+fn reached_from(mut found: Vec<VarId>, serial: &Serial, timestamp: Timestamp) -> BTreeSet<VarId> {
     let mut reached = BTreeSet::new();
     while let Some(var) = found.pop() {
         if reached.insert(var) {

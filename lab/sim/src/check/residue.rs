@@ -86,12 +86,12 @@ fn is_idle(status: &NodeStatus) -> Verdict {
     }
 }
 
-fn is_orphan(world: &World, id: TxId) -> bool {
+pub(super) fn is_orphan(world: &World, id: TxId) -> bool {
     world.history().committer(id).is_some_and(|worker| !world.workers().contains(&worker))
 }
 
 /// Whether the cluster must assume that some worker has yet to learn this commit's outcome.
-fn may_be_asked_about(world: &World, id: TxId) -> bool {
+pub(super) fn may_be_asked_about(world: &World, id: TxId) -> bool {
     let history = world.history();
     let Some(commit) = history.commits.get(&id) else { return false };
     let call = &history.calls[commit.attempt.0];

@@ -207,6 +207,8 @@ impl World {
         };
         let (at, timestamp) = (Time(0), Timestamp(1));
         let attempt = Attempt {
+            deferred: Vec::new(),
+            returned: None,
             reason: Reason::First,
             began: at,
             ops: backup.things().into_iter().map(op).collect(),
@@ -217,8 +219,14 @@ impl World {
         };
         let mut history = self.history.borrow_mut();
         let (hosts, verdicts) = (Vec::new(), vec![(at, Some(timestamp))]);
-        let commit =
-            Commit { attempt: (history.calls.len(), 0), hosts, sent: at, verdicts, shown: None };
+        let commit = Commit {
+            attempt: (history.calls.len(), 0),
+            hosts,
+            sent: at,
+            verdicts,
+            shown: None,
+            evaluated: None,
+        };
         let end = Some((at, End::Done));
         history.calls.push(Call { worker: 0, began: at, attempts: vec![attempt], end });
         history.commits.insert(TxId::new(timestamp, SessionId(0), []), commit);

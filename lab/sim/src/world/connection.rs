@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessel_base::{ConnId, Time};
 use tessel_io::Input;
-use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
+use tessel_wire::worker::{FromWorker, Request, ToWorker};
 use tessel_wire::{NodeId, frame};
 
 use super::client::Arrival;

@@ -8,10 +8,8 @@
 //! - the claim and its item were both here before the mark, and the same leader made the mark;
 //! - it commutes with everything that this host has shown or done since the mark, other than the
 //!   claims that the same look serves;
-//! - its timestamp is above the one at which the guard was empty.
-//!
-//! A claim whose guard is prepared shows that the guard is empty as it commits. The claims of a look
-//! at the same guard can take effect just after it, so they need not commute with it.
+//! - it gets one of the timestamps at which the guard was empty. Those are above this host's clock at
+//!   the mark, so timestamps still give a serial order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -46,6 +44,8 @@ struct Check {
 #[derive(Clone, Debug, Default)]
 struct Guarded {
     claims: BTreeSet<Ticket>,
+    /// Their timestamps must be above this, which is at least their ids and the votes on them.
+    after: Timestamp,
     /// Those of them that are to be answered after the next check, whatever it finds.
     impatient: Vec<Ticket>,
     /// The sources that have items for them.
@@ -65,7 +65,7 @@ pub struct Guards {
 }
 
 impl Guards {
-    pub fn add(&mut self, take: &TakeFirst, ticket: Ticket, is_impatient: bool) {
+    pub fn add(&mut self, take: &TakeFirst, ticket: Ticket, after: Timestamp, is_impatient: bool) {
         if take.guard.is_empty() {
             return;
         }
@@ -74,6 +74,7 @@ impl Guards {
         }
         let guarded = self.by_guard.get_mut(&take.guard).expect("it was just added");
         guarded.claims.insert(ticket);
+        guarded.after = guarded.after.max(after);
         guarded.impatient.extend(is_impatient.then_some(ticket));
         if guarded.lookout.is_none() {
             self.make_due(&take.guard);
@@ -93,11 +94,6 @@ impl Guards {
         if guarded.check.is_none() {
             self.make_due(guard);
         }
-    }
-
-    /// The mark of the check of this guard that is out.
-    pub fn mark_of(&self, guard: &[VarId]) -> Option<u64> {
-        Some(self.by_guard.get(guard)?.check.as_ref()?.1.mark)
     }
 
     fn make_due(&mut self, guard: &[VarId]) {
@@ -135,7 +131,7 @@ impl Leader {
                 continue;
             };
             let (until, takers) = (now + 2 * timing::LOOK_TIMEOUT, it.claims.len() as u32);
-            let shown = self.participant.last_timestamp();
+            let shown = self.participant.last_timestamp().max(it.after);
             let mut send = |empty_at| {
                 *looks += 1;
                 let look = Look { guard: guard.clone(), takers, empty_at, term, number: *looks };
@@ -144,11 +140,15 @@ impl Leader {
                 look
             };
             if it.check.is_none() && !(it.stocked.is_empty() && it.impatient.is_empty()) {
+                let items = it.stocked.iter().filter_map(|&var| len_of(var, step.state()));
+                let span = items.sum::<usize>().min(takers as usize) as u32;
                 let version = |var: VarId| (var, step.state().version(var.head()));
                 let versions = mem::take(&mut it.stocked).into_iter().map(version).collect();
                 let (mark, arrivals) = (claims.uses.mark(), claims.lines.arrivals());
-                it.check =
-                    Some((until, Check { look: send(Some(shown)), mark, arrivals, versions }));
+                it.check = Some((
+                    until,
+                    Check { look: send(Some((shown, span))), mark, arrivals, versions },
+                ));
             }
             it.lookout.get_or_insert_with(|| (until, send(None)));
         }
@@ -211,7 +211,9 @@ impl Leader {
         let oldest =
             |var, step: &Step| Some(step.state().variable(var)?.items()?.items.get_min()?.0);
         let mut last = None;
-        while oldest(source, step).is_some_and(|index| is_old(source, index))
+        let span = check.look.empty_at.map_or(0, |(_, span)| span as usize);
+        while served.len() < span
+            && oldest(source, step).is_some_and(|index| is_old(source, index))
             && let Some((ticket, claim)) = self.claims.lines.next(source.head(), last)
         {
             last = Some(ticket);
@@ -224,9 +226,9 @@ impl Leader {
             {
                 continue;
             }
-            let votes =
-                claim.commit.votes.max(rules::ClaimsFollowTheirLook.kept().then_some(empty_at));
-            let (asker, commit) = (claim.asker, Commit { votes, ..claim.commit.clone() });
+            let as_of = Timestamp(empty_at.0 + 1 + served.len() as u64);
+            let as_of = rules::ClaimsFollowTheirLook.kept().then_some(as_of);
+            let (asker, commit) = (claim.asker, Commit { as_of, ..claim.commit.clone() });
             let take = commit.proposal.part.claim().expect("only a claim stands");
             let commutes = |part: &Part, leader: &Self| {
                 part.writes

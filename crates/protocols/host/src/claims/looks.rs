@@ -3,7 +3,7 @@
 //! A look takes no lock and logs nothing. While there are items that are all promised, it waits.
 //!
 //! - "Empty" holds whichever way undecided transactions go, and is confirmed as a read is.
-//! - Every later put gets a timestamp above the asking host's clock at its mark.
+//! - Every later put gets a timestamp above those that the asking host's claims will have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

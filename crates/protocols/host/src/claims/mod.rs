@@ -68,9 +68,9 @@ impl Claims {
         Some(self.leave(self.lines.ticket_of(id)?).asker)
     }
 
-    /// Drops the claims of a gateway that may have died. One that lives asks about them.
-    pub fn on_broken_link(&mut self, node: NodeId) {
-        self.lines.tickets(Some(node)).into_iter().for_each(|ticket| drop(self.leave(ticket)));
+    /// Drops the claims of a gateway that may have died, and returns their requests.
+    pub fn drop_claims_of(&mut self, node: NodeId) -> Vec<Asker> {
+        self.lines.tickets(Some(node)).into_iter().map(|ticket| self.leave(ticket).asker).collect()
     }
 
     /// Every request that waits here.
@@ -161,10 +161,7 @@ impl Leader {
         {
             self.claims.promises.end_offer(source);
         }
-        let mark = claim.and_then(|take| self.claims.guards.mark_of(&take.guard));
-        if !mark.is_some_and(|mark| self.claims.uses.is_only(mark)) {
-            self.claims.uses.note_part(&plain.proposal.part);
-        }
+        self.claims.uses.note_part(&plain.proposal.part);
         Ok(())
     }
 
@@ -176,7 +173,7 @@ impl Leader {
         done.list_referrers(self.participant.host(), &proposal.hosts)?;
         let (hosts, members) = (proposal.hosts.clone(), Default::default());
         let plain = Proposal { part: done.part, hosts, members, ..**proposal };
-        Ok((Commit::new(Arc::new(plain), commit.votes), done.results))
+        Ok((Commit { proposal: Arc::new(plain), ..*commit }, done.results))
     }
 
     fn commit_evaluated(
@@ -256,7 +253,8 @@ impl Leader {
             disturbances: 0,
         });
         let take = part.claim().expect("only a claim stands");
-        claims.guards.add(take, ticket, is_impatient);
+        let after = commit.proposal.id.born.max(commit.votes.unwrap_or_default());
+        claims.guards.add(take, ticket, after, is_impatient);
         for source in take.sources.iter().filter(|_| needs_look(take) && !only_awaits) {
             if len_of(source.var, step.state()) > Some(0) {
                 claims.guards.note_stocked(&take.guard, source.var);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::deferred::TakeFirst;
-use tessel_wire::{Key, Part, Query, ReadCondition, Write};
+use tessel_wire::{Ask, Bounds, Key, Part, Query, ReadCondition, Want, Write};
 
 /// The record is not pruned until it has at least this many keys.
 const MIN_PRUNED: usize = 4096;
@@ -33,11 +33,6 @@ impl Uses {
         self.latest
     }
 
-    /// Whether `mark` is in force, and no other is.
-    pub fn is_only(&self, mark: u64) -> bool {
-        self.in_force.len() == 1 && self.is_in_force(mark)
-    }
-
     pub fn is_in_force(&self, mark: u64) -> bool {
         self.in_force.contains(&mark)
     }
@@ -57,7 +52,8 @@ impl Uses {
         self.keys.clear();
     }
 
-    pub fn note_query(&mut self, query: &Query) {
+    /// Notes a query that has been answered. A count is shown exactly unless it is within the bounds.
+    pub fn note_query(&mut self, query: &Query, is_within: impl Fn(Key, Bounds) -> bool) {
         if self.in_force.is_empty() {
             return;
         }
@@ -65,9 +61,23 @@ impl Uses {
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => &conditions[..],
             _ => &[],
         };
-        let asked = query.asks().iter().map(|ask| ask.key);
-        for key in asked.chain(conditions.iter().map(|it| it.key())) {
-            self.keys.entry(key).or_default().read = self.latest;
+        conditions.iter().for_each(|&condition| self.note_condition(condition));
+        for &Ask { key, ref want, .. } in query.asks() {
+            match *want {
+                Want::Lock(_) => {}
+                Want::Within(bounds) if is_within(key, bounds) => {
+                    self.note_condition(ReadCondition::Within(key, bounds))
+                }
+                _ => self.keys.entry(key).or_default().read = self.latest,
+            }
+        }
+    }
+
+    fn note_condition(&mut self, condition: ReadCondition) {
+        let last = self.keys.entry(condition.key()).or_default();
+        match condition {
+            ReadCondition::Within(_, bounds) if bounds.min <= 0 => last.put = self.latest,
+            _ => last.read = self.latest,
         }
     }
 
@@ -82,13 +92,7 @@ impl Uses {
         if self.in_force.is_empty() {
             return;
         }
-        for &condition in &part.conditions {
-            let last = self.keys.entry(condition.key()).or_default();
-            match condition {
-                ReadCondition::Within(_, bounds) if bounds.min <= 0 => last.put = self.latest,
-                _ => last.read = self.latest,
-            }
-        }
+        part.conditions.iter().for_each(|&condition| self.note_condition(condition));
         for write in &part.writes {
             let last = self.keys.entry(write.cell()).or_default();
             match write {

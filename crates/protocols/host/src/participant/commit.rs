@@ -60,7 +60,8 @@ impl Participant {
     pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
         let id = valid.proposal.id;
         assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
-        let timestamp = self.clock.next(id.born.max(valid.votes.unwrap_or_default()), step.now);
+        let next = self.clock.next(id.born.max(valid.votes.unwrap_or_default()), step.now);
+        let timestamp = valid.as_of.unwrap_or(next);
         self.clock.raise(timestamp, step);
         self.record_commit(valid.proposal, step);
         timestamp

@@ -17,13 +17,14 @@ use tessel_wire::{Answer, Ask, Found, Query, ReadCondition, Seen, Timestamp, Wan
 
 use crate::rules;
 
-/// The transactions that this leader has decided and that are not yet durable, oldest first: the
-/// timestamp of each, and where it ends in the log.
+/// The transactions that this leader has decided and that are not yet durable: for some positions in
+/// the log, the lowest timestamp of those that end by there.
 #[derive(Clone, Debug, Default)]
 pub struct Decisions(VecDeque<(Timestamp, Position)>);
 
 impl Decisions {
     pub fn add(&mut self, timestamp: Timestamp, position: Position) {
+        while self.0.pop_back_if(|(other, _)| *other >= timestamp).is_some() {}
         self.0.push_back((timestamp, position));
     }
 

@@ -38,13 +38,23 @@ pub fn evaluate(
         match write {
             Write::TakeFirst(take) => done.take(take, state, &is_free)?,
             Write::Update(update) => done.update(update, state)?,
-            other => done.part.writes.push(other.filled(&done.results).ok_or(Unmet::Unfit)?),
+            other => done.write(other.filled(&done.results).ok_or(Unmet::Unfit)?),
         }
     }
     Ok(done)
 }
 
 impl Evaluated {
+    /// A key is set at most once, so that it keeps its version if it ends as it began.
+    fn write(&mut self, write: Write) {
+        if let Write::Set(key, _) = write
+            && !self.results.is_empty()
+        {
+            self.part.writes.retain(|it| !matches!(it, Write::Set(set, _) if *set == key));
+        }
+        self.part.writes.push(write);
+    }
+
     fn take(
         &mut self,
         take: &TakeFirst,
@@ -115,7 +125,7 @@ impl Evaluated {
             Unapplied::Guarded => Unmet::Retry,
             Unapplied::Overflow | Unapplied::NoNumber => Unmet::Unfit,
         })?;
-        self.part.writes.push(Write::Set(key, new));
+        self.write(Write::Set(key, new));
         self.results.push(Returned { value: sum, ..Returned::default() });
         Ok(())
     }

@@ -99,12 +99,13 @@ impl Participant {
         Ok(())
     }
 
-    /// Confirms that these bags and queues are empty from `at` on, if they surely are. Returns whether so.
+    /// Confirms that these bags and queues are empty, for `span` timestamps after `at` or a later one.
+    /// Returns false unless they surely are.
     pub fn confirm_empty(
         &mut self,
         asker: Asker,
         vars: &[VarId],
-        at: Timestamp,
+        (at, span): (Timestamp, u32),
         step: &mut Step,
     ) -> bool {
         let mut since = Timestamp::NEVER;
@@ -115,7 +116,9 @@ impl Participant {
             }
         }
         self.clock.raise(at, step);
-        let reply = Reply::Sight(deferred::Sight::Empty(self.clock.show(step)));
+        let shown = self.clock.show(step);
+        self.clock.raise(Timestamp(shown.0 + u64::from(span)), step);
+        let reply = Reply::Sight(deferred::Sight::Empty(shown));
         if self.clock.is_under_bound() && rules::ConfirmUsesReadIndex.kept() {
             let emptied =
                 self.clock.durable_at(since).filter(|_| rules::ConfirmWaitsForDisk.kept());
@@ -195,7 +198,7 @@ impl Participant {
 
     /// The timestamp since which the count has been within `bounds`, whichever way undecided
     /// transactions go.
-    fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
+    pub fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
         let (version, range) = escrow::range(key, view)?;
         bounds.covers(range).then_some(version)
     }

@@ -65,6 +65,8 @@ pub struct Valid<'a> {
     pub(super) accesses: Vec<KeyAccess>,
     /// See [`Commit::votes`].
     pub(super) votes: Option<Timestamp>,
+    /// See [`Commit::as_of`].
+    pub(super) as_of: Option<Timestamp>,
 }
 
 impl Participant {
@@ -114,7 +116,7 @@ impl Participant {
                 self.check_intents(access, &preview)?;
             }
         }
-        Ok(Valid { proposal, accesses, votes: commit.votes })
+        Ok(Valid { proposal, accesses, votes: commit.votes, as_of: commit.as_of })
     }
 
     /// Whether a proposal is new, and what it has read still seems to hold.

@@ -205,7 +205,11 @@ impl Call {
                     Write::TakeFirst(take.into())
                 }
             };
-            parts.entry(write.cell().host()).or_default().writes.push(write);
+            let writes = &mut parts.entry(write.cell().host()).or_default().writes;
+            if let Write::SetResult(key, _) = write {
+                writes.retain(|it| !matches!(it, Write::Set(set, _) | Write::SetResult(set, _) if *set == key));
+            }
+            writes.push(write);
         }
         parts
     }

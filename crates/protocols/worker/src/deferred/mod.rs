@@ -173,6 +173,7 @@ impl Attempt {
             }
             && deferred.operations().all(joins)
             && !self.view.has_speculative_value()
+            && self.presumed_room.is_none()
     }
 }
 
