@@ -212,8 +212,8 @@ impl Leader {
 
     /// Answers every request that the leader still holds, now that it has lost the leadership.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
-        let held = self.scheduler.drain_held_votes();
-        self.participant.depose(held, self.scheduler.waiting().chain(self.claims.askers()));
+        self.dismiss_claims(step);
+        self.participant.depose(self.scheduler.drain_held_votes(), self.scheduler.waiting());
         self.watches = Watches::default();
         self.release(0, step, out);
     }

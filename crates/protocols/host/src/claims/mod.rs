@@ -73,12 +73,6 @@ impl Claims {
         self.lines.tickets(Some(node)).into_iter().map(|ticket| self.leave(ticket).asker).collect()
     }
 
-    /// Every request that waits here.
-    pub fn askers(&mut self) -> Vec<Asker> {
-        let claims = self.lines.tickets(None).into_iter().map(|it| self.lines.remove(it).asker);
-        claims.chain(self.looks.askers()).collect()
-    }
-
     pub fn next_timer(&self) -> Time {
         let stirred = if self.stirred.is_empty() { Time::NEVER } else { Time(0) };
         (self.lines.next_timer().min(self.promises.next_timer()))
@@ -309,6 +303,16 @@ impl Leader {
         self.retry_ready(step);
         self.poll_looks(step);
         self.send_looks(me, step);
+    }
+
+    /// Answers all that waits here. A claim that was merely handed back would get its whole patience again.
+    pub(crate) fn dismiss_claims(&mut self, step: &Step) {
+        for ticket in self.claims.lines.tickets(None) {
+            self.turn_away(ticket, Unmet::Retry, step);
+        }
+        for asker in self.claims.looks.askers() {
+            self.participant.outbox().now(asker, Reply::NotLeader);
+        }
     }
 
     fn turn_away(&mut self, ticket: Ticket, why: Unmet, step: &Step) {

@@ -182,7 +182,7 @@ impl Call {
 fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
     for (host, conditions) in attempt.view.conditions() {
         let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
-        parts.entry(host).or_default().conditions = conditions.collect();
+        parts.entry(host).or_default().conditions.extend(conditions);
     }
     for (&key, &bounds) in &attempt.presumed {
         parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
