@@ -369,14 +369,12 @@ impl History {
             self.batched_pops.extend(items.filter_map(|found| found.left_by()));
             let writers = seen.iter().filter_map(|found| found.left_by());
             // A rerun's reads are fetched before it begins, unless the attempt before it retried.
-            // An attempt whose body has returned may still read, to run its deferred operations.
-            let id = self.priorities.get(&priority).copied();
-            let is_running = id.is_some_and(|id| self.running.contains(&id));
-            if let Some(id) = id.filter(|&id| is_running || !self.attempt(id).deferred.is_empty()) {
-                self.attempt_mut(id).speculative_values.extend(writers.clone());
-            }
-            if !is_running {
-                self.speculative_values.insert(priority, writers.collect());
+            // No item is, but an attempt may pop one after its body has returned, for a deferred take.
+            let has_item = seen.iter().any(|it| matches!(it, Found::SpeculativeItem { .. }));
+            match self.priorities.get(&priority).filter(|id| has_item || self.running.contains(id))
+            {
+                Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
+                None => _ = self.speculative_values.insert(priority, writers.collect()),
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]

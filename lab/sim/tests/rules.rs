@@ -606,3 +606,17 @@ fn commits_wait_for_second_machine() {
     let options = Options { machines: true, ..Options::default() };
     seeds_with_options_need(rules::CommitsWaitForSecondMachine, options);
 }
+
+#[test]
+fn deferred_operations_need_their_rules() {
+    use rules::*;
+    for rule in [
+        PassedSourcesStayEmpty,
+        GuardsAreLookedAt,
+        GuardedClaimsCommute,
+        ClaimsFollowTheirLook,
+        PresumedRoomIsChecked,
+    ] {
+        seeds_with_options_need(rule, Options { deferred: true, ..Options::default() });
+    }
+}

@@ -9,6 +9,7 @@ mod errors;
 mod faults;
 mod keys;
 mod kinds;
+mod later;
 mod mistakes;
 mod models;
 mod names;

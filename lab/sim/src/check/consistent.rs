@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Timestamp, TxId};
 
 use super::serial::Serial;
@@ -27,6 +28,11 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let ops = without_reads_of_own_writes(
             &attempt.ops[..hosted.map_or(attempt.ops.len(), |it| it.1)],
         );
+        let told = Vec::from_iter(model::acts(&ops).map(|it| it.1).filter(|act| act.observes()));
+        if attempt.reason == Reason::First && told == [&Act::Room(true)] {
+            // That was only presumed, as a deduction may be.
+            continue;
+        }
         let mut writers = attempt.speculative_values.iter().map(|id| &history.commits[id]);
         let was_batch_lost = writers.any(|writer| writer.timestamp().is_none());
         let is_explained = saw_one_state(&ops)

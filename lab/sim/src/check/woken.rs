@@ -19,7 +19,10 @@ pub const SECOND: Duration = Duration::from_secs(1);
 /// faults have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
-        stood_briefly(history, serial, id)?;
+        // A request that is handed back waits for a second in its worker.
+        if !history.has_few_last_chances {
+            stood_briefly(history, serial, id)?;
+        }
         let Some(retried) = attempt.retried else { continue };
         let Some(change) = first_news(serial, id, attempt) else { continue };
         let call = &history.calls[number];
