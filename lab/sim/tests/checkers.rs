@@ -41,6 +41,8 @@ fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
         confirmed,
         parked,
         speculative_values: Vec::new(),
+        deferred: Vec::new(),
+        returned: None,
     }
 }
 
@@ -61,7 +63,8 @@ impl Story {
         let call = self.call(at_ms, ops, End::Done);
         let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Timestamp(timestamp)))]);
         let attempt = (self.0.calls.len() - 1, 0);
-        let commit = Commit { attempt, hosts: vec![HostId(1)], sent, verdicts, shown: None };
+        let hosts = vec![HostId(1)];
+        let commit = Commit { attempt, hosts, sent, verdicts, shown: None, evaluated: None };
         self.0.commits.entry(TxId::new(Timestamp(timestamp), SessionId(0), [])).or_insert(commit)
     }
 
