@@ -8,8 +8,8 @@ import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
 
+import benchmark
 import pytest
-import transfers
 from clusters import PATIENCE, cluster_of
 from programs import LANGUAGES, ROOT, command
 
@@ -91,8 +91,9 @@ def test_the_books_balance_though_a_node_is_killed(tmp_path, transport):
 
 def test_the_benchmark_runs_in_each_language_and_loses_no_stock(tmp_path):
     with cluster_of(3, tmp_path) as cluster, tessel.connect(cluster.address) as t:
-        bins = transfers.stock_bins(t)
-        for language in dict(transfers.CONTENDERS):
+        bins = benchmark.stock_bins(t, "records")
+        for program in benchmark.CONTENDERS.values():
             before = t.atomically(lambda tx: tx.read_many(bins))
-            transfers.measure(t, bins, language, calls=256, seconds=0.3)
+            benchmark.measure([*program, "256", "0.3", "records"], cluster.address)
+            benchmark.check_stock(t, bins)
             assert t.atomically(lambda tx: tx.read_many(bins)) != before

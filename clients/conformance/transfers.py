@@ -1,73 +1,89 @@
-"""Compares the transfers a second of one process in each language. Run scripts/bench-clients.
+"""The Python part of the benchmark that benchmark.py describes. `--blocking` uses threads."""
 
-A transfer reads two bins, which are plain variables on any of three hosts, and writes both. Each
-program is given a number of calls to keep in flight and a number of seconds. It warms up for that
-long, measures for that long, and prints its rate. The stock is counted after every run.
-"""
-
-import argparse
-import os
-import resource
-import statistics
-import subprocess
-import tempfile
-
-from clusters import cluster_of
-from programs import command
+import asyncio
+import random
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
 
 import tessel
-
-BINS_PER_HOST, STOCK = 5000, 10**6
-#: The Rust client is measured at its best, on whichever number of threads that is.
-CONTENDERS = [("rust", 1), ("rust", 4), ("go", None), ("java", None), ("typescript", None)]
+import tessel.aio
 
 
-def stock_bins(t):
-    arrays = [t.array(BINS_PER_HOST, STOCK, host=host) for host in t.hosts()]
-    bins = [bin for array in arrays for bin in array]
-    t.replace("transfers/bins", t.var(bins))
-    return bins
+@dataclass
+class Bin:
+    sku: str
+    aisle: int
+    stock: int
+    weight: float
+    open: bool
 
 
-def measure(t, bins, language, calls, seconds, threads=1):
-    """One run's transfers a second."""
-    settings = {"TESSEL_ADDRESS": t.address, "TOKIO_WORKER_THREADS": str(threads or 1)}
-    arguments = [*command(language, "transfers"), str(calls), str(seconds)]
-    rate = float(subprocess.check_output(arguments, env=os.environ | settings))
-    assert sum(t.atomically(lambda tx: tx.read_many(bins))) == len(bins) * STOCK
-    return rate
+CALLS, SPAN, VALUES = int(sys.argv[-3]), float(sys.argv[-2]), sys.argv[-1]
+BINS = list[tessel.TVar[Bin if VALUES == "records" else int]]
+done, stopping = [0] * CALLS, False
 
 
-def cpu_of_children():
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
+def added(held: Any, amount: int) -> Any:
+    if type(held) is int:
+        return held + amount
+    held.stock += amount
+    return held
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--calls", type=int, default=256)
-    parser.add_argument("--seconds", type=float, default=3)
-    parser.add_argument("--rounds", type=int, default=3)
-    options = parser.parse_args()
-    rates, cores = {it: [] for it in CONTENDERS}, dict.fromkeys(CONTENDERS, 0)
-    with tempfile.TemporaryDirectory() as folder, cluster_of(3, folder) as cluster:
-        with tessel.connect(cluster.address) as t:
-            bins = stock_bins(t)
-            for language, threads in CONTENDERS * options.rounds:
-                before = cpu_of_children()
-                rate = measure(t, bins, language, options.calls, options.seconds, threads)
-                rates[language, threads].append(rate)
-                busy = (cpu_of_children() - before) / (2 * options.seconds * options.rounds)
-                cores[language, threads] += busy
-    rust = max(statistics.median(runs) for it, runs in rates.items() if it[0] == "rust")
-    for (language, threads), runs in rates.items():
-        name = f"{language}, {threads} thread(s)" if threads else language
-        rate = statistics.median(runs)
-        print(
-            f"{name:20}{rate:9,.0f} a second ({min(runs):,.0f} to {max(runs):,.0f}),",
-            f"{rate / rust:.0%} of Rust's, on {cores[language, threads]:.1f} cores",
-        )
+def move(tx: tessel.Tx, source: Any, target: Any) -> None:
+    held = tx.read_many([source, target])
+    source.write(tx, added(held[0], -1))
+    target.write(tx, added(held[1], 1))
 
 
-if __name__ == "__main__":
+async def move_async(tx: tessel.aio.Tx, source: Any, target: Any) -> None:
+    held = await tx.read_many([source, target])
+    source.write(tx, added(held[0], -1))
+    target.write(tx, added(held[1], 1))
+
+
+def two_of(bins: list[Any]) -> tuple[Any, Any]:
+    first = int(random.random() * len(bins))
+    return bins[first], bins[first - 1 - int(random.random() * (len(bins) - 1))]
+
+
+def keep_time() -> None:
+    global stopping
+    for _ in range(2):
+        time.sleep(SPAN)
+        print(sum(done), flush=True)
+    stopping = True
+
+
+def main() -> None:
+    def transfer_until_stopped(caller: int) -> None:
+        while not stopping:
+            t.atomically(move, *two_of(bins))
+            done[caller] += 1
+
+    with tessel.connect() as t, ThreadPoolExecutor(CALLS) as pool:
+        bins = t.atomically(t.lookup(f"transfers/{VALUES}").of(BINS).read)
+        callers = pool.map(transfer_until_stopped, range(CALLS))
+        keep_time()
+        list(callers)
+
+
+async def main_async() -> None:
+    async def transfer_until_stopped(caller: int) -> None:
+        while not stopping:
+            await t.atomically(move_async, *two_of(bins))
+            done[caller] += 1
+
+    async with await tessel.aio.connect() as t:
+        bins = await t.atomically((await t.lookup(f"transfers/{VALUES}")).of(BINS).read)
+        callers = map(transfer_until_stopped, range(CALLS))
+        await asyncio.gather(asyncio.to_thread(keep_time), *callers)
+
+
+if "--blocking" in sys.argv:
     main()
+else:
+    asyncio.run(main_async())

@@ -1,9 +1,11 @@
-//! The Rust part of the benchmark that `clients/conformance/transfers.py` describes.
+//! The Rust part of the benchmark that `clients/conformance/benchmark.py` describes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tessel::{Attempt, TVar, Tessel, Tx};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -11,13 +13,42 @@ use tokio::time::sleep;
 static DONE: AtomicU64 = AtomicU64::new(0);
 static STOPPING: AtomicBool = AtomicBool::new(false);
 
-async fn transfer(tx: &Tx, from: &TVar<i64>, to: &TVar<i64>) -> Attempt<()> {
-    let stock = tx.read_many([from, to]).await?;
-    from.write(tx, stock[0] - 1)?;
-    to.write(tx, stock[1] + 1)
+#[derive(Serialize, Deserialize)]
+struct Bin {
+    sku: String,
+    aisle: i64,
+    stock: i64,
+    weight: f64,
+    open: bool,
 }
 
-async fn transfer_until_stopped(tessel: Tessel, bins: Arc<Vec<TVar<i64>>>) -> tessel::Result<()> {
+/// What a bin's variable holds.
+trait Held: Serialize + DeserializeOwned + Send + Sync + 'static {
+    fn added(self, amount: i64) -> Self;
+}
+
+impl Held for i64 {
+    fn added(self, amount: i64) -> Self {
+        self + amount
+    }
+}
+
+impl Held for Bin {
+    fn added(self, amount: i64) -> Self {
+        Self { stock: self.stock + amount, ..self }
+    }
+}
+
+async fn transfer<T: Held>(tx: &Tx, from: &TVar<T>, to: &TVar<T>) -> Attempt<()> {
+    let mut held: Vec<T> = tx.read_many([from, to]).await?;
+    from.write(tx, held.remove(0).added(-1))?;
+    to.write(tx, held.remove(0).added(1))
+}
+
+async fn transfer_until_stopped<T: Held>(
+    tessel: Tessel,
+    bins: Arc<Vec<TVar<T>>>,
+) -> tessel::Result<()> {
     while !STOPPING.load(Relaxed) {
         let from = fastrand::usize(..bins.len());
         let to = (from + fastrand::usize(1..bins.len())) % bins.len();
@@ -32,16 +63,23 @@ async fn transfer_until_stopped(tessel: Tessel, bins: Arc<Vec<TVar<i64>>>) -> te
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().collect();
     let (calls, span) = (arguments[1].parse()?, Duration::from_secs_f64(arguments[2].parse()?));
+    Ok(match arguments[3].as_str() {
+        "records" => run::<Bin>("transfers/records", calls, span).await,
+        _ => run::<i64>("transfers/numbers", calls, span).await,
+    }?)
+}
+
+async fn run<T: Held>(name: &str, calls: usize, span: Duration) -> tessel::Result<()> {
     let tessel = Tessel::connect_from_env().await?;
-    let bins: TVar<Vec<TVar<i64>>> = tessel.lookup("transfers/bins").await?;
+    let bins: TVar<Vec<TVar<T>>> = tessel.lookup(name).await?;
     let bins = Arc::new(tessel.atomically(async |tx| bins.read(tx).await).await?);
 
     let callers: JoinSet<_> =
         (0..calls).map(|_| transfer_until_stopped(tessel.clone(), bins.clone())).collect();
-    sleep(span).await;
-    let (before, began) = (DONE.load(Relaxed), Instant::now());
-    sleep(span).await;
-    println!("{}", (DONE.load(Relaxed) - before) as f64 / began.elapsed().as_secs_f64());
+    for _ in 0..2 {
+        sleep(span).await;
+        println!("{}", DONE.load(Relaxed));
+    }
     STOPPING.store(true, Relaxed);
     callers.join_all().await.into_iter().collect::<tessel::Result<()>>()?;
     tessel.close().await;

@@ -1,18 +1,23 @@
-// The TypeScript part of the benchmark that clients/conformance/transfers.py describes.
+// The TypeScript part of the benchmark that clients/conformance/benchmark.py describes.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { TVar, Tessel, type Tx } from "../src/index.js";
 
-async function move(tx: Tx, from: TVar<number>, to: TVar<number>) {
-  const stock = await tx.readMany([from, to]);
-  from.write(tx, stock[0] - 1);
-  to.write(tx, stock[1] + 1);
+type Held = number | { stock: number };
+
+const added = (held: Held, amount: number): Held =>
+  typeof held === "number" ? held + amount : { ...held, stock: held.stock + amount };
+
+async function move(tx: Tx, from: TVar<Held>, to: TVar<Held>) {
+  const held = await tx.readMany([from, to]);
+  from.write(tx, added(held[0], -1));
+  to.write(tx, added(held[1], 1));
 }
 
 const [calls, span] = [Number(process.argv[2]), 1000 * Number(process.argv[3])];
 const tessel = await Tessel.connect();
 const bins = await tessel.atomically(async (tx) =>
-  (await tx.lookup("transfers/bins", TVar<TVar<number>[]>)).read(tx),
+  (await tx.lookup(`transfers/${process.argv[4]}`, TVar<TVar<Held>[]>)).read(tx),
 );
 const below = (limit: number) => Math.floor(Math.random() * limit);
 
@@ -26,10 +31,10 @@ const callers = Array.from({ length: calls }, async () => {
     done++;
   }
 });
-await sleep(span);
-const [before, began] = [done, performance.now()];
-await sleep(span);
-console.log((1000 * (done - before)) / (performance.now() - began));
+for (let i = 0; i < 2; i++) {
+  await sleep(span);
+  console.log(done);
+}
 stopping = true;
 await Promise.all(callers);
 await tessel.close();

@@ -1,4 +1,4 @@
-// Transfers is the Go part of the benchmark that clients/conformance/transfers.py describes.
+// Transfers is the Go part of the benchmark that clients/conformance/benchmark.py describes.
 package main
 
 import (
@@ -22,24 +22,40 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func move(tx *tessel.Tx, from, to tessel.Var[int64]) error {
-	stock, err := tessel.ReadVars(tx, from, to)
+type bin struct {
+	Sku    string  `tessel:"sku"`
+	Aisle  int64   `tessel:"aisle"`
+	Stock  int64   `tessel:"stock"`
+	Weight float64 `tessel:"weight"`
+	Open   bool    `tessel:"open"`
+}
+
+func move[T any](tx *tessel.Tx, from, to tessel.Var[T], added func(T, int64) T) error {
+	held, err := tessel.ReadVars(tx, from, to)
 	if err != nil {
 		return err
 	}
-	if err := from.Write(tx, stock[0]-1); err != nil {
+	if err := from.Write(tx, added(held[0], -1)); err != nil {
 		return err
 	}
-	return to.Write(tx, stock[1]+1)
+	return to.Write(tx, added(held[1], 1))
 }
 
 func main() {
+	if os.Args[3] == "records" {
+		run(func(held bin, amount int64) bin { held.Stock += amount; return held })
+	} else {
+		run(func(held, amount int64) int64 { return held + amount })
+	}
+}
+
+func run[T any](added func(T, int64) T) {
 	calls, span := must(strconv.Atoi(os.Args[1])), must(time.ParseDuration(os.Args[2]+"s"))
 	ctx := context.Background()
 	client := must(tessel.Connect(ctx))
 	defer client.Close()
-	bins := must(tessel.Atomically(ctx, client, func(tx *tessel.Tx) ([]tessel.Var[int64], error) {
-		return must(tessel.Lookup[tessel.Var[[]tessel.Var[int64]]](tx, "transfers/bins")).Read(tx)
+	bins := must(tessel.Atomically(ctx, client, func(tx *tessel.Tx) ([]tessel.Var[T], error) {
+		return must(tessel.Lookup[tessel.Var[[]tessel.Var[T]]](tx, "transfers/"+os.Args[3])).Read(tx)
 	}))
 
 	var done atomic.Int64
@@ -52,15 +68,15 @@ func main() {
 			for !stopping.Load() {
 				from := rand.IntN(len(bins))
 				to := (from + 1 + rand.IntN(len(bins)-1)) % len(bins)
-				must(0, client.Atomically(ctx, func(tx *tessel.Tx) error { return move(tx, bins[from], bins[to]) }))
+				must(0, client.Atomically(ctx, func(tx *tessel.Tx) error { return move(tx, bins[from], bins[to], added) }))
 				done.Add(1)
 			}
 		}()
 	}
-	time.Sleep(span)
-	before, began := done.Load(), time.Now()
-	time.Sleep(span)
-	fmt.Println(float64(done.Load()-before) / time.Since(began).Seconds())
+	for range 2 {
+		time.Sleep(span)
+		fmt.Println(done.Load())
+	}
 	stopping.Store(true)
 	callers.Wait()
 }

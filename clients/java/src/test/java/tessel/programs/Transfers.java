@@ -4,46 +4,63 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import tessel.TVar;
 import tessel.Tessel;
 import tessel.Tx;
 import tessel.TypeOf;
 
-/** The Java part of the benchmark that clients/conformance/transfers.py describes. */
+/** The Java part of the benchmark that clients/conformance/benchmark.py describes. */
 public final class Transfers {
   private static final LongAdder DONE = new LongAdder();
   private static volatile boolean stopping;
 
-  static void move(Tx tx, TVar<Long> from, TVar<Long> to) {
-    List<Long> stock = tx.readVars(List.of(from, to));
-    from.write(tx, stock.get(0) - 1);
-    to.write(tx, stock.get(1) + 1);
+  public record Bin(String sku, long aisle, long stock, double weight, boolean open) {
+    Bin added(long amount) {
+      return new Bin(sku, aisle, stock + amount, weight, open);
+    }
   }
 
-  static void transferUntilStopped(Tessel tessel, List<TVar<Long>> bins) {
+  static <T> void move(Tx tx, TVar<T> from, TVar<T> to, BiFunction<T, Long, T> added) {
+    List<T> held = tx.readVars(List.of(from, to));
+    from.write(tx, added.apply(held.get(0), -1L));
+    to.write(tx, added.apply(held.get(1), 1L));
+  }
+
+  static <T> void transferUntilStopped(
+      Tessel tessel, List<TVar<T>> bins, BiFunction<T, Long, T> added) {
     while (!stopping) {
       int from = ThreadLocalRandom.current().nextInt(bins.size());
       int to = (from + ThreadLocalRandom.current().nextInt(1, bins.size())) % bins.size();
-      tessel.run(tx -> move(tx, bins.get(from), bins.get(to)));
+      tessel.run(tx -> move(tx, bins.get(from), bins.get(to), added));
       DONE.increment();
     }
   }
 
   public static void main(String[] args) throws InterruptedException {
+    if (args[2].equals("records")) {
+      run(args, new TypeOf<TVar<List<TVar<Bin>>>>() {}, Bin::added);
+    } else {
+      run(args, new TypeOf<TVar<List<TVar<Long>>>>() {}, Long::sum);
+    }
+  }
+
+  static <T> void run(String[] args, TypeOf<TVar<List<TVar<T>>>> type, BiFunction<T, Long, T> added)
+      throws InterruptedException {
     Duration span = Duration.parse("PT" + args[1] + "S");
     try (Tessel tessel = Tessel.connect()) {
-      var type = new TypeOf<TVar<List<TVar<Long>>>>() {};
-      List<TVar<Long>> bins = tessel.atomically(tx -> tx.lookup("transfers/bins", type).read(tx));
+      List<TVar<T>> bins =
+          tessel.atomically(tx -> tx.lookup("transfers/" + args[2], type).read(tx));
       List<Thread> callers =
           IntStream.range(0, Integer.parseInt(args[0]))
-              .mapToObj(_ -> Thread.startVirtualThread(() -> transferUntilStopped(tessel, bins)))
+              .mapToObj(
+                  _ -> Thread.startVirtualThread(() -> transferUntilStopped(tessel, bins, added)))
               .toList();
-      Thread.sleep(span);
-      long before = DONE.sum();
-      long began = System.nanoTime();
-      Thread.sleep(span);
-      System.out.println((DONE.sum() - before) * 1e9 / (System.nanoTime() - began));
+      for (int i = 0; i < 2; i++) {
+        Thread.sleep(span);
+        System.out.println(DONE.sum());
+      }
       stopping = true;
       for (Thread caller : callers) {
         caller.join();

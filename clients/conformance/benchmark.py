@@ -1,0 +1,96 @@
+"""Compares the CPU that a call costs in each language. Run scripts/bench-clients.
+
+A transfer reads two bins, which are variables on any of three hosts, and writes both. The bins hold
+either numbers or records of five fields. Each language's program `transfers` is given a number of
+calls to keep in flight, a number of seconds, and `numbers` or `records`. It warms up for that long
+and runs for as long again, and after each span prints how many transfers it has made. This script
+reads the process's CPU clock at those two moments, and counts the stock after every run.
+"""
+
+import argparse
+import math
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from typing import Any
+
+from clusters import cluster_of
+from programs import LANGUAGES, command
+
+import tessel
+
+BINS_PER_HOST, STOCK = 5000, 10**6
+FILLS = {
+    "numbers": STOCK,
+    "records": {"sku": "nut-m8", "aisle": 12, "stock": STOCK, "weight": 0.5, "open": True},
+}
+CONTENDERS = {it: command(it, "transfers") for it in LANGUAGES}
+CONTENDERS["python-blocking"] = [*CONTENDERS["python"], "--blocking"]
+
+
+def stock_bins(t: tessel.Tessel, values: str) -> list[Any]:
+    arrays = [t.array(BINS_PER_HOST, FILLS[values], host=host) for host in t.hosts()]
+    bins = [bin for array in arrays for bin in array]
+    t.replace(f"transfers/{values}", t.var(bins))
+    return bins
+
+
+def check_stock(t: tessel.Tessel, bins: list[Any]) -> None:
+    held = t.atomically(lambda tx: tx.read_many(bins))
+    assert sum(it["stock"] if isinstance(it, dict) else it for it in held) == len(bins) * STOCK
+
+
+def cpu_seconds(pid: int) -> float:
+    """Of all the process's threads. The clock's id is what `clock_getcpuclockid` gives on Linux."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def measure(arguments: list[str], address: str) -> tuple[float, float]:
+    """One run's CPU microseconds for each transfer, and its transfers a second."""
+    settings = {"TESSEL_ADDRESS": address, "TOKIO_WORKER_THREADS": "1"}
+    with subprocess.Popen(arguments, env=os.environ | settings, stdout=subprocess.PIPE) as run:
+        first, last = ((int(it), cpu_seconds(run.pid), time.monotonic()) for it in run.stdout)
+    assert run.returncode == 0
+    done, cpu, seconds = (after - before for before, after in zip(first, last, strict=True))
+    return cpu / done * 1e6 if done else math.inf, done / seconds
+
+
+def report(title: str, runs: dict[str, list[tuple[float, float]]]) -> None:
+    print(title)
+    for name, figures in runs.items():
+        costs, rates = zip(*figures, strict=True)
+        print(
+            f"  {name:16}{statistics.median(costs):7.1f} µs of CPU a call",
+            f"({min(costs):.1f} to {max(costs):.1f}), {statistics.median(rates):,.0f} a second",
+            flush=True,
+        )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--clients", nargs="+", choices=CONTENDERS, default=list(CONTENDERS))
+    parser.add_argument("--values", nargs="+", choices=FILLS, default=list(FILLS))
+    parser.add_argument("--calls", nargs="+", type=int, default=[1, 64])
+    parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--rounds", type=int, default=3)
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        cluster_of(3, folder) as cluster,
+        tessel.connect(cluster.address) as t,
+    ):
+        for values in options.values:
+            bins = stock_bins(t, values)
+            for calls in options.calls:
+                runs: dict[str, list[tuple[float, float]]] = {it: [] for it in options.clients}
+                for name in options.clients * options.rounds:
+                    arguments = [*CONTENDERS[name], str(calls), str(options.seconds), values]
+                    runs[name].append(measure(arguments, cluster.address))
+                    check_stock(t, bins)
+                report(f"{values}, {calls} in flight", runs)
+
+
+if __name__ == "__main__":
+    main()
