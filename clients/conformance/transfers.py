@@ -22,7 +22,7 @@ class Bin:
 
 
 CALLS, SPAN, VALUES = int(sys.argv[-3]), float(sys.argv[-2]), sys.argv[-1]
-BINS = list[tessel.TVar[Bin if VALUES == "records" else int]]
+BINS = list[tessel.TVar[Bin]] if VALUES == "records" else list[tessel.TVar[int]]
 done, stopping = [0] * CALLS, False
 
 

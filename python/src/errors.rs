@@ -24,6 +24,12 @@ pub fn classes(py: Python<'_>) -> PyResult<&Py<PyDict>> {
     CLASSES.get_or_try_init(py, || Ok(py.import("tessel._errors")?.dict().copy()?.unbind()))
 }
 
+/// Whether `error` is of the class with this name.
+pub fn is_instance(py: Python, error: &PyErr, class: &str) -> bool {
+    let class = classes(py).and_then(|classes| classes.bind(py).as_any().get_item(class));
+    class.is_ok_and(|class| error.is_instance(py, &class))
+}
+
 pub fn raise(class: &str, message: impl ToString) -> PyErr {
     let make = |py: Python| {
         let class = classes(py)?.bind(py).as_any().get_item(class)?.cast_into::<PyType>()?;

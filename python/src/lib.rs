@@ -13,6 +13,8 @@ mod call;
 mod connection;
 mod errors;
 mod local;
+mod pattern;
+mod reader;
 mod reference;
 mod task;
 mod tx;
@@ -29,6 +31,8 @@ mod _native {
         call::Call,
         connection::Connection,
         local::{after_fork, before_fork, forked, prepare_to_exit},
+        pattern::Pattern,
+        reader::{Plan, Reader},
         reference::Reference,
         task::Task,
         tracebacks,

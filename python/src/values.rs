@@ -14,7 +14,7 @@ use crate::reference::Reference;
 
 /// Both limits are above the library's exact ones. They only stop a value that contains itself, or
 /// repeats one part many times, from using up the stack or the memory first.
-const DEPTH: usize = 300;
+pub const DEPTH: usize = 300;
 const BYTES: usize = 8 << 20;
 
 pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
@@ -83,11 +83,7 @@ struct Encoder {
 
 impl Encoder {
     fn encode(&mut self, object: &Bound<PyAny>, depth: usize) -> PyResult<Dynamic> {
-        static SIMPLIFY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        if depth > DEPTH {
-            return Err(raise("BadValue", "the value holds itself, or is nested too deeply"));
-        }
-        self.spend(1)?;
+        self.enter(depth)?;
         Ok(if object.is_none() {
             Dynamic::Nil
         } else if let Ok(truth) = object.cast::<PyBool>() {
@@ -113,10 +109,26 @@ impl Encoder {
         } else if let Ok(key) = object.cast::<Key>() {
             Self { is_key: true, ..*self }.encode(key.get().0.bind(object.py()), depth)?
         } else {
-            let simplify = SIMPLIFY.import(object.py(), "tessel._values", "simplify")?;
-            let simple = self.encode(&simplify.call1((object, self.is_key))?, depth + 1)?;
+            let simple = self.simplified(object, depth + 1)?;
             if self.is_key { marked(object, simple)? } else { simple }
         })
+    }
+
+    /// Encodes an object of a class that MessagePack lacks, as that class's simplifier says.
+    fn simplified(&mut self, object: &Bound<PyAny>, depth: usize) -> PyResult<Dynamic> {
+        static SIMPLIFIER_OF: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let simplifier_of = SIMPLIFIER_OF.import(object.py(), "tessel._values", "simplifier_of")?;
+        let simplifier = simplifier_of.call1((object.get_type(),))?;
+        let Ok(names) = simplifier.cast_exact::<PyTuple>() else {
+            return self.encode(&simplifier.call1((object, self.is_key))?, depth);
+        };
+        self.enter(depth)?;
+        let mut entries = Vec::with_capacity(names.len());
+        for name in names {
+            let field = object.getattr(name.cast::<PyString>()?)?;
+            entries.push((self.encode(&name, depth + 1)?, self.encode(&field, depth + 1)?));
+        }
+        Ok(Dynamic::Map(entries))
     }
 
     fn entries(&mut self, dict: &Bound<PyDict>, depth: usize) -> PyResult<Dynamic> {
@@ -127,6 +139,13 @@ impl Encoder {
             entries.push((self.encode(&key, depth)?, self.encode(&value, depth)?));
         }
         Ok(Dynamic::Map(entries))
+    }
+
+    fn enter(&mut self, depth: usize) -> PyResult<()> {
+        if depth > DEPTH {
+            return Err(raise("BadValue", "the value holds itself, or is nested too deeply"));
+        }
+        self.spend(1)
     }
 
     fn spend(&mut self, bytes: usize) -> PyResult<()> {

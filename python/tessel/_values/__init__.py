@@ -13,9 +13,9 @@ Three rules keep a value from changing by accident:
 from .checking import check_write
 from .parts import frozen
 from .reading import revive
-from .storing import mark_of, simplify, type_of
+from .storing import mark_of, simplifier_of, type_of
 
-__all__ = ["check_write", "frozen", "mark_of", "revive", "simplify", "type_of"]
+__all__ = ["check_write", "frozen", "mark_of", "revive", "simplifier_of", "type_of"]
 
 #: Its name in 0.2, by which a script that compares releases finds it in either.
 check_unions = check_write

@@ -70,6 +70,15 @@ def has_nanoseconds(codec: Codec, stored: Any) -> bool:
     return codec is _DURATION and type(stored) is dict and stored["nanos"] % 1000 != 0
 
 
+def text_form(kind: Any) -> tuple[Callable[[str], Any], Callable[[Any], str]] | None:
+    """The built-in functions that parse and print a standard time or decimal as it is stored."""
+    if kind.__module__ not in ("datetime", "decimal"):
+        return None
+    if codec_for(kind) is _ISO:
+        return kind.fromisoformat, kind.isoformat
+    return (kind, str) if codec_for(kind) is _DECIMAL else None
+
+
 def mark_of_codec(kind: type) -> str | None:
     """Whether this class is stored as the text of a time or a decimal."""
     return {_ISO: "time", _DECIMAL: "decimal", None: None}.get(codec_for(kind))

@@ -43,6 +43,15 @@ def split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
         return unresolved.args
 
 
+def is_resolved(hint: Any) -> bool:
+    """Whether what `split` gives for this type is final, and so may be cached."""
+    try:
+        _split_once(hint)
+    except _Unresolved:
+        return False
+    return True
+
+
 @per_type
 def _split_once(hint: Any) -> tuple[Any, tuple[Any, ...]]:
     if hasattr(hint, "__metadata__"):  # Annotated
@@ -123,12 +132,18 @@ def entry_hints(kind: Any, parts: tuple[Any, ...]) -> abc.Callable[[Any], tuple[
 
 def item_hints(count: int, kind: Any, parts: tuple[Any, ...]) -> tuple[Any, ...]:
     """The type of each item of a collection that has `count`. A tuple's may be more or fewer."""
+    hints, is_repeated = items_of(kind, parts)
+    return hints * count if is_repeated else hints
+
+
+def items_of(kind: Any, parts: tuple[Any, ...]) -> tuple[tuple[Any, ...], bool]:
+    """The types of a collection's items, and whether that is one type for any number of them."""
     if hasattr(kind, "_fields"):
-        return tuple(hints_of(kind, parts).get(name) for name in kind._fields)
+        return tuple(hints_of(kind, parts).get(name) for name in kind._fields), False
     parts = _contents(kind, parts)
     if not issubclass(kind, tuple) or not parts or parts[-1] is ...:
-        return (parts[0] if parts else None,) * count
-    return parts
+        return (parts[0] if parts else None,), True
+    return parts, False
 
 
 @remembered

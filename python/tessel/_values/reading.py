@@ -1,21 +1,25 @@
-"""Turning a stored value into the type that its reader names."""
+"""Turning a stored value into the type that its reader names.
+
+Each type gets a plan once, which the extension runs (`src/reader.rs`). That walks the value, and
+calls back here for what runs the program's own code, for what is rare, and to word an error.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import types
-from collections.abc import Callable
+from functools import partial
 
 from .. import _native
 from .._errors import WrongType
 from .._handle import Handle
+from .._native import Plan, Reader
 from .._typing import Any
 from .caches import per_type
-from .codecs import Codec, codec_for, has_nanoseconds
+from .codecs import Codec, codec_for, has_nanoseconds, text_form
 from .hints import (
     BY_VALUE,
     COLLECTIONS,
-    SCALARS,
     UNCHECKED,
     entry_hints,
     fields_of,
@@ -26,7 +30,9 @@ from .hints import (
     is_made_from,
     is_model,
     is_plain_type,
-    item_hints,
+    is_resolved,
+    is_typed_dict,
+    items_of,
     loaded,
     split,
 )
@@ -43,76 +49,148 @@ from .validating import construct, validated
 
 def revive(value: Any, hint: Any) -> Any:
     """A stored value, as the type that `hint` describes. What needs no change is not checked."""
-    if hint is None or value is None or (hint is type(value) and hint in SCALARS):
-        return value
-    kind, parts = split(hint)
-    return _reader(kind)(value, kind, parts)
+    return value if hint is None else reader_of(hint).read(value)
 
 
 @per_type
-def _reader(kind: Any) -> Callable[[Any, Any, tuple[Any, ...]], Any]:
-    """The function that revives a value. It is also given the type's class and arguments."""
+def reader_of(hint: Any) -> Reader:
+    return Reader(partial(_plan, hint))
+
+
+def _plan(hint: Any) -> tuple[Plan, bool]:
+    """How to read a value that is not None, and whether that will hold for later values too."""
+    kind, parts = split(hint)
+    members = [part for part in parts if part is not type(None)] if kind is types.UnionType else []
+    plan, is_final = _plan(members[0]) if len(members) == 1 else (_plan_class(kind, parts), True)
+    return plan, is_final and is_resolved(hint)
+
+
+def _plan_class(kind: Any, parts: tuple[Any, ...]) -> Plan:
     if kind is types.UnionType:
-        return _revive_union
+        return Plan.call(partial(_revive_union, parts))
     if kind is loaded("typing", "Literal"):
-        return lambda value, _, parts: next((it for it in parts if is_stored_as(it, value)), value)
+        known = {it: it for it in parts} if all(type(it) is str for it in parts) else {}
+        return Plan.table(partial(_revive_literal, parts), known)
     if isinstance(kind, str) or hasattr(kind, "__forward_arg__"):
         raise WrongType(f"the type {kind!r} is only a name; give the class itself")
     if not isinstance(kind, type) or is_any(kind):
-        return _leave
+        return Plan.stored()
     if issubclass(kind, Handle):
-        return lambda value, kind, parts: expect(value, kind).of(*parts)
+        return Plan.call(lambda value: expect(value, kind).of(*parts))
     if codec := codec_for(kind):
-        return lambda value, kind, _: _decode(value, kind, codec)
+        decode, form = partial(_decode, kind, codec), text_form(kind)
+        return Plan.text(decode, *form) if form else Plan.call(decode)
     if is_model(kind):
-        return lambda value, kind, _: revive_model(value, kind)
+        return Plan.call(lambda value: revive_model(value, kind))
     if is_dataclass(kind):
-        return _revive_dataclass
+        return Plan.fields(_Dataclass(kind, parts), kind if is_simple_dataclass(kind) else None)
     if is_enum(kind):
-        return lambda value, kind, _: _revive_enum(value, kind)
-    if issubclass(kind, dict):
-        return _revive_dict
+        return Plan.table(partial(_revive_enum, kind), _exact_members(kind))
+    if issubclass(kind, dict) and (parts or kind is not dict):
+        return Plan.entries(_Dict(kind, parts))
     if issubclass(kind, COLLECTIONS):
-        return _revive_collection
-    return _leave if kind in UNCHECKED else lambda value, kind, _: _revive_other(value, kind)
+        return Plan.items(_Collection(kind, parts), kind is list)
+    return Plan.stored() if kind in UNCHECKED else Plan.call(partial(_revive_other, kind))
 
 
-def _leave(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
-    return value
+class _Helper:
+    """What the plan of a type with parts calls back.
+
+    `parts` gives the readers of the parts, and is called once. `admit` checks a stored value that
+    is not of the usual class. `locate` notes which part an error is about. `misfit` gives the error
+    for parts that do not make a whole, and `make` gives the whole.
+    """
+
+    def __init__(self, kind: Any, arguments: tuple[Any, ...]) -> None:
+        self.kind, self.arguments = kind, arguments
 
 
-def _revive_union(value: Any, _: Any, parts: tuple[Any, ...]) -> Any:
+class _Dataclass(_Helper):
+    def parts(self) -> dict[str, Reader]:
+        hints = hints_of(self.kind, self.arguments)
+        return {name: reader_of(hints.get(name)) for name in fields_of(self.kind)}
+
+    def admit(self, value: Any) -> Any:
+        return as_dict(value) or expect({} if value == () else value, dict)
+
+    def locate(self, error: WrongType, name: str) -> None:
+        add_step(error, f".{name}")
+
+    def misfit(self, value: Any, error: TypeError) -> WrongType:
+        return WrongType(f"{value!r} is not a {self.kind.__qualname__}: {error}")
+
+    def make(self, value: Any, stored: dict[Any, Any], found: dict[str, Any]) -> Any:
+        if hasattr(kind := self.kind, "__pydantic_validator__"):
+            made = _validate_dataclass(kind, stored, found)
+        else:
+            if not is_simple_dataclass(kind):
+                note_inexact()
+            try:
+                made = construct(kind, found)
+            except TypeError as error:
+                raise self.misfit(value, error) from None
+        if len(found) == len(stored):
+            return made
+        return with_unknown(made, {key: None if key in found else it for key, it in stored.items()})
+
+
+class _Dict(_Helper):
+    def parts(self) -> tuple[Reader, Reader | dict[str, Reader]]:
+        if is_typed_dict(self.kind):
+            hints = hints_of(self.kind, self.arguments)
+            return reader_of(None), {key: reader_of(hint) for key, hint in hints.items()}
+        keys, values = entry_hints(self.kind, self.arguments)(None)
+        return reader_of(keys), reader_of(values)
+
+    def empty(self, stored: Any) -> Any:
+        """The dict that is to be filled from `stored`."""
+        expect(stored, dict)
+        return _make(self.kind)
+
+    def locate(self, error: WrongType, key: Any) -> None:
+        add_step(error, f"[{key!r:.50}]")
+
+    def misfit(self, stored: Any) -> WrongType:
+        return WrongType(f"{stored!r} has keys that are equal once they are read")
+
+
+class _Collection(_Helper):
+    def parts(self) -> Reader | list[Reader]:
+        hints, is_repeated = items_of(self.kind, self.arguments)
+        return reader_of(hints[0]) if is_repeated else list(map(reader_of, hints))
+
+    def admit(self, stored: Any) -> None:
+        expect(stored, (list, tuple))
+
+    def locate(self, error: WrongType, index: int) -> None:
+        add_step(error, f"[{index}]")
+
+    def misfit(self, stored: Any, count: int) -> WrongType:
+        return WrongType(f"{stored!r} does not have {count} items")
+
+    def make(self, stored: Any, items: list[Any]) -> Any:
+        if not issubclass(self.kind, (set, frozenset)):
+            return getattr(self.kind, "_make", self.kind)(items)
+        note_inexact()  # A set is stored in an order of its own.
+        made = self.kind(map(frozen, items))
+        if len(made) < len(stored) and len(made) < len(set(map(repr, stored))):
+            raise WrongType(
+                f"{stored!r} has items that are equal once they are read; read it as a list"
+            )
+        return made
+
+
+def _revive_literal(parts: tuple[Any, ...], value: Any) -> Any:
+    return next((it for it in parts if is_stored_as(it, value)), value)
+
+
+def _revive_union(parts: tuple[Any, ...], value: Any) -> Any:
     members = [part for part in parts if part is not type(None)]
     # In a dict's key, lists come back as tuples, so those do need a change.
-    if len(members) > 1 and not isinstance(value, tuple) and all(map(is_plain_type, parts)):
+    if not isinstance(value, tuple) and all(map(is_plain_type, parts)):
         best_fits(value, members)  # This checks all of its parts, and none needs a change.
         return copied(value)
     return revive_union(value, members)
-
-
-def _revive_dataclass(value: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
-    stored = as_dict(value) or expect({} if value == () else value, dict)
-    hints, fields = hints_of(kind, parts), fields_of(kind)
-    found = {}
-    try:
-        for name in fields:
-            if name in stored:
-                found[name] = revive(stored[name], hints.get(name))
-    except WrongType as error:
-        add_step(error, f".{name}")
-        raise
-    if hasattr(kind, "__pydantic_validator__"):
-        made = _validate_dataclass(kind, stored, found)
-    else:
-        if not is_simple_dataclass(kind):
-            note_inexact()
-        try:
-            made = construct(kind, found)
-        except TypeError as error:
-            raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from None
-    if len(found) == len(stored):
-        return made
-    return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
 
 
 def _validate_dataclass(kind: Any, stored: dict[str, Any], found: dict[str, Any]) -> Any:
@@ -128,43 +206,17 @@ def _validate_dataclass(kind: Any, stored: dict[str, Any], found: dict[str, Any]
     return made
 
 
-def _revive_dict(stored: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
-    if kind is dict and not parts:
-        return stored
-    expect(stored, dict)
-    hints, made = entry_hints(kind, parts), _make(kind)
-    for key, item in stored.items():
-        key_hint, item_hint = hints(key)
-        try:
-            made[revive(key, key_hint)] = revive(item, item_hint)
-        except WrongType as error:
-            add_step(error, f"[{key!r:.50}]")
-            raise
-    if len(made) < len(stored):
-        raise WrongType(f"{stored!r} has keys that are equal once they are read")
-    return made
+def _exact_members(kind: Any) -> dict[Any, Any]:
+    """An enum's members, by the text or integer that each is both stored as and read from."""
+    if type(kind) is not loaded("enum", "EnumMeta"):
+        return {}
+    if not issubclass(kind, BY_VALUE):
+        return {name: it for name, it in kind._member_map_.items() if it._name_ == name}
+    members = vars(kind)["_value2member_map_"].copy().items()
+    return {value: it for value, it in members if type(value) in (int, str) and it._value_ == value}
 
 
-def _revive_collection(items: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
-    parts = item_hints(len(expect(items, (list, tuple))), kind, parts)
-    if len(parts) != len(items):
-        raise WrongType(f"{items!r} does not have {len(parts)} items")
-    revived: list[Any] = []
-    try:
-        revived.extend(map(revive, items, parts))
-    except WrongType as error:
-        add_step(error, f"[{len(revived)}]")
-        raise
-    if not issubclass(kind, (set, frozenset)):
-        return getattr(kind, "_make", kind)(revived)
-    note_inexact()  # A set is stored in an order of its own.
-    made = kind(map(frozen, revived))
-    if len(made) < len(items) and len(made) < len(set(map(repr, items))):
-        raise WrongType(f"{items!r} has items that are equal once they are read; read it as a list")
-    return made
-
-
-def _revive_enum(value: Any, kind: Any) -> Any:
+def _revive_enum(kind: Any, value: Any) -> Any:
     by_value = issubclass(kind, BY_VALUE)
     try:
         member = kind(value) if by_value else kind[value]
@@ -175,7 +227,7 @@ def _revive_enum(value: Any, kind: Any) -> Any:
     return member
 
 
-def _revive_other(value: Any, kind: Any) -> Any:
+def _revive_other(kind: Any, value: Any) -> Any:
     """Reads a class that has no stored form of its own, such as a subclass of `str`."""
     if is_made_from(kind, value):
         made = unrounded(value, _make(kind, value))
@@ -194,7 +246,7 @@ def _revive_other(value: Any, kind: Any) -> Any:
     )
 
 
-def _decode(value: Any, kind: Any, codec: Codec) -> Any:
+def _decode(kind: Any, codec: Codec, value: Any) -> Any:
     stored = revive(value, codec.stored_as)
     try:
         made = codec.decode(kind, stored)

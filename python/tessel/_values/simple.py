@@ -1,17 +1,18 @@
 """Recognising a value that is sure to read back equal, so that its write need not be read back.
 
 A type is simple if reading it runs none of the program's code and makes no choice. Each such type
-has a test, which is made once, of whether a value has just the classes that the type declares.
-Anything in doubt fails the test, which only costs time.
+has a pattern, which is made once, for the values that have just the classes that the type declares.
+Anything in doubt does not match, which only costs time.
 """
 
 from __future__ import annotations
 
 import types
-from collections.abc import Callable
+from collections.abc import Iterable
 
 from .. import _native
 from .._handle import Handle
+from .._native import Pattern
 from .._typing import Any
 from .aliases import fields_of as schema_fields
 from .aliases import parts_of as schema_parts
@@ -30,7 +31,8 @@ from .hints import (
     split,
 )
 
-_Test = Callable[[Any], bool]
+_NOTHING = Pattern.any_of([])
+_UNTYPED = Pattern.passing(lambda it: _native.is_plain(it, DEPTH) or isinstance(it, Handle))
 
 #: No stored value is nested more deeply.
 DEPTH = 128
@@ -55,7 +57,7 @@ _CONFIG_KEYS = frozenset("extra_fields_behavior title validate_by_alias validate
 
 def is_simple(value: Any, hint: Any) -> bool:
     """Whether reading `value` back as `hint` is sure to give it again."""
-    return (hint is None and _native.is_plain(value, DEPTH)) or _test_for(hint)(value)
+    return (hint is None and _native.is_plain(value, DEPTH)) or _pattern_of(hint).matches(value)
 
 
 @per_type
@@ -80,17 +82,13 @@ def is_simple_model(kind: Any) -> bool:
 
 
 @per_type
-def _test_for(hint: Any) -> _Test:
+def _pattern_of(hint: Any) -> Pattern:
     if is_any(hint):
-        return _has_only_simple_records
+        return Pattern.passing(_has_only_simple_records)
     try:
-        return _make_test(hint, ())
+        return _pattern(hint, ())
     except Exception:  # The write is read back, and that reports what is wrong with the type.
-        return _never
-
-
-def _never(value: Any) -> bool:
-    return False
+        return _NOTHING
 
 
 def _has_only_simple_records(value: Any) -> bool:
@@ -100,7 +98,7 @@ def _has_only_simple_records(value: Any) -> bool:
         if _native.is_plain(it, DEPTH if it is value else 1):
             continue
         if type(it) not in (list, tuple, set, frozenset, dict):
-            if type(it) is object or not _test_for(type(it))(it):
+            if type(it) is object or not _pattern_of(type(it)).matches(it):
                 return False
         elif id(it) in seen:
             return False  # It may hold itself.
@@ -110,37 +108,40 @@ def _has_only_simple_records(value: Any) -> bool:
     return True
 
 
-def _make_test(hint: Any, within: tuple[Any, ...]) -> _Test:
+def _pattern(hint: Any, within: tuple[Any, ...]) -> Pattern:
     """`within` has the types that hold this one. A type that holds itself is not simple."""
     kind, parts = split(hint)
     if len(within) > 20 or any(it is hint for it in within):
-        return _never
+        return _NOTHING
     within = (*within, hint)
     if is_any(kind):
-        return lambda it: _native.is_plain(it, DEPTH) or isinstance(it, Handle)
+        return _UNTYPED
     if kind is types.UnionType:
         if len(members := [it for it in parts if it is not type(None)]) > 1:
-            exact = SCALARS.intersection(parts) if SCALARS.issuperset(parts) else frozenset()
-            return lambda it: type(it) in exact
-        test = _make_test(members[0], within)
-        return (lambda it: it is None or test(it)) if len(members) < len(parts) else test
+            return _of_classes(parts) if SCALARS.issuperset(parts) else _NOTHING
+        pattern, none = _pattern(members[0], within), Pattern.exactly(type(None))
+        return Pattern.any_of([none, pattern]) if len(members) < len(parts) else pattern
     if kind is loaded("typing", "Literal") and all(type(it) is str for it in parts):
-        return lambda it: type(it) is str and it in parts
+        return Pattern.exactly(str, [Pattern.passing(parts.__contains__)])
     if not isinstance(kind, type):
-        return _never
+        return _NOTHING
     if codec := codec_for(kind):
-        return (lambda it: type(it) is kind) if codec.is_standard else _never
+        return Pattern.exactly(kind) if codec.is_standard else _NOTHING
     if is_enum(kind):
         named = vars(kind)["_member_map_"]  # A flag may have no name.
         names = {name for name, it in named.items() if _is_found_as_stored(it)}
-        return lambda it: type(it) is kind and vars(it)["_name_"] in names
+        return Pattern.fields(kind, [("_name_", Pattern.passing(names.__contains__))])
     if kind in SCALARS:
-        return lambda it: type(it) is kind
+        return Pattern.exactly(kind)
     if issubclass(kind, Handle):
-        return lambda it: isinstance(it, kind)
+        return Pattern.passing(lambda it: isinstance(it, kind))
     if is_dataclass(kind) or is_model(kind):
-        return _record_test(kind, parts, within)
-    return _collection_test(kind, parts, within)
+        return _record_pattern(kind, parts, within)
+    return _collection_pattern(kind, parts, within)
+
+
+def _of_classes(kinds: Iterable[Any]) -> Pattern:
+    return Pattern.any_of([Pattern.exactly(it) for it in kinds])
 
 
 def _is_found_as_stored(member: Any) -> bool:
@@ -149,52 +150,33 @@ def _is_found_as_stored(member: Any) -> bool:
     return bool(_native.as_stored(member) == expected)
 
 
-def _collection_test(kind: type, parts: tuple[Any, ...], within: tuple[Any, ...]) -> _Test:
+def _collection_pattern(kind: type, parts: tuple[Any, ...], within: tuple[Any, ...]) -> Pattern:
     if kind is tuple and parts and parts[-1] is not ...:
-        tests = [_make_test(it, within) for it in parts]
-        return lambda it: (
-            type(it) is tuple
-            and len(it) == len(tests)
-            and all(test(part) for test, part in zip(tests, it, strict=True))
-        )
+        return Pattern.tuple_of([_pattern(it, within) for it in parts])
     if kind is dict:
         key_hint, item_hint = parts or (None, None)
-        keys, items = _items_test(key_hint, within, is_key=True), _items_test(item_hint, within)
-        return lambda it: type(it) is dict and keys(it) and items(it.values())
+        return Pattern.entries(_key_pattern(key_hint, within), _pattern(item_hint, within))
     if kind in (list, tuple, set, frozenset):
-        items = _items_test(parts[0] if parts else None, within, is_key=kind in (set, frozenset))
-        return lambda it: type(it) is kind and items(it)
-    return _never
+        item_pattern = _key_pattern if kind in (set, frozenset) else _pattern
+        return Pattern.items(kind, item_pattern(parts[0] if parts else None, within))
+    return _NOTHING
 
 
-def _items_test(hint: Any, within: tuple[Any, ...], is_key: bool = False) -> _Test:
-    if isinstance(hint, type) and hint in SCALARS:
-        exact = frozenset([hint])
-        return lambda items: exact.issuperset(map(type, items))
-    if is_key and is_any(hint):
-        return lambda items: SCALARS.issuperset(map(type, items))
+def _key_pattern(hint: Any, within: tuple[Any, ...]) -> Pattern:
+    if is_any(hint):
+        return _of_classes(SCALARS)
     kind = split(hint)[0]
-    if is_key and not (isinstance(kind, type) and (codec_for(kind) or is_enum(kind))):
-        return lambda items: not items
-    test = _make_test(hint, within)
-    return lambda items: all(map(test, items))
+    is_scalar = isinstance(hint, type) and hint in SCALARS
+    is_whole = is_scalar or (isinstance(kind, type) and (codec_for(kind) or is_enum(kind)))
+    return _pattern(hint, within) if is_whole else _NOTHING
 
 
-def _record_test(kind: Any, parts: tuple[Any, ...], within: tuple[Any, ...]) -> _Test:
+def _record_pattern(kind: Any, parts: tuple[Any, ...], within: tuple[Any, ...]) -> Pattern:
     if not (_runs_no_code_as_a_model(kind) if is_model(kind) else is_simple_dataclass(kind)):
-        return _never
+        return _NOTHING
     hints = hints_of(kind, parts)
-    tests = [(name, _make_test(hints.get(name), within)) for name in fields_of(kind)]
-
-    def test(record: Any) -> bool:
-        if type(record) is not kind:
-            return False
-        for name, is_simple in tests:
-            if not is_simple(getattr(record, name, _never)):
-                return False
-        return True
-
-    return (lambda it: test(it) and _is_valid(it)) if is_model(kind) else test
+    fields = Pattern.fields(kind, [(it, _pattern(hints.get(it), within)) for it in fields_of(kind)])
+    return Pattern.exactly(kind, [fields, Pattern.passing(_is_valid)]) if is_model(kind) else fields
 
 
 def _is_valid(model: Any) -> bool:

@@ -14,16 +14,16 @@ from .hints import fields_of, is_dataclass, is_enum, is_model
 from .parts import holds_iterator
 from .simple import is_simple
 from .unchanged import note_set, precise_form
-from .unknown import check_models, check_unmarked, class_of, layout_of
-
-
-def simplify(value: Any, is_key: bool = False) -> Any:
-    """Converts a value that cannot be stored as it is, by one step towards one that can."""
-    return _simplifier(type(value))(value, is_key)
+from .unknown import check_models, check_unmarked, class_of, has_layout, layout_of
 
 
 @per_type
-def _simplifier(kind: Any) -> Callable[[Any, bool], Any]:
+def simplifier_of(kind: Any) -> Callable[[Any, bool], Any] | tuple[str, ...]:
+    """Tells the native encoder how to store a class that cannot be stored as it is.
+
+    That is either the names of the fields to store, or a function that converts a value by one step
+    towards one that can be stored. The function is also told whether the value is in a map's key.
+    """
     if issubclass(kind, Handle):
         return lambda handle, _: handle._reference
     if codec := codec_for(kind):
@@ -32,7 +32,8 @@ def _simplifier(kind: Any) -> Callable[[Any, bool], Any]:
     if is_model(kind):
         return _simplify_model
     if is_dataclass(kind):
-        return _simplify_dataclass
+        has_only_fields = not hasattr(kind, "__pydantic_validator__") and not has_layout(kind)
+        return tuple(fields_of(kind)) if has_only_fields else _simplify_dataclass
     return _simplify_enum if is_enum(kind) else _simplify_other
 
 
@@ -93,5 +94,5 @@ def _in_order(item: Any) -> Any:
     if codec_for(type(item)) or is_model(type(item)):
         return _native.as_stored(item)
     if is_dataclass(type(item)):
-        item = tuple(simplify(item).values())
+        item = tuple(_simplify_dataclass(item, False).values())
     return tuple(map(_in_order, item)) if isinstance(item, tuple) else item

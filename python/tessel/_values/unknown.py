@@ -52,6 +52,11 @@ def layout_of(record: Any) -> dict[Any, Any]:
     return getattr(type(record), "_tessel_layout", {})
 
 
+def has_layout(kind: type) -> bool:
+    """Whether `with_unknown` made this class."""
+    return hasattr(kind, "_tessel_layout")
+
+
 def class_of(value: Any) -> Any:
     """Its class as the program declared it."""
     return type(value).__base__ if layout_of(value) else type(value)
