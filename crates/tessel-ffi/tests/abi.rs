@@ -9,6 +9,7 @@ use std::io::Read;
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 use std::{env, fs, ptr};
 
 use proptest::prelude::*;
@@ -225,6 +226,25 @@ fn a_reply_that_does_not_fit_is_delivered_later() {
     let (call, scope) = client.begin();
     let var = client.ask(request!["new", call, scope, "var", NIL, large]).unwrap();
     assert_eq!(client.ask(request!["var.read", call, scope, var]), Ok(large));
+}
+
+#[test]
+fn a_deadline_passes_while_no_thread_waits_for_replies() {
+    let client = Client::connect();
+    let descriptor = i32::try_from(tessel_descriptor(client.number)).unwrap();
+    let mut watched = unsafe { UnixStream::from_raw_fd(descriptor) };
+    watched.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    // This thread has run the client's I/O while it waited to connect, and now stops doing so.
+    let call = client.start(request!["begin", 1]);
+    let scope = client.finish(call).unwrap()[0].clone();
+    let wait = client.start(request!["name.wait_for", call, scope, "absent"]);
+    watched.read_exact(&mut [0]).unwrap();
+    assert!(client.finish(wait).is_err());
+    let end = client.start(request!["end", call, scope, "failed"]);
+    if !client.replies.borrow().contains_key(&end) {
+        watched.read_exact(&mut [0]).unwrap();
+    }
+    assert_eq!(client.finish(end), error("Timeout"));
 }
 
 #[test]

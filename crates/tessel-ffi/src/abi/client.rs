@@ -1,15 +1,15 @@
-//! One connection, the requests that are waiting on it, and the thread that serves both.
+//! One connection, the requests that are waiting on it, and the task that serves both.
 //!
 //! A request is first polled on the thread that submits it, so one that need not wait costs no
-//! handoff. After that the client's own thread polls it, between rounds of I/O. A busy client's
-//! requests go to that thread from the start, through the [`Inbox`].
+//! handoff. After that the client's task polls it, between rounds of I/O. A busy client's
+//! requests go to that task from the start, through the [`Inbox`].
 
 use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
-use std::{env, io, mem, thread};
+use std::{env, io};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tessel::binding::{self, Holder};
 use tessel::{AnyHandle, DoubtId, Dynamic, Error, Tessel};
-use tokio::runtime::{Builder, Handle};
 use tokio::select;
 use tokio::task::coop::unconstrained;
 use tokio_util::sync::CancellationToken;
 
 use super::completions::{Completions, frame, unframe};
-use super::inbox::Inbox;
+use super::engine::Engine;
+use super::inbox::{Inbox, verb_of};
 use super::job::{Job, Locked, Wakeups};
 use super::{Reply, caught, encode, parse, process, unknown};
 use crate::{Arguments, Call, Fault, Limit, holds, operations};
@@ -31,7 +31,7 @@ use crate::{Arguments, Call, Fault, Limit, holds, operations};
 pub struct Client {
     pub completions: Completions,
     inbox: Inbox,
-    runtime: Handle,
+    engine: Arc<Engine>,
     closed: CancellationToken,
     connection: Mutex<Option<Connection>>,
     /// The unfinished jobs, each under the token of the request that started it. None once closed.
@@ -46,25 +46,23 @@ struct Connection {
 }
 
 impl Client {
-    /// Starts the thread of a client that has not connected yet.
+    /// Starts the task of a client that has not connected yet.
     pub fn start() -> io::Result<Arc<Self>> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
         let client = Arc::new(Self {
             completions: Completions::default(),
             inbox: Inbox::default(),
-            runtime: runtime.handle().clone(),
+            engine: Engine::new()?,
             closed: CancellationToken::new(),
             connection: Mutex::default(),
             jobs: Mutex::new(Some(FxHashMap::default())),
             wakeups: Arc::default(),
         });
         let served = client.clone();
-        thread::Builder::new().name("tessel-io".into()).spawn(move || {
-            // Tokio's budget would make a job that is ready look as if it had to wait.
-            runtime.block_on(unconstrained(served.serve()));
-            served.completions.finish();
-            runtime.shutdown_background();
-        })?;
+        // Tokio's budget would make a job that is ready look as if it had to wait.
+        client.engine.start(unconstrained(async move {
+            let _finish = scopeguard::guard((), |()| served.completions.finish());
+            served.serve().await;
+        }))?;
         Ok(client)
     }
 
@@ -72,13 +70,24 @@ impl Client {
         self.closed.cancel();
     }
 
+    /// Blocks until there is a reply to take, or there will be no more.
+    pub fn wait(&self) {
+        if !self.completions.is_ready() {
+            self.engine.wait_for(self.completions.ready());
+        }
+    }
+
     /// Starts a request. If it is pending, its reply will be among the completions.
     pub fn submit(self: &Arc<Self>, token: u64, request: &[u8]) -> Poll<Reply> {
         if self.inbox.offer(token, request) {
             return Poll::Pending;
         }
-        let _timers = self.runtime.enter();
-        self.run(token, request)
+        let _timers = self.engine.enter();
+        // A call may end with nothing to wait for, and so leave no thread to send what frees its locks.
+        match (verb_of(request) == Some("end")).then(|| self.tessel()) {
+            Some(Ok(tessel)) => binding::batch(&tessel, || self.run(token, request)),
+            _ => self.run(token, request),
+        }
     }
 
     fn run(self: &Arc<Self>, token: u64, request: &[u8]) -> Poll<Reply> {
@@ -243,7 +252,8 @@ impl Client {
                 Some(tessel) => binding::batch(tessel, run_batch),
                 None => run_batch(),
             };
-            self.completions.extend(&mem::take(&mut frames));
+            self.completions.extend(&frames);
+            frames.clear();
             if count < BATCH {
                 return;
             }

@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 const TOKEN_BYTES: usize = 8;
 const HEADER_BYTES: usize = TOKEN_BYTES + 4;
@@ -13,7 +14,7 @@ const KEPT_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct Completions {
     queue: Mutex<Queue>,
-    changed: Condvar,
+    changed: Notify,
 }
 
 #[derive(Default)]
@@ -28,7 +29,9 @@ struct Queue {
 /// Appends one request or reply and its header to `frames`.
 pub fn frame(frames: &mut Vec<u8>, token: u64, message: &[u8]) {
     let length = u32::try_from(message.len()).expect("no message reaches 4 GiB");
-    frames.extend(token.to_le_bytes().into_iter().chain(length.to_le_bytes()));
+    frames.reserve(HEADER_BYTES + message.len());
+    frames.extend(token.to_le_bytes());
+    frames.extend(length.to_le_bytes());
     frames.extend(message);
 }
 
@@ -59,7 +62,7 @@ impl Completions {
         if starts_waiting {
             queue.signal();
             drop(queue);
-            self.changed.notify_all();
+            self.changed.notify_waiters();
         }
         true
     }
@@ -68,13 +71,27 @@ impl Completions {
     pub fn finish(&self) {
         let mut queue = self.queue.lock();
         (queue.finished, queue.watcher) = (true, None);
-        self.changed.notify_all();
+        drop(queue);
+        self.changed.notify_waiters();
+    }
+
+    /// Whether there is a reply to take, or there will be no more.
+    pub fn is_ready(&self) -> bool {
+        let queue = self.queue.lock();
+        !queue.frames.is_empty() || queue.finished
+    }
+
+    /// Waits until [`Self::is_ready`] has been true.
+    pub async fn ready(&self) {
+        let changed = self.changed.notified();
+        if !self.is_ready() {
+            changed.await;
+        }
     }
 
     /// See `tessel_next`. Returns none after the last reply.
-    pub fn take(&self, capacity: usize, wait: bool, write: impl FnOnce(&[u8])) -> Option<usize> {
+    pub fn take(&self, capacity: usize, write: impl FnOnce(&[u8])) -> Option<usize> {
         let mut queue = self.queue.lock();
-        self.changed.wait_while(&mut queue, |it| wait && it.frames.is_empty() && !it.finished);
         if queue.frames.is_empty() {
             return (!queue.finished).then_some(0);
         }

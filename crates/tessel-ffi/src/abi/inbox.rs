@@ -1,8 +1,8 @@
-//! The queue through which a busy client's requests reach its own thread.
+//! The queue through which a busy client's requests reach the task that serves it.
 //!
 //! A transaction's state is large, and moving it between two processors' caches costs more than
 //! running it. So while a client has many jobs, a request that may wait is passed as plain bytes,
-//! and the client's thread parses and runs it. While the client has few jobs, that handoff would
+//! and the client's task parses and runs it. While the client has few jobs, that handoff would
 //! only add latency.
 //!
 //! Requests that may wait start in the order that they were submitted, whichever way they go.
@@ -75,7 +75,7 @@ impl Inbox {
     }
 }
 
-fn verb_of(mut request: &[u8]) -> Option<&str> {
+pub fn verb_of(mut request: &[u8]) -> Option<&str> {
     rmp::decode::read_array_len(&mut request).ok()?;
     let length = rmp::decode::read_str_len(&mut request).ok()?;
     str::from_utf8(request.get(..length as usize)?).ok()

@@ -10,6 +10,7 @@
 
 mod client;
 mod completions;
+mod engine;
 mod inbox;
 mod job;
 mod process;
@@ -132,7 +133,13 @@ pub unsafe extern "C" fn tessel_next(
         let write = |bytes: &[u8]| unsafe {
             buffer.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
         };
-        let taken = find(client)?.completions.take(capacity, wait != 0, write);
+        let found = find(client)?;
+        let taken = loop {
+            match found.completions.take(capacity, write) {
+                Some(0) if wait != 0 => found.wait(),
+                taken => break taken,
+            }
+        };
         taken.map(|length| length as i64).ok_or_else(|| {
             CLIENTS.write().remove(&client);
             TESSEL_NO_CLIENT
