@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"reflect"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +25,8 @@ type Client struct {
 	number  uint64
 	home    Host
 	tokens  atomic.Uint64
-	waiting sync.Map // From a request's token to its *exchange.
+	replies *replies
 	closing atomic.Bool
-	closed  chan struct{}
 }
 
 // openClients counts the clients that have not been closed.
@@ -53,16 +51,8 @@ func Connect(ctx context.Context, addresses ...string) (*Client, error) {
 	if int(number) < 0 {
 		return nil, statusError(int(number))
 	}
-	c := &Client{number: uint64(number), closed: make(chan struct{})}
+	c := &Client{number: uint64(number), replies: newReplies(uint64(number))}
 	openClients.Add(1)
-	go func() {
-		defer close(c.closed)
-		pump(c.number, func(token uint64, reply []byte) {
-			if e, ok := c.waiting.Load(token); ok {
-				e.(*exchange).completed <- reply
-			}
-		})
-	}()
 	if err := c.ask(ctx, &c.home, "connect", spread(addresses)...); err != nil {
 		c.Close()
 		return nil, err
@@ -78,7 +68,7 @@ func (c *Client) Close() error {
 		releaseUnreachable()
 	}
 	purego.SyscallN(abi.close, uintptr(c.number))
-	<-c.closed
+	c.replies.await(c.tokens.Add(1), make(chan []byte, 1)) // Only the end answers this token.
 	return nil
 }
 
@@ -207,8 +197,6 @@ func (c *Client) exchange(e *exchange, token uint64, submitted func(), result an
 	if err := e.write(verb, ids, arguments); err != nil {
 		return err
 	}
-	c.waiting.Store(token, e)
-	defer c.waiting.Delete(token)
 	reply, err := e.submit(c.number, token)
 	if err != nil {
 		return err
@@ -217,7 +205,9 @@ func (c *Client) exchange(e *exchange, token uint64, submitted func(), result an
 		submitted()
 	}
 	if reply == nil {
-		reply = <-e.completed
+		if reply = c.replies.await(token, e.completed); reply == nil {
+			return statusError(noClient)
+		}
 	}
 	runtime.KeepAlive(arguments) // Their handles keep their variables until the attempt holds them.
 	return e.read(reply, result)

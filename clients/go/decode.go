@@ -69,6 +69,10 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 		return e.decodeStruct(v)
 	case isArray(code) || isMap(code) || msgpcode.IsExt(code):
 		return fmt.Errorf("found an array, a map or a handle in place of a %v", v.Type())
+	case kind == reflect.String && msgpcode.IsString(code):
+		text, err := e.decoder.DecodeString()
+		v.SetString(text)
+		return err
 	}
 	scalar, err := e.decodeScalar(code)
 	if err != nil {
@@ -92,6 +96,9 @@ func (e *exchange) decodeScalar(code byte) (any, error) {
 func assign(v reflect.Value, scalar any) error {
 	from := reflect.ValueOf(scalar)
 	switch text, isText := scalar.(string); {
+	case from.Type() == v.Type():
+		v.Set(from)
+		return nil
 	case from.CanInt() && v.CanInt() && !v.OverflowInt(from.Int()),
 		from.CanInt() && v.CanUint() && from.Int() >= 0 && !v.OverflowUint(uint64(from.Int())),
 		from.CanUint() && v.CanUint() && !v.OverflowUint(from.Uint()),
@@ -243,12 +250,12 @@ func isNilable(t reflect.Type) bool {
 
 // decodeStruct skips the stored fields that the struct lacks, unless it has a place for them.
 func (e *exchange) decodeStruct(v reflect.Value) error {
-	if err := checkFields(v.Type()); err != nil {
-		return err
+	layout := layoutOf(v.Type())
+	if layout.flaw != nil {
+		return layout.flaw
 	}
 	count, err := e.decoder.DecodeMapLen()
-	fields := fieldsOf(v.Type())
-	unknown := unknownFields(v)
+	fields := layout.fields
 	found, hasLost := make([]bool, len(fields)), false
 	for left := count; left > 0 && err == nil; left-- {
 		var name string
@@ -258,7 +265,8 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
 			found[i] = true
 			err = e.decodeValue(v.FieldByIndex(fields[i].index))
-		} else if unknown.IsValid() {
+		} else if layout.unknown != nil {
+			unknown := v.FieldByIndex(layout.unknown)
 			if unknown.IsNil() {
 				unknown.Set(reflect.ValueOf(map[string]any{}))
 			}
@@ -273,7 +281,7 @@ func (e *exchange) decodeStruct(v reflect.Value) error {
 	if err != nil {
 		return err
 	}
-	if isOpaque(v.Type()) || count > 0 && len(fields) > 0 && !unknown.IsValid() && !slices.Contains(found, true) {
+	if layout.isOpaque || count > 0 && len(fields) > 0 && layout.unknown == nil && !slices.Contains(found, true) {
 		return fmt.Errorf("found a map with no field of a %v; give each its stored name in a `tessel` tag", v.Type())
 	}
 	if !hasLost && lossy.count.Load() > 0 {

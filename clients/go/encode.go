@@ -55,13 +55,33 @@ func spanOf(d time.Duration) span {
 	return span{secs, nanos}
 }
 
-var fieldsByType, flawsByType sync.Map
+// A layout is what there is to know of one type of struct. It is worked out once.
+type layout struct {
+	fields      []field
+	flaw        error // Why it cannot be stored by its fields.
+	unknown     []int // The index of the field that has the unknownTag, if there is one.
+	isOpaque    bool
+	isMarshaler bool
+}
+
+var layouts sync.Map
+
+func layoutOf(t reflect.Type) *layout {
+	if known, ok := layouts.Load(t); ok {
+		return known.(*layout)
+	}
+	l := &layout{fields: fieldsOf(t), flaw: checkFields(t), isOpaque: isOpaque(t), isMarshaler: isMarshaler(t)}
+	for _, f := range l.fields {
+		if f.name == unknownTag && t.FieldByIndex(f.index).Type == reflect.TypeFor[map[string]any]() {
+			l.unknown = f.index
+		}
+	}
+	layouts.Store(t, l)
+	return l
+}
 
 // fieldsOf lists a struct's fields. Those of an embedded struct count as its own.
 func fieldsOf(t reflect.Type) []field {
-	if known, ok := fieldsByType.Load(t); ok {
-		return known.([]field)
-	}
 	var fields []field
 	for i := range t.NumField() {
 		f := t.Field(i)
@@ -78,16 +98,11 @@ func fieldsOf(t reflect.Type) []field {
 			fields = append(fields, field{name, f.Index})
 		}
 	}
-	fieldsByType.Store(t, fields)
 	return fields
 }
 
 // checkFields fails if storing a struct would lose one of its fields without a word.
 func checkFields(t reflect.Type) error {
-	if known, ok := flawsByType.Load(t); ok {
-		flaw, _ := known.(error)
-		return flaw
-	}
 	flaw := checkEmbedded(t)
 	seen := map[string]bool{}
 	for _, f := range fieldsOf(t) {
@@ -96,7 +111,6 @@ func checkFields(t reflect.Type) error {
 		}
 		seen[f.name] = true
 	}
-	flawsByType.Store(t, flaw)
 	return flaw
 }
 
@@ -156,7 +170,7 @@ func checkText(v reflect.Value, text []byte) error {
 			continue
 		}
 		isOther := func(other field) bool { return other.index[0] != f.Index[0] }
-		if len(embedded) > 1 || slices.ContainsFunc(fieldsOf(v.Type()), isOther) {
+		if len(embedded) > 1 || slices.ContainsFunc(layoutOf(v.Type()).fields, isOther) {
 			return fmt.Errorf("a %v would be stored as its %s alone; give that field a name", v.Type(), f.Name)
 		}
 		if inner.Kind() == reflect.Pointer && inner.Elem().Kind() == reflect.Struct {
@@ -180,16 +194,6 @@ func exactText(v reflect.Value, text []byte) []byte {
 		return text
 	}
 	return instant.UTC().AppendFormat(nil, time.RFC3339Nano)
-}
-
-// unknownFields returns the field of a struct that has the unknownTag, or the zero Value.
-func unknownFields(v reflect.Value) reflect.Value {
-	for _, f := range fieldsOf(v.Type()) {
-		if f.name == unknownTag && v.FieldByIndex(f.index).Type() == reflect.TypeFor[map[string]any]() {
-			return v.FieldByIndex(f.index)
-		}
-	}
-	return reflect.Value{}
 }
 
 // isHandle reports whether t is Handle, or a struct that embeds a handle and has nothing else.
@@ -304,10 +308,11 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if !e.isInKey {
 		e.written = append(e.written, v)
 	}
-	pointer := reflect.New(v.Type())
-	if marshaler, ok := pointer.Interface().(encoding.TextMarshaler); ok {
+	layout := layoutOf(v.Type())
+	if layout.isMarshaler {
+		pointer := reflect.New(v.Type())
 		pointer.Elem().Set(v)
-		text, err := marshaler.MarshalText()
+		text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()
 		if err == nil {
 			err = checkText(pointer.Elem(), text)
 		}
@@ -319,16 +324,16 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 		}
 		return e.encodeText(string(exactText(v, text)))
 	}
-	if err := checkFields(v.Type()); err != nil {
-		return fmt.Errorf("%w: %w", ErrBadValue, err)
+	if layout.flaw != nil {
+		return fmt.Errorf("%w: %w", ErrBadValue, layout.flaw)
 	}
-	fields := fieldsOf(v.Type())
-	if isOpaque(v.Type()) {
+	fields := layout.fields
+	if layout.isOpaque {
 		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
 	}
-	if unknown := unknownFields(v); unknown.IsValid() {
+	if layout.unknown != nil {
 		all := map[string]any{}
-		maps.Copy(all, unknown.Interface().(map[string]any))
+		maps.Copy(all, v.FieldByIndex(layout.unknown).Interface().(map[string]any))
 		for _, f := range fields {
 			if f.name != unknownTag {
 				all[f.name] = v.FieldByIndex(f.index).Interface()

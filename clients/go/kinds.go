@@ -53,7 +53,11 @@ func (v Var[T]) Modify(tx *Tx, change func(T) T) error {
 
 // ReadVars reads variables in one round, whichever hosts they are on.
 func ReadVars[T any](tx *Tx, vars ...Var[T]) ([]T, error) {
-	return get[[]T](tx, "read_many", spread(vars)...)
+	handles := make([]any, len(vars))
+	for i, v := range vars {
+		handles[i] = v.Handle
+	}
+	return get[[]T](tx, "read_many", handles...)
 }
 
 // A Counter is a count that is never negative, and that many transactions can change at once.

@@ -10,7 +10,7 @@ type writeLocks struct {
 	sync.Mutex
 	lines      map[packed][]writer // For each locked variable, those who are waiting for it.
 	stalled    int                 // How many of the locks are held by waiting goroutines.
-	deadlocked chan struct{}       // Closed once all of them are.
+	deadlocked chan struct{}       // Made for the first who waits, and closed once all of them are.
 }
 
 // A writer is a goroutine that is waiting for a lock.
@@ -43,12 +43,15 @@ func (l *writeLocks) join(key packed) <-chan struct{} {
 	l.Lock()
 	defer l.Unlock()
 	if l.lines == nil {
-		l.lines, l.deadlocked = map[packed][]writer{}, make(chan struct{})
+		l.lines = map[packed][]writer{}
 	}
 	line, isLocked := l.lines[key]
 	if !isLocked {
 		l.lines[key] = nil
 		return nil
+	}
+	if l.deadlocked == nil {
+		l.deadlocked = make(chan struct{})
 	}
 	w := writer{changesOnStack(), make(chan struct{})}
 	l.lines[key], l.stalled = append(line, w), l.stalled+w.holds

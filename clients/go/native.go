@@ -3,7 +3,6 @@ package tessel
 import (
 	"bytes"
 	"embed"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"reflect"
@@ -172,27 +171,4 @@ func askProcess(result any, verb string, arguments ...any) error {
 		return err
 	}
 	return e.read(reply, result)
-}
-
-// pump delivers a client's replies until it has been closed.
-func pump(client uint64, deliver func(token uint64, reply []byte)) {
-	const headerBytes = 12
-	buffer := make([]byte, 64<<10)
-	for {
-		result, _, _ := purego.SyscallN(abi.next, uintptr(client),
-			uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 1)
-		length := int(result)
-		if length < 0 {
-			return
-		}
-		if length > len(buffer) {
-			buffer = make([]byte, length)
-			continue
-		}
-		for frames := bytes.Clone(buffer[:length]); len(frames) > 0; {
-			end := headerBytes + int(binary.LittleEndian.Uint32(frames[8:]))
-			deliver(binary.LittleEndian.Uint64(frames), frames[headerBytes:end])
-			frames = frames[end:]
-		}
-	}
 }
