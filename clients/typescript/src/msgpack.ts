@@ -16,6 +16,11 @@ const MAX_BYTES = 16 << 20;
 /** A string up to this long is copied by hand if it is ASCII, which is faster than a call. */
 const SHORT_STRING = 31;
 
+/** The ASCII keys that were read lately, by a hash. A new string is slow to make and to use as a key. */
+const NAME_SLOTS = 1024;
+const names: string[] = new Array(NAME_SLOTS).fill("");
+const INHERITED = new Set(Object.getOwnPropertyNames(Object.prototype));
+
 /** The key of the method that gives a handle's stored bytes. */
 export const packed = Symbol("packed");
 
@@ -81,14 +86,31 @@ export class Writer {
       for (let i = 0; i < value.length; i++) this.value(value[i], depth, floats?.get(i));
     } else if (value instanceof Uint8Array) {
       this.#sized(0xc6, value.length).set(value, this.length - value.length);
-    } else {
-      const entries = entriesOf(value);
+    } else if (value instanceof Map) {
+      const entries = [...value];
       this.#header(0x80, 0xdf, entries.length);
       for (const [key, item] of entries) {
         this.value(key, depth);
         this.value(item, depth, floats?.get(key));
       }
+    } else {
+      this.#fields(plain(value), depth, floats);
     }
+  }
+
+  /** A field that is undefined is left out, so the count is filled in afterwards. */
+  #fields(record: Record<string, unknown>, depth: number, floats?: Map<unknown, Floats>): void {
+    this.#room(0xdf, 4);
+    const countAt = this.length - 4;
+    let count = 0;
+    for (const name of Object.keys(record)) {
+      const field = record[name];
+      if (field === undefined) continue;
+      this.#string(name);
+      this.value(field, depth, floats?.get(name));
+      count++;
+    }
+    this.bytes.writeUInt32BE(count, countAt);
   }
 
   /** The native library writes each number and length again in its shortest form. */
@@ -148,12 +170,9 @@ export class Writer {
   }
 }
 
-function entriesOf(value: object): [unknown, unknown][] {
-  if (value instanceof Map) return [...value];
+function plain(value: object): Record<string, unknown> {
   const prototype = Object.getPrototypeOf(value);
-  if (prototype === Object.prototype || prototype === null) {
-    return Object.entries(value).filter(([, field]) => field !== undefined);
-  }
+  if (prototype === Object.prototype || prototype === null) return value as Record<string, unknown>;
   throw new TesselError(
     "BadValue",
     `a ${value.constructor?.name} cannot be stored; use null, a boolean, number, bigint, string, ` +
@@ -241,25 +260,55 @@ export class Reader {
 
   /** A plain object if every key is a string, and otherwise a `Map`. */
   #map(length: number): unknown {
-    const entries: [unknown, unknown][] = [];
+    const keys: unknown[] = new Array(length);
+    const items: unknown[] = new Array(length);
     let floats: Map<unknown, Floats> | undefined;
-    while (entries.length < length) {
-      const key = this.value();
-      entries.push([key, this.value()]);
+    let isRecord = true;
+    for (let i = 0; i < length; i++) {
+      const key = (keys[i] = this.#key());
+      isRecord &&= typeof key === "string";
+      items[i] = this.value();
       if (this.floats !== undefined) (floats ??= new Map()).set(key, this.floats);
     }
-    if (entries.every(([key]) => typeof key === "string")) {
-      return this.#noted(Object.fromEntries(entries), floats);
-    }
-    const map = new Map(entries);
+    if (isRecord) return this.#noted(recordOf(keys as string[], items), floats);
+    const map = new Map(keys.map((key, i) => [key, items[i]]));
     if (map.size === length) return this.#noted(map, floats);
     throw new TesselError("WrongType", "the value has keys that are equal in JavaScript");
+  }
+
+  /** As `value`, but it gives the same string again for a field's name that it has met lately. */
+  #key(): unknown {
+    const { bytes, offset } = this;
+    const length = bytes[offset]! - 0xa0;
+    if (length < 0 || length > SHORT_STRING) return this.value();
+    let slot = 0;
+    for (let i = 1; i <= length; i++) {
+      if (bytes[offset + i]! >= 0x80) return this.value();
+      slot = (31 * slot + bytes[offset + i]!) & (NAME_SLOTS - 1);
+    }
+    const known = names[slot]!;
+    let isSame = known.length === length;
+    for (let i = 0; isSame && i < length; i++)
+      isSame = known.charCodeAt(i) === bytes[offset + 1 + i];
+    if (!isSame) return (names[slot] = this.value() as string);
+    this.#skip(1 + length);
+    return known;
   }
 
   /** Moves past `length` bytes, and returns where they start. */
   #skip(length: number): number {
     return (this.offset += length) - length;
   }
+}
+
+function recordOf(keys: string[], items: unknown[]): object {
+  // To assign such a field, as `__proto__` is, could run a setter.
+  if (keys.some((key) => INHERITED.has(key))) {
+    return Object.fromEntries(keys.map((key, i) => [key, items[i]]));
+  }
+  const record: Record<string, unknown> = {};
+  for (let i = 0; i < keys.length; i++) record[keys[i]!] = items[i];
+  return record;
 }
 
 /** An integer is a number unless that would round it. */

@@ -2,7 +2,7 @@
 //
 // The event loop is the pump: it watches a socket that is readable while replies are waiting.
 
-import { Socket } from "node:net";
+import { Socket, type SocketConstructorOpts } from "node:net";
 import { fileURLToPath } from "node:url";
 import koffi from "koffi";
 import { TesselError, errorOf } from "./errors.js";
@@ -91,7 +91,12 @@ export function askProcess<T>(...request: unknown[]): T {
 /** A client of the native library. It keeps the process alive only while it has requests out. */
 export class Connection {
   readonly #client: number = checked(abi.client());
-  readonly #socket = new Socket({ fd: checked(abi.descriptor(this.#client)), writable: false });
+  readonly #socket = new Socket({
+    fd: checked(abi.descriptor(this.#client)),
+    writable: false,
+    // Unlike the event `data`, this needs no new buffer for each read.
+    onread: { buffer: Buffer.alloc(256), callback: () => (this.#deliver(), true) },
+  } as SocketConstructorOpts);
   readonly #waiting = new Map<number, Waiter>();
   readonly #closed: Promise<void>;
   #closing = false;
@@ -100,7 +105,7 @@ export class Connection {
 
   constructor() {
     this.#socket.unref();
-    this.#socket.on("data", () => this.#deliver());
+    this.#socket.resume();
     this.#closed = new Promise((resolve) => {
       this.#socket.on("close", () => resolve(this.#deliver()));
     });

@@ -47,6 +47,10 @@ export class Run {
    * unreferenced timers and those that are too long. It tells `ended` whether there was any work.
    */
   awaitWork(patience: number, isSpoilt: () => boolean, ended: (hadWork: boolean) => void): void {
+    if (this.#made!.length === 0) {
+      this.#made = undefined;
+      return ended(false);
+    }
     let isLate = false;
     let limit: NodeJS.Timeout | undefined;
     const isComing = (it: Timer | number) =>

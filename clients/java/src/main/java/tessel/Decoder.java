@@ -123,6 +123,7 @@ final class Decoder {
   /** The number as the class that is wanted, if it fits, and otherwise as it is. */
   private static Object number(Number number, Class<?> wanted) {
     return switch (number) {
+      case Number _ when wanted.isInstance(number) -> number;
       case Long whole when wanted == Integer.class && whole == whole.intValue() -> whole.intValue();
       case Long whole when wanted == Short.class && whole == whole.shortValue() ->
           whole.shortValue();
