@@ -1,12 +1,12 @@
 //! Waking an event loop from another thread, without the GIL.
 
-use std::io::{Read, Write};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::net::UnixStream;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use pyo3::prelude::*;
+use rustix::event::{EventfdFlags, eventfd};
 
 use crate::local::Local;
 use crate::lock;
@@ -16,32 +16,30 @@ use crate::lock;
 pub struct Bell(Local<Arc<Shared>>);
 
 struct Shared {
-    /// The numbers of those tasks. The socket holds one byte exactly while there are any.
+    /// The numbers of those tasks. The event is signalled after the first is added, and is cleared
+    /// before they are taken. So none is missed, though the event may be signalled with none.
     rung: Mutex<Vec<u64>>,
-    clapper: UnixStream,
-    ear: UnixStream,
+    event: OwnedFd,
 }
 
 #[pymethods]
 impl Bell {
     #[new]
     fn new() -> PyResult<Self> {
-        let (clapper, ear) = UnixStream::pair()?;
-        Ok(Self(Local::new(Arc::new(Shared { rung: Mutex::default(), clapper, ear }))))
+        let event =
+            eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(io::Error::from)?;
+        Ok(Self(Local::new(Arc::new(Shared { rung: Mutex::default(), event }))))
     }
 
     fn fileno(&self) -> PyResult<RawFd> {
-        Ok(self.0.get()?.ear.as_raw_fd())
+        Ok(self.0.get()?.event.as_raw_fd())
     }
 
     /// The numbers rung since the last call.
     fn drain(&self) -> PyResult<Vec<u64>> {
         let shared = self.0.get()?;
-        let mut rung = lock(&shared.rung);
-        if !rung.is_empty() {
-            (&shared.ear).read_exact(&mut [0])?;
-        }
-        Ok(std::mem::take(&mut rung))
+        _ = rustix::io::read(&shared.event, &mut [0; 8]); // It fails if the event is clear already.
+        Ok(std::mem::take(&mut lock(&shared.rung)))
     }
 }
 
@@ -57,9 +55,11 @@ impl Wake for Rope {
     fn wake(self: Arc<Self>) {
         let Self(shared, number) = &*self;
         let mut rung = lock(&shared.rung);
-        if rung.is_empty() {
-            (&shared.clapper).write_all(&[0]).expect("an empty socket has room for a byte");
-        }
         rung.push(*number);
+        if rung.len() == 1 {
+            drop(rung); // The loop may wake at once, and must not find this locked.
+            rustix::io::write(&shared.event, &1u64.to_ne_bytes())
+                .expect("an event can be signalled");
+        }
     }
 }

@@ -9,6 +9,7 @@ use tessel::binding::Holder;
 use tessel::blocking::Tessel;
 use tessel::{AnyHandle, DoubtId, Dynamic, Error, NodeOptions};
 use tessel_ffi::{Fault, holds, operations, span};
+use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::call::Call;
@@ -21,6 +22,8 @@ use crate::{lock, with_thread_locals};
 /// What a connection's tasks share.
 pub struct Session {
     tessel: Mutex<Option<Tessel>>,
+    /// The runtime that has the connection's timers.
+    pub runtime: Handle,
     pub closed: CancellationToken,
 }
 
@@ -174,7 +177,8 @@ impl Connection {
         let holder = Mutex::new(Some(holds::enlist(Holder::of(tessel.as_async()))));
         let closed = CancellationToken::new();
         let _close_on_drop = closed.clone().drop_guard();
-        let session = Arc::new(Session { tessel: Mutex::new(Some(tessel)), closed });
+        let runtime = with_thread_locals(|| tessel.block_on(async { Handle::current() }));
+        let session = Arc::new(Session { tessel: Mutex::new(Some(tessel)), runtime, closed });
         Self(Local::new(Open { session, holder, background: Mutex::default(), _close_on_drop }))
     }
 

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use pyo3::exceptions::{PyRecursionError, PyTypeError};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyInt, PyList, PyString};
+use pyo3::types::{IntoPyDict, PyDict, PyInt, PyList, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, intern};
 
 use crate::errors::is_instance;
@@ -39,8 +39,9 @@ enum Shape {
     Items { is_list: bool },
     /// The parts are the readers of keys and of values. A `TypedDict` has a dict of the latter.
     Entries,
-    /// The parts are a dict of readers. A class that is given here takes the fields as keywords.
-    Fields(Option<Py<PyAny>>),
+    /// The parts are a dict of readers. A class that is given here takes the fields as keywords, and
+    /// also by position if `is_positional`, which is quicker.
+    Fields { class: Option<Py<PyAny>>, is_positional: bool },
 }
 
 #[pymethods]
@@ -76,15 +77,15 @@ impl Plan {
     }
 
     #[staticmethod]
-    fn fields(helper: Py<PyAny>, class: Option<Py<PyAny>>) -> Self {
-        Self::new(Shape::Fields(class), helper)
+    fn fields(helper: Py<PyAny>, class: Option<Py<PyAny>>, is_positional: bool) -> Self {
+        Self::new(Shape::Fields { class, is_positional }, helper)
     }
 
     fn __traverse__(&self, visit: PyVisit) -> Result<(), PyTraverseError> {
         match &self.shape {
             Shape::Table(known) => visit.call(known)?,
             Shape::Text { parse, print } => visit.call(parse).and_then(|()| visit.call(print))?,
-            Shape::Fields(class) => visit.call(class)?,
+            Shape::Fields { class, .. } => visit.call(class)?,
             Shape::Stored | Shape::Call | Shape::Items { .. } | Shape::Entries => {}
         }
         visit.call(&self.helper)?;
@@ -104,7 +105,9 @@ impl Plan {
             Shape::Stored => return Ok(value),
             Shape::Items { is_list } => return self.read_items(value, *is_list, depth + 1),
             Shape::Entries => return self.read_entries(value, depth + 1),
-            Shape::Fields(class) => return self.read_fields(value, class.as_ref(), depth + 1),
+            Shape::Fields { class, is_positional } => {
+                return self.read_fields(value, class.as_ref(), *is_positional, depth + 1);
+            }
             Shape::Table(known) if is_text() || value.is_exact_instance_of::<PyInt>() => {
                 known.bind(py).get_item(&value)?
             }
@@ -186,6 +189,7 @@ impl Plan {
         &self,
         value: Object<'py>,
         class: Option<&Py<PyAny>>,
+        is_positional: bool,
         depth: usize,
     ) -> PyResult<Object<'py>> {
         let py = value.py();
@@ -194,22 +198,28 @@ impl Plan {
             Ok(stored) => stored.clone(),
             Err(_) => helper.call_method1("admit", (&value,))?.cast_into()?,
         };
-        let found = PyDict::new(py);
-        for (name, reader) in self.parts(py)?.cast::<PyDict>()? {
+        let readers = self.parts(py)?.cast::<PyDict>()?;
+        let mut found = Vec::with_capacity(readers.len());
+        for (name, reader) in readers {
             if let Some(field) = stored.get_item(&name)? {
                 let field = read(&reader, field, depth).map_err(|it| at(helper, it, &name))?;
-                found.set_item(name, field)?;
+                found.push((name, field));
             }
         }
-        if let Some(class) = class.filter(|_| found.len() == stored.len()) {
-            return class.bind(py).call((), Some(&found)).or_else(|error| {
-                Err(match error.is_instance_of::<PyTypeError>(py) {
-                    true => PyErr::from_value(helper.call_method1("misfit", (value, error))?),
-                    false => error,
-                })
-            });
+        let Some(class) = class.filter(|_| found.len() == stored.len()) else {
+            return helper
+                .call_method1(intern!(py, "make"), (value, stored, found.into_py_dict(py)?));
+        };
+        let made = match is_positional && found.len() == readers.len() {
+            true => class.bind(py).call1(PyTuple::new(py, found.into_iter().map(|it| it.1))?),
+            false => class.bind(py).call((), Some(&found.into_py_dict(py)?)),
+        };
+        match made {
+            Err(error) if error.is_instance_of::<PyTypeError>(py) => {
+                Err(PyErr::from_value(helper.call_method1("misfit", (value, error))?))
+            }
+            made => made,
         }
-        helper.call_method1(intern!(py, "make"), (value, stored, found))
     }
 }
 

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tessel::{AnyHandle, Dynamic};
+use tessel::{AnyHandle, Dynamic, binding};
 use tessel_ffi::{Fault, Limit, span};
 use tokio::time::timeout;
 
@@ -81,10 +81,13 @@ impl Task {
     /// Returns its result in a tuple, or else none, and then rings `bell` with `number` when it is
     /// worth polling again.
     fn poll(&self, py: Python, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        let (tessel, mut work) = (self.caller()?.session.tessel()?, self.take()?);
-        let waker = bell.waker(number)?;
-        let poll = async { work.poll_unpin(&mut Context::from_waker(&waker)) };
-        match with_thread_locals(|| tessel.block_on(poll)) {
+        let session = &self.caller()?.session;
+        let (tessel, mut work, waker) = (session.tessel()?, self.take()?, bell.waker(number)?);
+        let poll = || {
+            let _timers = session.runtime.enter();
+            binding::batch(tessel.as_async(), || work.poll_unpin(&mut Context::from_waker(&waker)))
+        };
+        match with_thread_locals(poll) {
             Poll::Ready(result) => Ok(Some((self.deliver(py, result)?,))),
             Poll::Pending => {
                 *lock(&self.0.get()?.1) = Some(work);

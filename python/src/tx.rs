@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use futures_util::FutureExt;
 use pyo3::prelude::*;
 use tessel::{Attempt, Dynamic, HostId, Reason, binding};
 use tessel_ffi::{Arguments, operations, span};
@@ -10,7 +11,7 @@ use crate::errors::exception;
 use crate::local::Local;
 use crate::reference::Reference;
 use crate::task::{Caller, Reply, Task};
-use crate::{lock, values};
+use crate::{lock, values, with_thread_locals};
 
 #[pyclass(frozen, module = "tessel._native")]
 pub struct Tx(Local<(Arc<tessel::Tx>, Caller)>);
@@ -61,6 +62,15 @@ impl Tx {
     fn apply(&self, target: &Reference, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let (target, args) = (target.handle.clone(), arguments(&args)?);
         self.task(|tx| async move { operations::apply(&tx, &target, &verb, args).await })
+    }
+
+    /// As [`Self::apply`], for an operation that never waits and has no result. It needs no task.
+    fn perform(&self, target: &Reference, verb: &str, args: Vec<Bound<PyAny>>) -> PyResult<()> {
+        let args = arguments(&args)?;
+        self.admit()?;
+        let work = operations::apply(self.tx()?, &target.handle, verb, args);
+        let result = with_thread_locals(|| work.now_or_never());
+        result.expect("this operation sends no message").map(drop).map_err(exception)
     }
 
     /// See [`operations::name`].

@@ -180,45 +180,80 @@ fn integer(object: &Bound<PyAny>) -> PyResult<Dynamic> {
 
 /// Something must hold the handles in `value` until this returns.
 pub fn to_python(py: Python<'_>, value: Dynamic) -> PyResult<Bound<'_, PyAny>> {
-    match value {
-        Dynamic::Nil => Ok(py.None().into_bound(py)),
-        Dynamic::Boolean(truth) => truth.into_bound_py_any(py),
-        Dynamic::Integer(number) => match number.as_i64() {
-            Some(number) => number.into_bound_py_any(py),
-            None => number.as_u64().into_bound_py_any(py),
-        },
-        Dynamic::F32(number) => number.into_bound_py_any(py),
-        Dynamic::F64(number) => number.into_bound_py_any(py),
-        Dynamic::String(text) => String::from_utf8_lossy(text.as_bytes()).into_bound_py_any(py),
-        Dynamic::Binary(bytes) => Ok(PyBytes::new(py, &bytes).into_any()),
-        Dynamic::Array(items) => {
-            let items = items.into_iter().map(|item| to_python(py, item));
-            items.collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
-        }
-        Dynamic::Map(entries) => {
-            let (dict, len) = (PyDict::new(py), entries.len());
-            for (key, value) in entries {
-                dict.set_item(to_key(py, key)?, to_python(py, value)?)?;
-            }
-            if dict.len() < len {
-                return Err(raise("WrongType", "the value has keys that are equal in Python"));
-            }
-            Ok(dict.into_any())
-        }
-        Dynamic::Ext(..) => {
-            let foreign = || raise("WrongType", "the value uses an unknown MessagePack extension");
-            Reference::new(binding::unheld(&value).ok_or_else(foreign)?).into_handle(py)
-        }
-    }
+    Decoder { py, names: Vec::new() }.decode(&value)
 }
 
-/// A key must be hashable, so an array becomes a tuple, and a map a tuple of pairs.
-fn to_key(py: Python<'_>, value: Dynamic) -> PyResult<Bound<'_, PyAny>> {
-    let items: Vec<_> = match value {
-        Dynamic::Array(items) => items,
-        Dynamic::Map(entries) => entries.into_iter().map(|(k, v)| vec![k, v].into()).collect(),
-        other => return to_python(py, other),
-    };
-    let items = items.into_iter().map(|item| to_key(py, item));
-    Ok(PyTuple::new(py, items.collect::<PyResult<Vec<_>>>()?)?.into_any())
+struct Decoder<'a, 'py> {
+    py: Python<'py>,
+    /// The first keys that were text. Records repeat their fields' names, and then share one object
+    /// for each, which is hashed once.
+    names: Vec<(&'a str, Bound<'py, PyAny>)>,
+}
+
+impl<'a, 'py> Decoder<'a, 'py> {
+    const MOST_NAMES: usize = 24;
+
+    fn decode(&mut self, value: &'a Dynamic) -> PyResult<Bound<'py, PyAny>> {
+        let py = self.py;
+        match value {
+            Dynamic::Nil => Ok(py.None().into_bound(py)),
+            Dynamic::Boolean(truth) => truth.into_bound_py_any(py),
+            Dynamic::Integer(number) => match number.as_i64() {
+                Some(number) => number.into_bound_py_any(py),
+                None => number.as_u64().into_bound_py_any(py),
+            },
+            Dynamic::F32(number) => number.into_bound_py_any(py),
+            Dynamic::F64(number) => number.into_bound_py_any(py),
+            Dynamic::String(text) => match text.as_str() {
+                Some(text) => text.into_bound_py_any(py),
+                None => String::from_utf8_lossy(text.as_bytes()).into_bound_py_any(py),
+            },
+            Dynamic::Binary(bytes) => Ok(PyBytes::new(py, bytes).into_any()),
+            Dynamic::Array(items) => {
+                let items = items.iter().map(|item| self.decode(item));
+                items.collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
+            }
+            Dynamic::Map(entries) => {
+                let dict = PyDict::new(py);
+                for (key, value) in entries {
+                    dict.set_item(self.key(key)?, self.decode(value)?)?;
+                }
+                if dict.len() < entries.len() {
+                    return Err(raise("WrongType", "the value has keys that are equal in Python"));
+                }
+                Ok(dict.into_any())
+            }
+            Dynamic::Ext(..) => {
+                let foreign =
+                    || raise("WrongType", "the value uses an unknown MessagePack extension");
+                Reference::new(binding::unheld(value).ok_or_else(foreign)?).into_handle(py)
+            }
+        }
+    }
+
+    /// A key must be hashable, so an array becomes a tuple, and a map a tuple of pairs.
+    fn key(&mut self, value: &'a Dynamic) -> PyResult<Bound<'py, PyAny>> {
+        if let Some(text) = value.as_str() {
+            return Ok(self.name(text));
+        }
+        let items: PyResult<Vec<_>> = match value {
+            Dynamic::Array(items) => items.iter().map(|item| self.key(item)).collect(),
+            Dynamic::Map(entries) => (entries.iter())
+                .map(|(key, item)| (self.key(key)?, self.key(item)?).into_bound_py_any(self.py))
+                .collect(),
+            other => return self.decode(other),
+        };
+        Ok(PyTuple::new(self.py, items?)?.into_any())
+    }
+
+    fn name(&mut self, text: &'a str) -> Bound<'py, PyAny> {
+        if let Some((_, name)) = self.names.iter().find(|(known, _)| *known == text) {
+            return name.clone();
+        }
+        let name = PyString::new(self.py, text).into_any();
+        if self.names.len() < Self::MOST_NAMES {
+            self.names.push((text, name.clone()));
+        }
+        name
+    }
 }

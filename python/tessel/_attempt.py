@@ -16,7 +16,8 @@ from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
 from ._values.overwriting import Loss
-from ._values.parts import copied
+from ._values.parts import copied, frozen
+from ._values.reading import reader_of
 from ._variables import Variables
 
 A = TypeVar("A", bound="Attempt")
@@ -39,8 +40,8 @@ def _forward(verb: str) -> Callable[..., Any]:
     return operation
 
 
-def _encoded(operation: Callable[..., _native.Task], target: Any, verb: Any, args: Any) -> Any:
-    """Makes an operation's task. If a value in `args` cannot be stored, the error says where."""
+def _encoded(operation: Callable[..., Any], target: Any, verb: Any, args: Any) -> Any:
+    """Calls a native operation. If a value in `args` cannot be stored, the error says where."""
     try:
         return operation(target, verb, args)
     except BadValue:
@@ -173,10 +174,21 @@ class Attempt(Variables):
     def _revive_at(self, place: object, stored: Any, hint: Any) -> Any:
         """Reads the value of a variable or an entry, which the attempt may go on to replace."""
         before = unchanged.inexact_readings
-        value = revive(stored, hint)
+        value = reader_of(hint).read(stored)
         if unchanged.inexact_readings != before:
             self._inexact[place] = copied(stored)
         return value
+
+    def _revive_entries(self, map: Handle, pairs: list[Any]) -> list[tuple[Any, Any]]:
+        """As `_revive_at`, for many of a map's keys and values."""
+        read_key, read = reader_of(map._type(0)).read, reader_of(map._type(1)).read
+        entries = []
+        for key, stored in pairs:
+            key, before = frozen(read_key(key)), unchanged.inexact_readings
+            entries.append((key, read(stored)))
+            if unchanged.inexact_readings != before:
+                self._inexact[map, repr(key)] = copied(stored)
+        return entries
 
     def _prepare(self, place: object, value: Any, hint: Any) -> Any:
         """What to store for `value` in a variable or an entry."""
@@ -192,7 +204,7 @@ class Attempt(Variables):
     def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
         """An operation that sends no message."""
         self._admit()
-        _encoded(self._native.apply, handle._reference, verb, args).now()
+        _encoded(self._native.perform, handle._reference, verb, args)
         return self._DONE
 
     def _make(self, handle: Handle, verb: str, *args: Any) -> Any:

@@ -14,7 +14,7 @@ from ._native import Key
 from ._running import in_body
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
-from ._values import check_write, frozen, revive
+from ._values import check_write, revive
 from ._values.overwriting import possible_loss
 from ._values.simple import DEPTH
 
@@ -47,7 +47,7 @@ class _Cell(_Holder):
     __slots__ = ()
 
     def _revive(self, tx: Attempt, value: Any) -> Any:
-        return tx._revive_at(self, value, self._type()) if self._types else value
+        return tx._revive_at(self, value, self._types[0]) if self._types else value
 
     def _write(self, tx: Attempt, value: Any, may_be_empty: bool) -> Any:
         if not self._types and _native.is_plain(value, DEPTH):
@@ -232,11 +232,11 @@ class TArray(Handle, Generic[E]):
         return self._reference.size or 0
 
     def __getitem__(self, index: int) -> E:
-        index, size = operator.index(index), len(self)
+        index, size = operator.index(index), self._reference.size or 0
         if not -size <= index < size:
             raise IndexError(f"there is no element {index} in an array of {size}")
         element = self._reference.element(index % size)
-        return element if self._type() is None else revive(element, self._type())
+        return revive(element, self._types[0]) if self._types else element
 
     def __iter__(self) -> Iterator[E]:
         return map(self.__getitem__, range(len(self)))
@@ -319,7 +319,7 @@ class TMap(Handle, Generic[K, T]):
 
         One transaction can read about 200,000 entries. Go through more by `page`.
         """
-        return tx._ask(self, "entries", then=partial(self._pairs, tx))
+        return tx._ask(self, "entries", then=lambda it: tx._revive_entries(self, it))
 
     @operation
     def page(self, tx: Attempt, cursor: Any = None) -> tuple[list[tuple[K, T]], Any]:
@@ -328,7 +328,9 @@ class TMap(Handle, Generic[K, T]):
         Each page may be read in a transaction of its own. A key that is there throughout is then
         seen exactly once. A page of a spread map may be empty though it is not the last.
         """
-        return tx._ask(self, "page", cursor, then=lambda it: (self._pairs(tx, it[0]), it[1]))
+        return tx._ask(
+            self, "page", cursor, then=lambda it: (tx._revive_entries(self, it[0]), it[1])
+        )
 
     def _or(self, tx: Attempt, key: K, default: Any) -> Callable[[list[Any]], Any]:
         return lambda found: self._revive_at(tx, key, found[0]) if found else default
@@ -336,10 +338,6 @@ class TMap(Handle, Generic[K, T]):
     def _revive_at(self, tx: Attempt, key: K, value: Any) -> Any:
         hint = self._type(1)
         return value if hint is None else tx._revive_at((self, repr(key)), value, hint)
-
-    def _pairs(self, tx: Attempt, pairs: list[Any]) -> list[tuple[K, T]]:
-        keyed = ((frozen(revive(key, self._type(0))), value) for key, value in pairs)
-        return [(key, self._revive_at(tx, key, value)) for key, value in keyed]
 
 
 class TMVar(_Cell, Generic[T]):

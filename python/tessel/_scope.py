@@ -27,11 +27,11 @@ _TICK = 0.1
 _STUCK_TICKS = 50
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Scope:
     """A whole body, or one branch of it."""
 
-    owner: Scopes
+    attempt: _native.Tx
     outer: Scope | None = None
     operations: int = 0
     closed: bool = False
@@ -60,7 +60,7 @@ class Scopes:
         self._native = native
         self._timer: asyncio.TimerHandle | None = None
         self._idle_ticks = 0
-        self._open = [Scope(self)]
+        self._open = [Scope(native)]
         self._waiting: list[asyncio.Future[None]] = []
         self._unfinished: dict[object, tuple[Scope, str]] = {}
 
@@ -100,7 +100,8 @@ class Scopes:
     async def enter(self) -> Scope:
         """Waits until an operation may go ahead. It must then `leave`."""
         scope = self._own()
-        await self._until(lambda: self._may_go(scope))
+        if not self._may_go(scope):
+            await self._until(lambda: self._may_go(scope))
         scope.operations += 1
         return scope
 
@@ -112,7 +113,7 @@ class Scopes:
     async def branch(self) -> AsyncIterator[Scope]:
         """Gives a branch sole use of the attempt, until the branch and all that it started end."""
         outer = self._own()
-        inner = Scope(self, outer)
+        inner = Scope(self._native, outer)
         await self._until(lambda: self._may_go(outer) and not outer.operations)
         self._open.append(inner)
         token = _scope.set(inner)
@@ -129,7 +130,7 @@ class Scopes:
 
     def _own(self) -> Scope:
         scope = _scope.get()
-        return scope if scope and scope.owner is self else self._open[0]
+        return scope if scope and scope.attempt is self._native else self._open[0]
 
     def _may_go(self, scope: Scope) -> bool:
         if scope.closed:

@@ -330,7 +330,8 @@ class Tessel(Client):
                         raise error
                     finally:
                         del error  # Its traceback holds this frame, and so the handles in it.
-            await _run_actions(tx)
+            if tx._actions:
+                await _run_actions(tx)
             return result
         except BaseException as stop:
             give_up(call, stop)

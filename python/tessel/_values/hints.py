@@ -180,7 +180,7 @@ def is_model(kind: type) -> bool:
 
 def is_record(kind: Any) -> bool:
     """Whether it is stored as a map from the names of its fields."""
-    return is_dataclass(kind) or (is_model(kind) and not kind.__pydantic_root_model__)
+    return (is_model(kind) and not kind.__pydantic_root_model__) or is_dataclass(kind)
 
 
 def is_named(kind: type) -> bool:

@@ -12,6 +12,7 @@ from .. import _native
 from .._errors import WrongType
 from .._typing import Any
 from . import reading
+from .caches import per_type
 from .codecs import codec_for, mark_of_codec
 from .hints import (
     COLLECTIONS,
@@ -68,13 +69,18 @@ def revive_model(value: Any, kind: Any) -> Any:
     return model
 
 
+@per_type
+def _readers_of(kind: Any) -> dict[str, _native.Reader]:
+    return {name: reading.reader_of(hint) for name, hint in hints_of(kind).items()}
+
+
 def _make_model(value: Any, kind: Any) -> Any:
     """Pydantic has the last word, but it knows neither codecs, handles nor how enums are stored."""
-    unrevived, hints = [], hints_of(kind)
+    unrevived, readers = [], _readers_of(kind)
 
     def prepared(stored: Any, name: str) -> Any:
         try:
-            return reading.revive(stored, hints.get(name))
+            return readers[name].read(stored) if name in readers else stored
         except WrongType as error:
             if AMBIGUOUS in str(error) or _NOT_UNDONE in str(error):
                 add_step(error, f".{name}")

@@ -83,7 +83,7 @@ def _plan_class(kind: Any, parts: tuple[Any, ...]) -> Plan:
     if is_model(kind):
         return Plan.call(lambda value: revive_model(value, kind))
     if is_dataclass(kind):
-        return Plan.fields(_Dataclass(kind, parts), kind if is_simple_dataclass(kind) else None)
+        return _plan_dataclass(kind, parts)
     if is_enum(kind):
         return Plan.table(partial(_revive_enum, kind), _exact_members(kind))
     if issubclass(kind, dict) and (parts or kind is not dict):
@@ -91,6 +91,14 @@ def _plan_class(kind: Any, parts: tuple[Any, ...]) -> Plan:
     if issubclass(kind, COLLECTIONS):
         return Plan.items(_Collection(kind, parts), kind is list)
     return Plan.stored() if kind in UNCHECKED else Plan.call(partial(_revive_other, kind))
+
+
+def _plan_dataclass(kind: Any, parts: tuple[Any, ...]) -> Plan:
+    if not is_simple_dataclass(kind):
+        return Plan.fields(_Dataclass(kind, parts), None, False)
+    code = kind.__init__.__code__
+    is_positional = code.co_varnames[1 : code.co_argcount] == tuple(fields_of(kind))
+    return Plan.fields(_Dataclass(kind, parts), kind, is_positional)
 
 
 class _Helper:

@@ -6,6 +6,7 @@ from collections import Counter, abc, deque
 
 from .._errors import WrongType
 from .._typing import Any
+from .caches import per_type
 from .codecs import mark_of_codec
 from .hints import (
     COLLECTIONS,
@@ -41,9 +42,14 @@ def _may_round(stored: Any) -> bool:
         if type(it) is int:
             if abs(it) > 2**53:
                 return True
-        elif not (type(it) in SCALARS or is_enum(type(it)) or mark_of_codec(type(it))):
+        elif not (type(it) in SCALARS or _holds_no_integer(type(it))):
             return True
     return False
+
+
+@per_type
+def _holds_no_integer(kind: type) -> bool:
+    return bool(is_enum(kind) or mark_of_codec(kind))
 
 
 def _restore_defaults(stored: Any, made: Any) -> bool:
