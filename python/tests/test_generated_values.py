@@ -150,3 +150,27 @@ def test_an_awkward_value_is_refused_or_read_back(seed):
         if not isinstance(value, (dict, tuple)):
             outcome(kind, value, None)
     assert counts["right"] > 100 and counts["refused"] > 10, counts
+
+
+def test_each_stored_field_reaches_its_own_argument():
+    @dataclasses.dataclass
+    class Ordered:
+        a: int = 0
+        b: int = 0
+
+    @dataclasses.dataclass
+    class Mixed:
+        a: int = dataclasses.field(default=0, kw_only=True)
+        b: int = 0
+
+    for kind in Ordered, Mixed:
+        assert revive({"b": 2, "a": 1}, kind) == kind(a=1, b=2)
+        assert revive({"b": 2}, kind) == kind(b=2)
+
+
+def test_a_type_that_cannot_be_read_fails_only_the_values_that_need_it():
+    hint = dict[str, list["Absent"]]  # noqa: F821
+    for _ in range(2):
+        assert revive({"a": [], "b": [None]}, hint) == {"a": [], "b": [None]}
+        with pytest.raises(tessel.WrongType, match="only a name"):
+            revive({"a": [1]}, hint)

@@ -264,3 +264,13 @@ test("nor does a connection that has never had to wait for a reply", () => {
     setTimeout(() => process.exit(1), 10_000).unref();`;
   run(program);
 });
+
+test("a record's fields are read back whatever their names", async () => {
+  const many = Array.from({ length: 3000 }, (_, i) => `field${i}`);
+  const names = ["", "é", "x".repeat(32), ...many];
+  for (const keys of [names, ["__proto__", "toString"]]) {
+    const record = Object.fromEntries(keys.map((key) => [key, { key }]));
+    const variable = await tessel.atomically((tx) => tx.var([record, record]));
+    assert.deepEqual(await tessel.atomically((tx) => variable.read(tx)), [record, record]);
+  }
+});
