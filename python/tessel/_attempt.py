@@ -145,6 +145,7 @@ class Attempt(Variables):
     write = _forward("write")
     add = _forward("add")
     deduct = _forward("deduct")
+    field = _forward("field")
     put = _forward("put")
     push = _forward("push")
     wait = _forward("wait")

@@ -13,7 +13,7 @@ from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._handle import Handle
 from ._jobs import Target
-from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
+from ._kinds import TBag, TBoundedBag, TChan, TCopied, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._tracing import Trace
@@ -106,7 +106,7 @@ class Tx(Attempt):
         def items(self, map: TMap[K, T], /) -> list[tuple[K, T]]: ...
 
     @overload
-    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> T: ...
+    def read(self, cell: TVar[T] | TCopied[T] | TMVar[T] | TChan[T]) -> T: ...
     @overload
     def read(self, cell: TCounter) -> int: ...
     def read(self, cell: Any) -> Any:

@@ -92,6 +92,34 @@ class TVar(_Cell, Generic[T]):
         return tx._ask(self, "read", then=write)
 
 
+class TCopied(_Cell, Generic[T]):
+    """A variable for a setting, which many transactions read and few write.
+
+    Each host has a copy, so a read adds no host to its transaction. A write needs all those hosts.
+    """
+
+    __slots__ = ()
+
+    @operation
+    def read(self, tx: Attempt) -> T:
+        """Its value. The first attempt after a change may get the old value, and is then rerun."""
+        return self._fetch(tx, "read")
+
+    @operation
+    def write(self, tx: Attempt, value: T) -> None:
+        """Sets every copy, if the transaction commits."""
+        hint = self._type()
+        stored = tx._prepare(self, value, hint)
+        if not (loss := possible_loss(value, hint)):
+            return tx._ask(self, "write", stored)
+
+        def check(old: Any) -> None:
+            if why := loss.if_written_over(old):
+                tx._native.refuse(why)
+
+        return tx._ask(self, "replace", stored, then=check)
+
+
 class TCounter(Handle):
     """A count that is never negative, and that many transactions can change at once."""
 
@@ -340,6 +368,45 @@ class TMap(Handle, Generic[K, T]):
         return value if hint is None else tx._revive_at((self, repr(key)), value, hint)
 
 
+class TRecordMap(TMap[K, T]):
+    """A map of records in which some fields are counters, which many can change at once.
+
+    Those fields are plain integers in the record. Reading a whole record gives its exact counts,
+    and so conflicts with changes to them. An operation that takes a `field` raises `Misuse` if
+    there is no such record or field.
+    """
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, keys: type[L], values: type[U], /) -> TRecordMap[L, U]: ...
+        @overload
+        def of(self, *types: Any) -> TRecordMap[Any, Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation
+    def add(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
+        """Raises a counter field. On a first attempt, only the commit finds a missing record."""
+        return tx._ask(self, "add", Key(key), field, amount)
+
+    @operation
+    def take(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
+        """Lowers a counter field, or retries if it is less than `amount`."""
+        return tx._ask(self, "take", Key(key), field, amount)
+
+    @operation
+    def deduct(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
+        """As `take`, but saves a round trip as `TCounter.deduct` does."""
+        return tx._ask(self, "deduct", Key(key), field, amount)
+
+    @operation
+    def field(self, tx: Attempt, key: K, field: str, of: Any = None) -> Any:
+        """One field, as the type `of`. This does not conflict with changes to other counts."""
+        return tx._ask(self, "field", Key(key), field, then=of and (lambda it: revive(it, of)))
+
+
 class TMVar(_Cell, Generic[T]):
     """A box that holds one value or none: a reply slot, a mailbox, or a token to pass around."""
 
@@ -489,4 +556,6 @@ CLASSES = (
     TMap,
     TSpreadArray,
     TSpreadArray,
+    TCopied,
+    TRecordMap,
 )

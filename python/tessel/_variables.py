@@ -12,10 +12,12 @@ from ._kinds import (
     TBag,
     TBoundedBag,
     TChan,
+    TCopied,
     TCounter,
     TMap,
     TMVar,
     TQueue,
+    TRecordMap,
     TSem,
     TSpreadArray,
     TVar,
@@ -186,6 +188,33 @@ class Variables(ABC):
     ) -> TSpreadArray[TCounter]:
         """As `counters`, but spread over `hosts`."""
         return self._create("spread_counters", None, [list(hosts), length, fill])
+
+    @overload
+    def copied(self, hosts: Iterable[int], value: Any, *, of: type[T]) -> TCopied[T]: ...
+    @overload
+    def copied(self, hosts: Iterable[int], value: T) -> TCopied[T]: ...
+    @overload
+    def copied(self, hosts: Iterable[int], value: Any, *, of: Any) -> TCopied[Any]: ...
+    def copied(self, hosts: Iterable[int], value: Any, *, of: Any = None) -> TCopied[Any]:
+        """Makes a variable with a copy on each of `hosts`, such as `t.hosts()`.
+
+        Any other host gets its copy when a transaction there first reads it, up to 1,000 in all.
+        """
+        of = of or type_of(value)
+        check_write(value, of, is_first=True)
+        return self._create("copied", None, [list(hosts), value], of)
+
+    def record_map(
+        self, counters: list[str], *, of: tuple[Any, ...] = (), host: int | None = None
+    ) -> TRecordMap[Any, Any]:
+        """As `map`, for records in which the fields that `counters` names are counters."""
+        return self._create("record_map", host, [counters], *of)
+
+    def spread_record_map(
+        self, hosts: Iterable[int], counters: list[str], *, of: tuple[Any, ...] = ()
+    ) -> TRecordMap[Any, Any]:
+        """As `record_map`, but its records are spread evenly over `hosts`."""
+        return self._create("spread_record_map", None, [list(hosts), counters], *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""

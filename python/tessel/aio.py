@@ -35,7 +35,7 @@ from ._deferred import Deferred
 from ._errors import InDoubt
 from ._handle import Handle
 from ._jobs import Target
-from ._kinds import TBag, TBoundedBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
+from ._kinds import TBag, TBoundedBag, TChan, TCopied, TCounter, TMap, TMVar, TQueue, TVar
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
@@ -146,7 +146,7 @@ class Tx(Attempt):
         def items(self, map: TMap[K, T], /) -> Later[list[tuple[K, T]]]: ...
 
     @overload
-    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> Later[T]: ...
+    def read(self, cell: TVar[T] | TCopied[T] | TMVar[T] | TChan[T]) -> Later[T]: ...
     @overload
     def read(self, cell: TCounter) -> Later[int]: ...
     def read(self, cell: Any) -> Any:

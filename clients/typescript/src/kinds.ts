@@ -105,6 +105,24 @@ export class TVar<T> extends Handle {
   }
 }
 
+/**
+ * A variable for a setting, which many transactions read and few write. Each host has a copy, so a
+ * read adds no host to its transaction. A write needs all those hosts.
+ */
+export class TCopied<T> extends Handle {
+  readonly kind = "copied";
+
+  /** Its value. The first attempt after a change may get the old value, and is then rerun. */
+  read(tx: Tx): Promise<T> {
+    return scopeOf(tx).ask("copied.read", [this]);
+  }
+
+  /** Sets every copy, if the transaction commits. */
+  write(tx: Tx, value: T): Promise<void> {
+    return scopeOf(tx).ask("copied.write", [this, value]);
+  }
+}
+
 /** A count that is never negative, and that many transactions can change at once. */
 export class TCounter extends Handle {
   readonly kind = "counter";
@@ -267,7 +285,7 @@ export type Cursor = number | bigint;
 
 /** Millions of entries. Transactions conflict, and wake each other, only over the same key. */
 export class TMap<K, V> extends Handle {
-  readonly kind = "map";
+  readonly kind: "map" | "record-map" = "map";
 
   /** The value for `key`, if there is one. */
   get(tx: Tx, key: K): Promise<V | undefined> {
@@ -306,6 +324,41 @@ export class TMap<K, V> extends Handle {
    */
   page(tx: Tx, from: Cursor | null = null): Promise<[entries: [K, V][], next: Cursor | null]> {
     return scopeOf(tx).ask("map.page", [this, from]);
+  }
+}
+
+/** The names of the fields of `V` that could be counters. */
+export type CounterOf<V> = string &
+  { [F in keyof V]: V[F] extends number | bigint ? F : never }[keyof V];
+
+/**
+ * A map of records in which some fields are counters. Those are plain integers in the record, and
+ * many transactions can change one at once. Reading a whole record gives its exact counts, and so
+ * conflicts with those changes.
+ *
+ * An operation that takes a field fails with `Misuse` if there is no such record or field.
+ */
+export class TRecordMap<K, V> extends TMap<K, V> {
+  override readonly kind = "record-map";
+
+  /** Raises a counter field. A first attempt leaves it to the commit to find a missing record. */
+  add(tx: Tx, key: K, field: CounterOf<V>, amount: number | bigint = 1): Promise<void> {
+    return scopeOf(tx).ask("map.add", [this, key, field, amount]);
+  }
+
+  /** Lowers a counter field, or retries if it is less than `amount`. */
+  take(tx: Tx, key: K, field: CounterOf<V>, amount: number | bigint = 1): Promise<void> {
+    return scopeOf(tx).ask("map.take", [this, key, field, amount]);
+  }
+
+  /** As `take`, but saves a round trip as `TCounter.deduct` does. */
+  deduct(tx: Tx, key: K, field: CounterOf<V>, amount: number | bigint = 1): Promise<void> {
+    return scopeOf(tx).ask("map.deduct", [this, key, field, amount]);
+  }
+
+  /** One field of a record. This does not conflict with changes to its other counter fields. */
+  field<F extends string & keyof V>(tx: Tx, key: K, field: F): Promise<V[F]> {
+    return scopeOf(tx).ask("map.field", [this, key, field]);
   }
 }
 
@@ -567,6 +620,8 @@ const CLASSES: (new (bytes: Uint8Array) => Handle)[] = [
   TMap,
   TSpreadArray,
   TSpreadArray,
+  TCopied,
+  TRecordMap,
 ];
 
 decoding.handle = (bytes) => new CLASSES[bytes[0]!]!(bytes);

@@ -1,5 +1,6 @@
 import { Retry, TesselError } from "./errors.js";
 import { TCounter, ofKind, safeCount } from "./kinds.js";
+import type { CounterOf, TCopied, TRecordMap } from "./kinds.js";
 import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } from "./kinds.js";
 import type { TBoundedBag, TSpreadArray, TTimer, TVar, TWorkQueue } from "./kinds.js";
 import { askProcess } from "./native.js";
@@ -163,6 +164,24 @@ export class Tx {
   /** As `map`, but its entries are spread evenly over `hosts`. */
   spreadMap<K, V>(hosts: number[]): TMap<K, V> {
     return this.#create("spread_map", hosts);
+  }
+
+  /** As `map`, for records in which the named fields are counters. */
+  recordMap<K, V>(counters: CounterOf<V>[]): TRecordMap<K, V> {
+    return this.#create("record_map", counters);
+  }
+
+  /** As `recordMap`, but its records are spread evenly over `hosts`. */
+  spreadRecordMap<K, V>(hosts: number[], counters: CounterOf<V>[]): TRecordMap<K, V> {
+    return this.#create("spread_record_map", hosts, counters);
+  }
+
+  /**
+   * Makes a variable with a copy on each of `hosts`. Any other host gets its copy when a transaction
+   * there first reads the variable, up to 1,000 copies in all.
+   */
+  copied<T>(hosts: number[], value: T): TCopied<T> {
+    return this.#create("copied", hosts, value);
   }
 
   /** As `array`, but spread over `hosts`. */

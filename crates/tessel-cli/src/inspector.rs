@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::time::Instant;
 
+use tessel::binding::RecordLayout;
 use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
@@ -14,7 +15,7 @@ use tessel_wire::worker::{Request, Response};
 use tessel_wire::{
     Answer, Ask, Found, HostId, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
 };
-use tessel_worker::WorkQueue;
+use tessel_worker::{Copies, WorkQueue};
 
 use crate::json::to_json;
 use crate::path::{DEAD_LETTERS, Path, Root, Step};
@@ -190,9 +191,12 @@ impl Page {
             // A channel's links could go on for as long as its items do.
             Kind::Var if of.kind == Kind::Chan => return None,
             Kind::Var | Kind::MVar => (of.id.key(), true),
-            Kind::WorkQueue | Kind::SpreadMap | Kind::SpreadVarArray | Kind::SpreadCounterArray => {
-                (head, true)
-            }
+            Kind::WorkQueue
+            | Kind::Copied
+            | Kind::RecordMap
+            | Kind::SpreadMap
+            | Kind::SpreadVarArray
+            | Kind::SpreadCounterArray => (head, true),
             Kind::VarArray | Kind::Map | Kind::Chan => (head, false),
             _ => return None,
         };
@@ -235,6 +239,16 @@ impl Page {
                 let part =
                     |(place, &id)| Reached { spread: (place, parts.len() as u64), ..of.part(id) };
                 found.extend((0..).zip(&parts).map(part));
+            }
+            Kind::RecordMap => {
+                let parts = RecordLayout::stored_in(value).into_iter().flat_map(|it| it.parts);
+                found.extend(parts.map(|part| of.part(part)));
+            }
+            Kind::Copied => {
+                for copy in Copies::listed_in(value).iter().flat_map(Copies::all) {
+                    found.push(of.part(id(Kind::Counter, copy.stamp.var, 0)));
+                    found.push(of.part(id(Kind::Var, copy.value.var, 0)));
+                }
             }
             _ => find_in_variable(&of.path, value, &mut found),
         }

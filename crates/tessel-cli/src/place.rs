@@ -6,8 +6,8 @@ use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
     Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, TArray, TBag, TBoundedBag,
-    TCounter, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx,
-    binding,
+    TCounter, TMap, TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
+    Tessel, Tx, binding,
 };
 use tessel_wire::{ClusterMap, Shape, frame};
 
@@ -21,6 +21,7 @@ const SHOWN_ELEMENTS: usize = 10;
 const SHOWN_ITEMS: usize = 100;
 
 type AnyMap = TMap<Dynamic, Dynamic>;
+type AnyRecordMap = TRecordMap<Dynamic, Dynamic>;
 type AnySpreadMap = TSpreadMap<Dynamic, Dynamic>;
 
 /// Where a path has led.
@@ -53,16 +54,21 @@ impl Place {
                 (Kind::Map, Step::Key(key)) => {
                     handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
                 }
+                (Kind::RecordMap, Step::Key(key)) => {
+                    handle.cast::<AnyRecordMap>()?.get(tx, from_json(tessel, key)?).await?
+                }
                 (Kind::SpreadMap, Step::Key(key)) => {
                     handle.cast::<AnySpreadMap>()?.get(tx, from_json(tessel, key)?).await?
                 }
                 (Kind::Map | Kind::SpreadMap, &Step::Hash(hash @ Shape::TABLE_COUNTERS..)) => {
                     Some(entry_at(tx, id, hash).await?)
                 }
-                (Kind::Var | Kind::MVar, Step::Follow) => {
+                (Kind::Var | Kind::MVar | Kind::Copied, Step::Follow) => {
                     stored(tx, id).await?.filter(|value| binding::unheld(value).is_some())
                 }
-                (Kind::Var | Kind::MVar, _) => stored(tx, id).await?.and_then(|it| part(it, step)),
+                (Kind::Var | Kind::MVar | Kind::Copied, _) => {
+                    stored(tx, id).await?.and_then(|it| part(it, step))
+                }
                 (kind, _) => return Err(Abort::new(format!("a {kind} has no {step}"))),
             },
         };
@@ -92,7 +98,7 @@ impl Place {
         }
         let Some(length) = length(tx, handle).await? else { return single(tx, handle).await };
         let first = match handle.kind() {
-            Kind::Map | Kind::SpreadMap => entries(tx, handle, most).await?,
+            Kind::Map | Kind::SpreadMap | Kind::RecordMap => entries(tx, handle, most).await?,
             kind if is_array(kind) => {
                 let read = async |index| single(tx, &element(tx, handle, index).await?).await;
                 try_join_all((0..length).take(most).map(read)).await?.into()
@@ -121,6 +127,7 @@ async fn length(tx: &Tx, handle: &AnyHandle) -> Attempt<Option<u64>> {
         Kind::BoundedBag => handle.cast::<TBoundedBag<Dynamic>>()?.len(tx).await?,
         Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.len(tx).await?,
         Kind::Map => handle.cast::<AnyMap>()?.len(tx).await?,
+        Kind::RecordMap => handle.cast::<AnyRecordMap>()?.len(tx).await?,
         Kind::SpreadMap => handle.cast::<AnySpreadMap>()?.len(tx).await?,
         _ => return Ok(None),
     }))
@@ -171,7 +178,10 @@ async fn single(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
 
 /// The value of a variable or a box, unless it holds no bytes.
 async fn stored(tx: &Tx, id: Id) -> Attempt<Option<Dynamic>> {
-    let value = binding::read(tx, id.key()).await?;
+    let value = match id.kind() {
+        Kind::Copied => binding::read_copied(tx, id.variable()).await?,
+        _ => binding::read(tx, id.key()).await?,
+    };
     let decode = || binding::decode(&value).ok_or(format!("{id} does not hold MessagePack"));
     Ok((!value.bytes().is_empty()).then(decode).transpose()?)
 }
@@ -184,9 +194,10 @@ async fn entries(tx: &Tx, map: &AnyHandle, limit: usize) -> Attempt<Value> {
     let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next.filter(|_| entries.len() < limit) {
         let page;
-        (page, next) = match map.cast::<AnyMap>() {
-            Ok(map) => map.page(tx, cursor).await?,
-            Err(_) => map.cast::<AnySpreadMap>()?.page(tx, cursor).await?,
+        (page, next) = match map.kind() {
+            Kind::Map => map.cast::<AnyMap>()?.page(tx, cursor).await?,
+            Kind::RecordMap => map.cast::<AnyRecordMap>()?.page(tx, cursor).await?,
+            _ => map.cast::<AnySpreadMap>()?.page(tx, cursor).await?,
         };
         entries.extend(page.iter().map(|(key, value)| json!([to_json(key), to_json(value)])));
     }

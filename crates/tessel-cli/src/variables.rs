@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCounter, TVar, Tessel,
-    Tx, binding,
+    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCopied, TCounter, TVar,
+    Tessel, Tx, binding,
 };
 use tessel_wire::{HostId, VarId};
 
@@ -184,6 +184,7 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
     }
     match (handle.kind(), value.as_i64()) {
         (Kind::Var, _) => handle.cast::<TVar<Dynamic>>()?.write(tx, value),
+        (Kind::Copied, _) => handle.cast::<TCopied<Dynamic>>()?.write(tx, value).await,
         (Kind::Counter, Some(count @ 0..)) => {
             let counter = handle.cast::<TCounter>()?;
             let change = count - counter.get(tx).await?;

@@ -82,7 +82,7 @@ impl Arguments {
         self.list()?.rest(|hosts| hosts.number().map(HostId))
     }
 
-    fn list(&mut self) -> Result<Self, Error> {
+    pub(crate) fn list(&mut self) -> Result<Self, Error> {
         match self.value() {
             Dynamic::Array(items) => Ok(Self(items.into(), self.1.clone())),
             other => Err(expected("a list", &other)),

@@ -9,8 +9,8 @@ use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
     AnyHandle, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome, TArray, TBag,
-    TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer,
-    TVar, TWorkQueue, Tessel, Tx, binding,
+    TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem, TSpreadArray,
+    TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
 use crate::{Arguments, ErrorKind, Fault, reply};
@@ -38,8 +38,17 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
         "spread_counters" => {
             tx.spread_counters(&args.hosts()?, args.number()?, args.number()?)?.erase()
         }
+        "copied" => tx.copied(&args.hosts()?, args.value())?.erase(),
+        "record_map" => new_record_map(tx, &[tx.home()], args)?,
+        "spread_record_map" => new_record_map(tx, &args.hosts()?, args)?,
         _ => return unknown(kind),
     })
+}
+
+fn new_record_map(tx: &Tx, hosts: &[tessel::HostId], mut args: Arguments) -> Attempt<AnyHandle> {
+    let counters = args.list()?.rest(Arguments::text)?;
+    let counters = Vec::from_iter(counters.iter().map(String::as_str));
+    Ok(tx.spread_record_map::<Dynamic, Dynamic>(hosts, &counters)?.erase())
 }
 
 /// The operations that finish when they are first polled, so a client need not await them.
@@ -61,7 +70,7 @@ pub const NEVER_WAIT: [&str; 12] = [
 /// The word that the requests on this kind start with. Kinds that have the same verbs share one.
 pub fn prefix(kind: Kind) -> &'static str {
     match kind {
-        Kind::SpreadMap => Kind::Map.word(),
+        Kind::SpreadMap | Kind::RecordMap => Kind::Map.word(),
         Kind::SpreadVarArray | Kind::SpreadCounterArray => "spread-array",
         other => other.word(),
     }
@@ -82,6 +91,8 @@ pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> 
         Kind::SpreadVarArray | Kind::SpreadCounterArray => {
             Box::pin(spread_array(tx, target, verb, args)).await
         }
+        Kind::Copied => Box::pin(copied(tx, target.cast()?, verb, args)).await,
+        Kind::RecordMap => Box::pin(record_map(tx, target.cast()?, verb, args)).await,
         Kind::BoundedBag => Box::pin(bounded_bag(tx, target.cast()?, verb, args)).await,
         Kind::Timer => Box::pin(timer(tx, target.cast()?, verb, args)).await,
         Kind::WorkQueue => Box::pin(work_queue(tx, target.cast()?, verb, args)).await,
@@ -96,6 +107,23 @@ async fn var(tx: &Tx, var: TVar<Dynamic>, verb: &str, mut args: Arguments) -> At
         "read" => var.read(tx).await,
         "reread" => binding::reread(tx, &var.erase()),
         "write" => var.write(tx, args.value()).map(nil),
+        _ => unknown(verb),
+    }
+}
+
+async fn copied(
+    tx: &Tx,
+    it: TCopied<Dynamic>,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    match verb {
+        "read" => it.read(tx).await,
+        "write" => it.write(tx, args.value()).await.map(nil),
+        "replace" => {
+            let old = it.read(tx).await?;
+            it.write(tx, args.value()).await.map(|()| old)
+        }
         _ => unknown(verb),
     }
 }
@@ -262,6 +290,22 @@ macro_rules! map_verbs {
 
 map_verbs!(map, TMap);
 map_verbs!(spread_map, TSpreadMap);
+map_verbs!(whole_records, TRecordMap);
+
+async fn record_map(
+    tx: &Tx,
+    map: TRecordMap<Dynamic, Dynamic>,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    match verb {
+        "add" => map.add(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+        "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+        "deduct" => map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+        "field" => map.field(tx, args.value(), &args.text()?).await,
+        _ => whole_records(tx, map, verb, args).await,
+    }
+}
 
 async fn spread_array(
     tx: &Tx,

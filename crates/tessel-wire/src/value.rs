@@ -135,6 +135,14 @@ pub enum Content {
 }
 
 impl Content {
+    /// Whether a table in which this is the element at `index` may purge it.
+    pub fn is_blank_at(&self, index: u64) -> bool {
+        match self {
+            Self::Value(value) => value.weight() == 0,
+            Self::Count(count) => *count == 0 && Shape::FIELD_COUNTS.contains(&index),
+        }
+    }
+
     /// A digest by which a worker and a host can tell that they have the same content.
     pub fn digest(&self) -> u64 {
         twox_hash::XxHash64::oneshot(0, &crate::frame::encode(self))
@@ -191,17 +199,38 @@ pub enum Shape {
     /// One cell, which holds a [`Delivery`](crate::Delivery) while the timer is armed. When that is
     /// due, the host empties the cell and puts the item in the target, in one transaction.
     Timer(Value),
+    /// A [table](Self::Table) whose counters go on to the end of [`Self::FIELD_COUNTS`]. Since format 0.3.
+    RecordTable,
 }
 
 impl Shape {
     /// How many of a [table](Self::Table)'s elements are counters.
     pub const TABLE_COUNTERS: u64 = 2;
+    /// Where a [record table](Self::RecordTable) has the counts of its records' fields. Such a count
+    /// takes no room while it is zero, like a value that is empty.
+    pub const FIELD_COUNTS: std::ops::Range<u64> = 1 << 62..1 << 63;
+    /// Why a cluster of format 0.2 creates no record table.
+    pub const NO_RECORD_TABLES: &str =
+        "a record map needs format 0.3; upgrade every node, and run `tessel upgrade finalise`";
+
+    /// The index of a table's first value. All the elements before it are counters.
+    pub fn first_value(&self) -> u64 {
+        if matches!(self, Self::RecordTable) {
+            Self::FIELD_COUNTS.end
+        } else {
+            Self::TABLE_COUNTERS
+        }
+    }
 
     pub fn refs(&self) -> &[VarId] {
         match self {
             Self::One(content) | Self::Array { fill: content, .. } => content.refs(),
             Self::Timer(cell) => cell.refs(),
-            Self::Bag | Self::BoundedBag { .. } | Self::Queue { .. } | Self::Table => &[],
+            Self::Bag
+            | Self::BoundedBag { .. }
+            | Self::Queue { .. }
+            | Self::Table
+            | Self::RecordTable => &[],
         }
     }
 
@@ -210,7 +239,11 @@ impl Shape {
         match self {
             Self::One(content) | Self::Array { fill: content, .. } => content.weight(),
             Self::Timer(cell) => cell.weight(),
-            Self::Bag | Self::BoundedBag { .. } | Self::Queue { .. } | Self::Table => 0,
+            Self::Bag
+            | Self::BoundedBag { .. }
+            | Self::Queue { .. }
+            | Self::Table
+            | Self::RecordTable => 0,
         }
     }
 

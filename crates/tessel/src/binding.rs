@@ -14,6 +14,7 @@ pub use crate::handle::holding::Opaque;
 use crate::key::index_of;
 pub use crate::key::orders::may_lose_key;
 pub use crate::key::{Mark, Placing};
+pub use crate::kinds::record_map::layout::RecordLayout;
 pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
@@ -156,6 +157,11 @@ pub fn decode(value: &Value) -> Option<Dynamic> {
 /// The bytes in any cell that is not a count.
 pub async fn read(tx: &Tx, cell: Key) -> Attempt<Value> {
     Ok(tx.core.read(cell).await?)
+}
+
+/// As [`read`], for the value of a copied variable.
+pub async fn read_copied(tx: &Tx, root: tessel_wire::VarId) -> Attempt<Value> {
+    Ok(tessel_worker::Copied(root).read(&tx.core).await?)
 }
 
 /// The oldest items of a bag or queue, at most `limit` of them, for showing to a person.

@@ -40,8 +40,8 @@ use crate::NodeOptions;
 use crate::link::Link;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, TArray,
-    TBag, TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap,
-    TTimer, TVar, TWorkQueue,
+    TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem,
+    TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
 };
 
 thread_local! {
@@ -156,6 +156,9 @@ impl Tessel {
         fn bounded_bag<T>(capacity: u64) -> Result<TBoundedBag<T>>;
         fn timer() -> Result<TTimer>;
         fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
+        fn copied<T: Serialize>(value: T) -> Result<TCopied<T>>;
+        fn record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
+        fn spread_record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_map<K, V>() -> Result<TSpreadMap<K, V>>;
         fn spread_array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TSpreadArray<TVar<T>>>;
         fn spread_counters(len: u64, fill: i64) -> Result<TSpreadArray<TCounter>>;

@@ -10,6 +10,7 @@ use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, T
 use tessel_wire::*;
 use tessel_worker::{Error, Later, Resolution};
 
+use crate::copies::CopiedVariables;
 use crate::deferred::Deferred;
 use crate::model::Op;
 use crate::timer_events::TimerEvent;
@@ -52,6 +53,8 @@ pub struct History {
     /// Since when so many nodes have had their wall clocks set forward while they were stopped that
     /// they could be a majority of a host's replicas.
     pub clocks_misled: Option<Time>,
+    /// What stands behind each copied variable.
+    pub(crate) copied: CopiedVariables,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.
@@ -289,9 +292,23 @@ impl History {
         }
     }
 
+    /// The library adds a copy to a copied variable by a call of its own, which changes nothing in the
+    /// model, and whose outcome no program is told.
+    fn note_own_call(&mut self, worker: usize, priority: Priority) {
+        if !self.priorities.contains_key(&priority) {
+            let call = self.begin_call(worker);
+            let attempt = self.begin_attempt(call, priority, Reason::First);
+            self.end_body(attempt);
+            self.end_call(call, End::Abandoned);
+        }
+    }
+
     pub(crate) fn sent(&mut self, worker: usize, message: &FromWorker) {
         match &message.request {
             Request::Commit { id, priority, parts } => {
+                if parts.iter().any(|(_, part)| self.copied.note_extension(part)) {
+                    self.note_own_call(worker, *priority);
+                }
                 let hosts = parts.iter().map(|(host, _)| *host).collect();
                 let (attempt, sent) = (self.priorities[priority], self.now);
                 let commit = Commit {
@@ -315,6 +332,14 @@ impl History {
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Query { priority, queries, .. } => {
+                if !self.copied.is_empty()
+                    && matches!(
+                        queries.first(),
+                        Some((_, Query::Confirm { .. } | Query::ConfirmedRead(_)))
+                    )
+                {
+                    self.note_own_call(worker, *priority);
+                }
                 self.queried.insert((worker, message.id), *priority);
                 match queries.first() {
                     Some((_, Query::Confirm { at, .. })) => {
@@ -329,12 +354,15 @@ impl History {
             Request::Park(Park { priority, reads, .. }) => {
                 // A second look parks again under a priority that no attempt has run with.
                 if let Some(&attempt) = self.priorities.get(priority) {
+                    let modelled =
+                        |it: &Parked| Parked { key: self.copied.modelled(it.key), ..*it };
+                    let reads = reads.iter().map(modelled).collect();
                     let (now, attempt) = (self.now, self.attempt_mut(attempt));
                     if !attempt.deferred.is_empty() && attempt.retried.is_none() {
                         attempt.retried = Some(now);
                         attempt.ran_in_place();
                     }
-                    attempt.parked.clone_from(reads);
+                    attempt.parked = reads;
                 }
             }
             _ => {}

@@ -5,6 +5,7 @@
 //! hand, which is called a **story**. `lab/TESTING.md` has more.
 
 pub mod check;
+mod copies;
 pub mod deferred;
 mod dice;
 mod ending;
@@ -32,7 +33,7 @@ use tessel_gateway::with_stuck_limit;
 
 pub use self::dice::{ms, us};
 pub use self::report::{Probes, Report};
-pub use self::work::{Patience, Step};
+pub use self::work::{KindStep, Patience, Step};
 pub use self::world::Hardware;
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
 use crate::dice::Dice;
@@ -72,6 +73,8 @@ pub struct Options {
     pub links: bool,
     /// Whether outages are long, and gateways hand back all but a few of the requests that wait for them.
     pub hand_backs: bool,
+    /// Whether bodies use copied variables and counter fields. It cannot be combined with `restores`.
+    pub kinds: bool,
     /// Whether nodes share machines, which go down or are destroyed as a whole.
     pub machines: bool,
 }
@@ -89,6 +92,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
+    }
+    if options.kinds {
+        plan.themes.extend([Theme::Settings, Theme::Records].repeat(plan.themes.len().div_ceil(3)));
     }
     if options.sponsors {
         plan.hardware.nodes = plan.hardware.nodes.max(dice.pick(&[2, 4, 5, 6]));

@@ -63,6 +63,9 @@ struct Arguments {
     /// Make outages long, and have gateways hand back all but a few of the requests that wait for them
     #[arg(long, conflicts_with = "hours")]
     hand_backs: bool,
+    /// Have bodies use copied variables and counter fields
+    #[arg(long, conflicts_with = "restore")]
+    kinds: bool,
     /// Put several nodes on one machine, and have whole machines go down or be destroyed
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
     machines: bool,
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         twins: arguments.twins,
         links: arguments.links,
         hand_backs: arguments.hand_backs,
+        kinds: arguments.kinds,
         machines: arguments.machines,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };

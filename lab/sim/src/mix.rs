@@ -9,10 +9,10 @@ use tessel_worker::{InDoubt, Items, Store};
 
 use crate::deferred::Deferred;
 use crate::dice::{Dice, ms, us};
-use crate::model::{SLOTS, Thing};
+use crate::model::{RECORDS, SLOTS, Thing};
 use crate::plan::{Plan, Theme};
 use crate::verdict::Violation;
-use crate::work::{Context, Patience, Step};
+use crate::work::{Context, KindStep, Patience, Step};
 
 const CAPACITY: i64 = 2;
 
@@ -31,6 +31,8 @@ pub struct Mix {
     maps: Vec<VarId>,
     /// The variables that deferred updates add to.
     numbers: Vec<Key>,
+    record_tables: Vec<VarId>,
+    settings: Vec<Key>,
     /// Calls that ended in doubt, for any task to resolve.
     doubts: RefCell<Vec<InDoubt>>,
 }
@@ -72,8 +74,17 @@ impl Mix {
         if plan.themes.contains(&Theme::Deferred) {
             shapes.extend(vec![Shape::One(text("\x05")); few]);
         }
+        let of_each_kind = if plan.themes.contains(&Theme::Settings) { 2 } else { 0 };
+        shapes.extend(vec![Shape::RecordTable; of_each_kind]);
         let steps = shapes.iter().map(|shape| Step::Create(dice.pick(&hosts), shape.clone()));
-        let mut keys = create(steps.collect())?
+        let mut steps = Vec::from_iter(steps);
+        for _ in 0..of_each_kind {
+            let others = if dice.chance(0.3) { Vec::new() } else { dice.some_of(&hosts) };
+            steps.push(Step::Kind(KindStep::CreateCopied(dice.pick(&hosts), others)));
+        }
+        let mut vars = create(steps)?;
+        let settings = vars.drain(shapes.len()..).map(VarId::head).collect();
+        let mut keys = vars
             .into_iter()
             .zip(&shapes)
             .map(|(var, shape)| var.at(Thing::of_shape(shape).len() as u64 - 1));
@@ -81,6 +92,9 @@ impl Mix {
             cells.map(|(count, _)| keys.by_ref().take(count).collect());
         let [bags, queues, bounded, maps] =
             [few; 4].map(|count| keys.by_ref().take(count).map(|key| key.var).collect());
+        let mut numbers = Vec::from_iter(keys);
+        let record_tables =
+            numbers.drain(numbers.len() - of_each_kind..).map(|key| key.var).collect();
         let doubts = RefCell::default();
         Ok(Self {
             plan,
@@ -94,7 +108,9 @@ impl Mix {
             queues,
             bounded,
             maps,
-            numbers: keys.collect(),
+            numbers,
+            record_tables,
+            settings,
             doubts,
         })
     }
@@ -149,6 +165,18 @@ impl Mix {
     }
 
     fn transaction(&self, dice: &mut Dice) -> Vec<Step> {
+        if self.settings.is_empty() {
+            return self.work(dice);
+        }
+        // Most bodies read their settings first. Some change them together.
+        let step = if dice.chance(0.1) { KindStep::SetCopied } else { KindStep::ReadCopied };
+        let mut first = Vec::from_iter(self.settings.iter().map(|&key| Step::Kind(step(key))));
+        first.rotate_left(dice.below(2));
+        first.truncate(dice.below(3));
+        [first, self.work(dice)].concat()
+    }
+
+    fn work(&self, dice: &mut Dice) -> Vec<Step> {
         if self.plan.is_large && dice.chance(0.3) {
             return self.large(dice);
         }
@@ -205,6 +233,20 @@ impl Mix {
             }
             Theme::Deferred => self.deferring(dice),
             Theme::Maps => mapping(dice.pick(&self.maps), dice),
+            Theme::Settings => {
+                let step = Step::Kind(KindStep::on_copied(dice.pick(&self.settings), dice));
+                match dice.below(6) {
+                    0 => vec![Step::Join(vec![step, Step::Read(list)])],
+                    1 => vec![Step::Join(vec![Step::Read(list), step])],
+                    _ => vec![step],
+                }
+            }
+            Theme::Records => {
+                let cell = dice
+                    .pick(&self.record_tables)
+                    .at(RECORDS.start + dice.below(RECORDS.count()) as u64);
+                perhaps_waiting(Step::Kind(KindStep::on_record(cell, dice)), dice)
+            }
             Theme::Joins => {
                 let steps = (0..dice.within(2..=4)).map(|_| self.operation(dice)).collect();
                 perhaps_waiting(Step::Join(steps), dice)

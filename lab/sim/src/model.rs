@@ -12,6 +12,25 @@ use crate::deferred::NUMBERS;
 /// The only values of a table that programs use. Its counters come before them.
 pub const SLOTS: Range<u64> = Shape::TABLE_COUNTERS..Shape::TABLE_COUNTERS + 4;
 
+/// The only records of a record table that programs use. Each has one counter field.
+pub const RECORDS: Range<u64> = Shape::FIELD_COUNTS.end..Shape::FIELD_COUNTS.end + 2;
+
+/// The count of the record at `cell`.
+pub fn field_of(cell: Key) -> Key {
+    cell.var.at(cell.index - RECORDS.start + Shape::FIELD_COUNTS.start)
+}
+
+/// The records and counts of a new variable of this shape, by index.
+pub fn records_of(shape: &Shape) -> Vec<(u64, Thing)> {
+    let both =
+        |(record, count)| [(record, Thing::Value(Value::default())), (count, Thing::Count(0))];
+    RECORDS
+        .zip(Shape::FIELD_COUNTS)
+        .filter(|_| *shape == Shape::RecordTable)
+        .flat_map(both)
+        .collect()
+}
+
 /// What one key holds. A bag or queue is one thing, at its head.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Thing {
@@ -99,6 +118,7 @@ impl Thing {
             // The model knows nothing of firings, so a story with a timer cannot be judged.
             Shape::Timer(cell) => vec![Self::Value(cell.clone())],
             Shape::BoundedBag { .. } => unreachable!("no step creates {shape:?}"),
+            Shape::RecordTable => vec![Self::Count(0)],
             Shape::Table => {
                 let counters = (0..SLOTS.start).map(|_| Self::Count(0));
                 counters.chain(SLOTS.map(|_| Self::Value(Value::default()))).collect()

@@ -211,6 +211,10 @@ pub enum Theme {
     Long,
     /// Takes and updates that hosts run. Only [`Plan::deferring`] adds it.
     Deferred,
+    /// Copied variables. This and the next are used only with [`Options::kinds`](crate::Options::kinds).
+    Settings,
+    /// Records with a counter field.
+    Records,
 }
 
 impl Theme {

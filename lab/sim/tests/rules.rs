@@ -390,6 +390,30 @@ fn stuck_is_no_outcome() {
 }
 
 #[test]
+fn assumptions_are_checked() {
+    seeds_with_options_need(
+        rules::AssumptionsAreChecked,
+        Options { kinds: true, ..Options::default() },
+    );
+}
+
+#[test]
+fn assumptions_overlap() {
+    seeds_with_options_need(
+        rules::AssumptionsOverlap,
+        Options { kinds: true, ..Options::default() },
+    );
+}
+
+#[test]
+fn fields_need_their_record() {
+    seeds_with_options_need(
+        rules::FieldsNeedTheirRecord,
+        Options { kinds: true, ..Options::default() },
+    );
+}
+
+#[test]
 fn deposed_says_unknown() {
     seeds_need(rules::DeposedSaysUnknown);
 }

@@ -138,6 +138,11 @@ fn so_do_they_when_gateways_hand_back_what_waits_for_an_outage() {
     check_seeds(Options { hand_backs: true, ..Options::default() }, &paths);
 }
 
+#[test]
+fn seeds_with_copied_variables_and_counter_fields_keep_every_promise() {
+    check_seeds(Options { kinds: true, ..Options::default() }, &["attempt: woken"]);
+}
+
 /// The gateways of the restored cluster keep as few stuck requests as those of the first. In this seed
 /// one of them fails a call at once, just after its clock has leapt.
 #[test]

@@ -48,7 +48,7 @@ impl Variable {
             Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. } => {
                 Self::Items(Arc::new(Items::new(shape, version)))
             }
-            Shape::Table => Self::Table(Arc::new(Table::new(version))),
+            Shape::Table | Shape::RecordTable => Self::Table(Arc::new(Table::new(shape, version))),
             Shape::Timer(cell) => Self::Timer(Arc::new(Timer::new(cell, version))),
         }
     }
@@ -61,7 +61,7 @@ impl Variable {
             Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. } => {
                 Items::is_creatable(shape)
             }
-            Shape::Table => true,
+            Shape::Table | Shape::RecordTable => true,
             Shape::Timer(cell) => Timer::is_creatable(var, cell),
         }
     }

@@ -4,6 +4,8 @@
 //! while as a *tombstone*, so that readers and parked transactions can tell when it changed. The
 //! leader then purges it, which leaves it as if it had never been written. So if an element takes
 //! no room, the table knows only that it has been empty since the last purged tombstone.
+//!
+//! In a record table, a field's count of zero is empty in this sense too.
 
 use std::iter::once;
 
@@ -22,6 +24,7 @@ const LISTING_CELLS: usize = 1024;
 /// The elements of a table that have been written.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
+    shape: Shape,
     /// What an unwritten counter and an unwritten value hold.
     zero: Cell,
     empty: Cell,
@@ -34,10 +37,11 @@ pub struct Table {
 }
 
 impl Table {
-    pub(crate) fn new(version: Timestamp) -> Self {
+    pub(crate) fn new(shape: Shape, version: Timestamp) -> Self {
         let cell = |content| Cell { version, content };
         let (zero, empty) = (cell(Content::Count(0)), cell(Content::Value(Value::default())));
         Self {
+            shape,
             zero,
             empty,
             written: OrdMap::new(),
@@ -75,14 +79,14 @@ impl Table {
 
     /// Whether this is the index of a value that is a tombstone or takes no room.
     pub fn is_empty(&self, index: u64) -> bool {
-        self.get(index).content == self.empty.content
+        self.get(index).content.is_blank_at(index)
     }
 
     /// The mutations that purge these tombstones of `var`, which is this table. The oldest comes first.
     pub fn purge(&self, var: VarId, tombstones: &[(Timestamp, u64)]) -> Vec<Mutation> {
         let purged =
             tombstones.last().map(|&(last, _)| Mutation::Purged(var, last.max(self.purged)));
-        let unwrite = |&(_, index)| Mutation::Cell(var.at(index), self.empty.clone());
+        let unwrite = |&(_, index)| Mutation::Cell(var.at(index), self.unwritten(index).clone());
         purged.into_iter().chain(tombstones.iter().map(unwrite)).collect()
     }
 
@@ -100,7 +104,7 @@ impl Table {
     fn replace(&mut self, index: u64, new: Cell) -> Cell {
         let takes_room = new != *self.unwritten(index);
         let tombstone =
-            |cell: &Cell| (cell.content == self.empty.content).then_some((cell.version, index));
+            |cell: &Cell| cell.content.is_blank_at(index).then_some((cell.version, index));
         let added = tombstone(&new).filter(|_| takes_room);
         let old = match takes_room {
             true => self.written.insert(index, new),
@@ -112,7 +116,7 @@ impl Table {
     }
 
     fn unwritten(&self, index: u64) -> &Cell {
-        if index < Shape::TABLE_COUNTERS { &self.zero } else { &self.empty }
+        if index < self.shape.first_value() { &self.zero } else { &self.empty }
     }
 }
 
@@ -123,7 +127,7 @@ impl Behaviour for Table {
 
     /// The values that are not empty, among some of those at `from` and after.
     fn list(&self, from: u64) -> Option<Listing> {
-        let mut rest = self.written.range(from.max(Shape::TABLE_COUNTERS)..);
+        let mut rest = self.written.range(from.max(self.shape.first_value())..);
         let covered = rest.by_ref().take(LISTING_CELLS);
         let filled = covered.filter(|(_, cell)| cell.content != self.empty.content);
         let indexes = filled.map(|(&index, _)| index).collect();
@@ -135,7 +139,11 @@ impl Behaviour for Table {
     }
 
     fn values_from(&self, from: u64) -> Box<dyn Iterator<Item = (u64, &Value)> + '_> {
-        Box::new(self.written.range(from..).filter_map(|(&at, cell)| Some((at, value_of(cell)?))))
+        Box::new(
+            self.written
+                .range(from.max(self.shape.first_value())..)
+                .filter_map(|(&at, cell)| Some((at, value_of(cell)?))),
+        )
     }
 
     fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
@@ -149,7 +157,7 @@ impl Behaviour for Table {
     }
 
     fn mutations(&self, var: VarId) -> Mutations {
-        let create = Mutation::Create(var, Shape::Table, self.empty.version);
+        let create = Mutation::Create(var, self.shape.clone(), self.empty.version);
         let purged =
             (self.purged != Timestamp::NEVER).then_some(Mutation::Purged(var, self.purged));
         let cell = move |(index, cell)| Mutation::Cell(var.at(index), cell);
@@ -165,7 +173,8 @@ impl Behaviour for Table {
     }
 
     fn scan(&self, first: u64, found: &mut dyn FnMut(&[VarId])) -> Option<u64> {
-        let rest = self.may_refer().then(|| self.written.range(first..))?;
+        let rest =
+            self.may_refer().then(|| self.written.range(first.max(self.shape.first_value())..))?;
         scan_page(rest.map(|(&index, cell)| (index, cell.content.refs())), found)
     }
 }

@@ -76,7 +76,7 @@ impl Attempt {
             Shape::BoundedBag { .. } | Shape::Queue { .. } => {
                 check_amount(shape.capacity().unwrap_or(0))?
             }
-            Shape::Bag | Shape::Table => {}
+            Shape::Bag | Shape::Table | Shape::RecordTable => {}
         }
         match shape {
             Shape::Timer(cell) => {
@@ -100,7 +100,7 @@ impl Attempt {
         self.changes.cell(key).map(|_| self.read_stored(key)).transpose()
     }
 
-    fn read_stored(&self, key: Key) -> Result<Value, Halt> {
+    pub fn read_stored(&self, key: Key) -> Result<Value, Halt> {
         match self.stored(key)? {
             Some(Content::Value(value)) => Ok(value.clone()),
             Some(Content::Count(_)) => Err(Error::WrongKind(key).into()),
@@ -129,10 +129,12 @@ impl Attempt {
             Some(Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. }) => {
                 (key.index == 0).then_some(const { &Content::Count(0) })
             }
-            Some(Shape::Table) if key.index < Shape::TABLE_COUNTERS => {
+            Some(table @ (Shape::Table | Shape::RecordTable))
+                if key.index < table.first_value() =>
+            {
                 Some(const { &Content::Count(0) })
             }
-            Some(Shape::Table) => Some(&*EMPTY),
+            Some(Shape::Table | Shape::RecordTable) => Some(&*EMPTY),
             // A new timer's first content is among the changes.
             Some(Shape::Timer(_)) => (key.index == 0).then_some(&*EMPTY),
             None => match self.view.known(key).and_then(|known| known.exact.as_ref()) {

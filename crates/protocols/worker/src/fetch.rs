@@ -79,14 +79,16 @@ impl Tx {
         self.finish_prefetch().await;
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
-        self.with(|state| {
+        let checks = self.with(|state| {
+            let checks = state.stamp_checks(&wants, self.home());
+            wants.extend(checks.iter().map(|check| check.want()));
             for (key, want) in wants {
                 match state.take_prefetched(key, &want) {
                     Some(sighting) => new.push(sighting),
                     None => asks.push(state.locks.ask(key, want)),
                 }
             }
-            if asks.is_empty() { Ok(()) } else { state.attempt.view.is_open() }
+            if asks.is_empty() { Ok(checks) } else { state.attempt.view.is_open().map(|()| checks) }
         })?;
         self.add_speculative_takes(&mut asks)?;
         let mut fetched = self.fetch(asks).await?;
@@ -94,6 +96,7 @@ impl Tx {
             return self.with(|_| Err(Stop::Conflict));
         }
         new.append(&mut fetched.sightings);
+        self.check_stamps(&checks, &new)?;
         for sighting in &new {
             if let Found::Value(value)
             | Found::Item { value, .. }
@@ -147,7 +150,7 @@ impl Tx {
     /// An attempt's first take also asks the bags and queues that the session tried next when this
     /// one was last empty.
     fn add_speculative_takes(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
-        let [Ask { key, want: Want::Item { ref taken }, .. }] = asks[..] else { return Ok(()) };
+        let [Ask { key, want: Want::Item { ref taken }, .. }, ..] = asks[..] else { return Ok(()) };
         let others = self.worker().session().take_history.after(key).to_vec();
         if taken.is_empty() && !others.is_empty() {
             asks.extend(self.with(|State { locks, asked, .. }| {
@@ -219,7 +222,7 @@ impl Tx {
         misused.map_or(Ok(()), |key| Err(Error::WrongKind(key).into()))
     }
 
-    async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
+    pub(super) async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
         let call = self.with(|state| {
             state.rounds_open += 1;
             state.running = None;

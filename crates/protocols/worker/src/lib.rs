@@ -15,10 +15,12 @@ mod attempt;
 mod branch;
 mod call;
 mod changes;
+mod copied;
 mod deferred;
 mod doubt;
 mod error;
 mod fetch;
+mod fields;
 mod holding;
 mod locks;
 mod operations;
@@ -46,9 +48,11 @@ use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 
 pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
+pub use self::copied::{Copied, Copies, HostCopy};
 pub use self::deferred::{Later, Store, Supply};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
+pub use self::fields::{FieldChange, field_count, stored_field};
 pub use self::operations::OperationId;
 pub use self::resolve::Resolution;
 use self::session::Session;
@@ -119,6 +123,7 @@ impl PartialEq for Worker {
 
 struct Shared {
     session: Mutex<Session>,
+    copied: Mutex<copied::Cache>,
     driver: Arc<dyn Driver>,
 }
 
@@ -128,7 +133,7 @@ impl Worker {
     /// and must be drawn at random each time a program starts.
     pub fn new(seed: u64, driver: Arc<dyn Driver>) -> Self {
         let session = Mutex::new(Session::new(seed, driver.process(), driver.now()));
-        Self(Arc::new(Shared { session, driver }))
+        Self(Arc::new(Shared { session, copied: Mutex::default(), driver }))
     }
 
     /// The welcome from the most recent node.
@@ -215,6 +220,10 @@ impl Worker {
 impl Worker {
     fn session(&self) -> MutexGuard<'_, Session> {
         lock(&self.0.session)
+    }
+
+    fn copied(&self) -> MutexGuard<'_, copied::Cache> {
+        lock(&self.0.copied)
     }
 
     /// Changes the session, then wakes the calls that can go on.

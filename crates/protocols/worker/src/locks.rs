@@ -104,6 +104,11 @@ impl Locks {
         }
     }
 
+    /// The keys that earlier attempts changed.
+    pub fn changed(&self) -> impl Iterator<Item = Key> {
+        self.changed.iter().copied()
+    }
+
     /// How many reads have been noted in this attempt.
     pub fn read_count(&self) -> usize {
         self.reads.len()

@@ -27,6 +27,14 @@ tessel_base::rules! {
     /// A body that sees a speculative value sees only the answers that came with that value.
     SpeculativeValuesComeAlone,
 
+    // Copied variables and counter fields.
+    /// An attempt that was shown a cached value checks its stamp at some copy.
+    AssumptionsAreChecked,
+    /// A body is shown two cached values only if their validity intervals overlap.
+    AssumptionsOverlap,
+    /// An addition to a counter field relies on its record existing.
+    FieldsNeedTheirRecord,
+
     // Timers and leases.
 
     /// A job is finished only by a transaction that finds its lease's timer still armed.

@@ -62,6 +62,8 @@ pub(super) struct State {
     runs: u64,
     /// What a rerun would prefetch.
     pub asked: Prefetch,
+    /// The copied variables that the body has read.
+    pub copied: Vec<super::copied::Reading>,
     /// The prefetched answers. None counts as read unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to prefetch once the body first reads.
@@ -309,6 +311,7 @@ impl Tx {
             operations: Operations::default(),
             runs: 0,
             asked: Prefetch::default(),
+            copied: Vec::new(),
             prefetched: FxHashMap::default(),
             deferred: None,
             expected,

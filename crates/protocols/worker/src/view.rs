@@ -67,6 +67,8 @@ pub struct Known {
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
+    /// Whether a change to it could make no difference to the body, so that no park watches it.
+    is_unwatched: bool,
     /// The key's content, once that is known exactly. The inner `None` means that it does not
     /// exist.
     pub exact: Option<Option<Content>>,
@@ -207,6 +209,7 @@ impl View {
             since: Timestamp::NEVER,
             durable,
             had_no_item: false,
+            is_unwatched: false,
             exact: None,
             bounds: Bounds::ANY,
             items: Vec::new(),
@@ -287,6 +290,10 @@ impl View {
         })
     }
 
+    pub fn leave_unwatched(&mut self, key: Key) {
+        self.keys.entry(key).and_modify(|known| known.is_unwatched = true);
+    }
+
     pub fn parked(&self) -> Vec<Parked> {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
@@ -294,7 +301,7 @@ impl View {
             unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
             digest: known.exact.iter().flatten().find(|_| !known.durable).map(Content::digest),
             wants_item: known.had_no_item,
-            was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
+            was_empty: matches!(&known.exact, Some(Some(content)) if content.is_blank_at(key.index)),
         };
         // A missing element comes to exist with its variable, whose creation changes only the head.
         // One that has always been missing is beyond its variable's end, and never will.
@@ -308,7 +315,7 @@ impl View {
                 _ => Some(parked((key, known))),
             }
         };
-        self.keys.iter().filter_map(watched).collect()
+        self.keys.iter().filter(|(_, known)| !known.is_unwatched).filter_map(watched).collect()
     }
 }
 

@@ -13,6 +13,7 @@ mod edited;
 mod hostile;
 mod inside;
 mod joining;
+mod kinds;
 mod large;
 mod ledger;
 mod machines;

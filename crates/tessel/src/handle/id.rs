@@ -46,10 +46,14 @@ pub enum Kind {
     SpreadVarArray = 15,
     /// A [`TSpreadArray`](crate::TSpreadArray) of counters.
     SpreadCounterArray = 16,
+    /// A [`TCopied`](crate::TCopied).
+    Copied = 17,
+    /// A [`TRecordMap`](crate::TRecordMap).
+    RecordMap = 18,
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 17] = [
+    pub(super) const ALL: [Self; 19] = [
         Self::Var,
         Self::Counter,
         Self::Bag,
@@ -67,6 +71,8 @@ impl Kind {
         Self::SpreadMap,
         Self::SpreadVarArray,
         Self::SpreadCounterArray,
+        Self::Copied,
+        Self::RecordMap,
     ];
 
     /// Its name in ids, such as `var` or `counter-array`.
@@ -89,6 +95,8 @@ impl Kind {
             Self::SpreadMap => "spread-map",
             Self::SpreadVarArray => "spread-var-array",
             Self::SpreadCounterArray => "spread-counter-array",
+            Self::Copied => "copied",
+            Self::RecordMap => "record-map",
         }
     }
 }

@@ -91,6 +91,30 @@ impl Places {
     }
 }
 
+/// A key's canonical form alone, for a kind of map that has never had another.
+pub(crate) struct Canonical {
+    pub place: Place,
+    /// The bytes by which the key is hashed.
+    pub hashed: Value,
+}
+
+impl Canonical {
+    pub fn of(tx: &Tx, key: &impl Serialize) -> Result<Self> {
+        let cluster = tx.welcome.cluster;
+        let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
+        let (key, identity) = match value::parse(&marked).map_err(crate::Error::Unencodable)? {
+            text @ Dynamic::String(_) => (text, marked),
+            other => {
+                let key = in_form(cluster, &other, Form::Canonical)?;
+                let identity = compared_as(cluster, &key, Form::Canonical)?;
+                (key, identity)
+            }
+        };
+        let hashed = without_addresses(identity);
+        Ok(Self { place: Place { index: index_of(hashed.clone()), key }, hashed })
+    }
+}
+
 /// Where a map keeps a key that has no marks, for a tool that lays entries out by itself.
 pub struct Placing {
     /// The key's canonical form.
@@ -106,6 +130,11 @@ pub struct Placing {
 }
 
 impl Placing {
+    /// The bytes by which the key is hashed.
+    pub fn hashed(&self) -> Value {
+        without_addresses(self.identity.clone())
+    }
+
     /// The places of `key`, whose handles belong to `cluster`.
     pub fn of(cluster: ClusterId, key: &Dynamic) -> Result<Self> {
         let given = value::encode(key, cluster)?;
@@ -120,6 +149,9 @@ impl Placing {
 impl Place {
     /// Whether an entry that is stored with the key `stored` is this key's.
     pub fn matches(&self, tx: &Tx, stored: &Dynamic) -> bool {
+        if self.key.is_str() {
+            return *stored == self.key;
+        }
         let encoded = |key| compared_as(tx.welcome.cluster, key, Form::Canonical).ok();
         encoded(stored) == encoded(&self.key)
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_wire::{Key, Shape, Value};
+use tessel_wire::{Key, Shape, Value, VarId};
 
 use crate::handle::typed_handle;
 use crate::key::{Place, Places};
@@ -102,7 +102,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             let slot = self.slot(tx, &key).await?;
             slot.store(tx, Some(value.borrow()))?;
             if slot.value.is_none() {
-                tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
+                note_turnover(tx, slot.cell.var, false)?;
             }
             Ok(slot.value)
         })
@@ -114,8 +114,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             let slot = self.slot(tx, &key).await?;
             if slot.value.is_some() {
                 slot.store(tx, None)?;
-                tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
-                tx.core.add(slot.cell.var.at(REMOVALS), 1)?;
+                note_turnover(tx, slot.cell.var, true)?;
             }
             Ok(slot.value)
         })
@@ -156,11 +155,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
 impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     /// How many entries it has. This conflicts with the adding and removing of any key.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
-        tx.operation("`TMap::len`", async move {
-            let table = tx.admit(self)?.var;
-            let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
-            Ok((counts[0] - 2 * counts[1]).cast_unsigned())
-        })
+        tx.operation("`TMap::len`", async move { len_of(tx, tx.admit(self)?.var).await })
     }
 
     /// Every entry, in an order that means nothing. This conflicts with every change.
@@ -170,15 +165,7 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     where
         K: Serialize + DeserializeOwned,
     {
-        tx.listing("`TMap::entries`", move || async move {
-            let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
-            while let Some(cursor) = next {
-                let mut page;
-                (page, next) = self.page(tx, cursor).await?;
-                entries.append(&mut page);
-            }
-            Ok(entries)
-        })
+        tx.listing("`TMap::entries`", move || all_pages(|cursor| self.page(tx, cursor)))
     }
 
     /// Up to about a thousand entries, and where the next page starts unless this is the last.
@@ -212,6 +199,33 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
             tx.decode_with::<_, V>(stored, self.id())
         }
     }
+}
+
+/// Counts a key that has been added to `table`, or removed from it.
+pub(super) fn note_turnover(tx: &Tx, table: VarId, is_removal: bool) -> Attempt<()> {
+    tx.core.add(table.at(TURNOVER), 1)?;
+    if is_removal {
+        tx.core.add(table.at(REMOVALS), 1)?;
+    }
+    Ok(())
+}
+
+pub(super) async fn len_of(tx: &Tx, table: VarId) -> Attempt<u64> {
+    let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
+    Ok((counts[0] - 2 * counts[1]).cast_unsigned())
+}
+
+pub(super) async fn all_pages<K, V, F>(page: impl Fn(Cursor) -> F) -> Attempt<Vec<(K, V)>>
+where
+    F: Future<Output = Attempt<Page<K, V>>>,
+{
+    let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
+    while let Some(cursor) = next {
+        let mut more;
+        (more, next) = page(cursor).await?;
+        entries.append(&mut more);
+    }
+    Ok(entries)
 }
 
 impl<V: Serialize> Slot<V> {

@@ -18,6 +18,7 @@ use tessel_wire::{Content, HostId, Shape, VarId};
 
 use super::counter::starting_at;
 use super::map::{AsKey, Cursor, Page};
+use super::record_map::layout::RecordLayout;
 use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
@@ -28,9 +29,35 @@ use crate::{
 /// A connection that has read more directories than this forgets them all, and reads them again.
 const MAX_DIRECTORIES: usize = 4096;
 
-/// The parts of each directory that a connection has read.
+/// The directories, and the layouts of record maps, that a connection has read.
 #[derive(Default)]
-pub(crate) struct Directories(Mutex<HashMap<VarId, Arc<[Id]>>>);
+pub(crate) struct Directories {
+    parts: Remembered<[Id]>,
+    pub(super) layouts: Remembered<RecordLayout>,
+}
+
+/// The contents of some variables that never change.
+pub(super) struct Remembered<T: ?Sized>(Mutex<HashMap<VarId, Arc<T>>>);
+
+impl<T: ?Sized> Default for Remembered<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T: ?Sized> Remembered<T> {
+    pub fn get(&self, var: VarId) -> Option<Arc<T>> {
+        self.0.lock().get(&var).cloned()
+    }
+
+    pub fn keep(&self, var: VarId, content: Arc<T>) -> Arc<T> {
+        let mut known = self.0.lock();
+        if known.len() >= MAX_DIRECTORIES {
+            known.clear();
+        }
+        known.entry(var).or_insert(content).clone()
+    }
+}
 
 /// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.
 ///
@@ -152,7 +179,7 @@ pub fn place_of(index: u64, parts: usize) -> usize {
 }
 
 /// The first index of the part at `place`, unless that is past the last part.
-fn first_index(place: usize, parts: usize) -> Option<u64> {
+pub(super) fn first_index(place: usize, parts: usize) -> Option<u64> {
     ((place as u128) << u64::BITS).div_ceil(parts as u128).try_into().ok()
 }
 
@@ -265,18 +292,14 @@ impl Tx {
     /// The parts that a directory lists, of which there is at least one.
     async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
         let id = self.admit(directory)?;
-        if let Some(parts) = self.directories.0.lock().get(&id.var) {
-            return Ok(parts.clone());
+        if let Some(parts) = self.directories.parts.get(id.var) {
+            return Ok(parts);
         }
         let parts: Vec<AnyHandle> = self.decode(&self.core.read(id.var.head()).await?, id)?;
         if parts.is_empty() {
             return Err(Error::Mislabelled(id.var.head()).into());
         }
-        let mut known = self.directories.0.lock();
-        if known.len() >= MAX_DIRECTORIES {
-            known.clear();
-        }
-        Ok(known.entry(id.var).or_insert(parts.iter().map(AnyHandle::id).collect()).clone())
+        Ok(self.directories.parts.keep(id.var, parts.iter().map(AnyHandle::id).collect()))
     }
 }
 

@@ -125,14 +125,19 @@ impl Tx {
     pub(crate) fn overwrite<T: Serialize>(&self, id: Id, value: &T) -> Attempt<()> {
         let (encoded, records) = self.encode_over(value, Some(id.var))?;
         self.core.write(id.key(), encoded)?;
+        self.note_overwrite::<T>(id.key(), id, records);
+        Ok(())
+    }
+
+    /// Notes that a `T` with these records has been written to `cell`, which belongs to `id`.
+    pub(crate) fn note_overwrite<T>(&self, cell: Key, id: Id, records: Vec<Record>) {
         let readers = readers_of::<T>(&records);
         if !readers.is_empty() {
             let unknown = &mut self.notes.lock().unknown;
             if !unknown.memory.may_drop {
-                unknown.overwrites.insert(id.key(), (id, readers, records));
+                unknown.overwrites.insert(cell, (id, readers, records));
             }
         }
-        Ok(())
     }
 
     /// The last step of a body that has returned, if it needs one: it reads what its writes replace.

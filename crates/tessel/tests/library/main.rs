@@ -14,6 +14,7 @@ mod mistakes;
 mod models;
 mod names;
 mod nodes;
+mod record_maps;
 mod semantics;
 mod support;
 mod tasks;

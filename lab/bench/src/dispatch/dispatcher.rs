@@ -25,7 +25,7 @@ use super::setting::{Reader, Setting};
 use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::plan::Round;
-use crate::record::{Bin, HostIndex, Operation, Outcome, Park, QueueId, Record, Serial, Timing};
+use crate::record::{Bin, Operation, Outcome, Park, QueueId, Record, Serial, Timing};
 use crate::warehouse::Picker;
 use crate::worker::Worker;
 
@@ -166,15 +166,13 @@ impl<B: Bodies> Dispatcher<B> {
         }
     }
 
-    /// Makes a call that first reads the setting, if there is one, and then runs `body`, which must
-    /// use `host`.
+    /// Makes a call that first reads the setting, if there is one, and then runs `body`.
     async fn call<T>(
         &self,
         due: Micros,
-        host: HostIndex,
         body: impl AsyncFn(&Tx) -> Attempt<T>,
     ) -> Result<(Option<T>, Timing)> {
-        let reader = Reader::begin(self.setting.as_ref(), host);
+        let reader = Reader::begin(self.setting.as_ref());
         let body = async |tx: &Tx| {
             reader.read(tx).await?;
             body(tx).await
@@ -188,7 +186,7 @@ impl<B: Bodies> Dispatcher<B> {
 
     async fn submit(&self, due: Micros, to: QueueId, job: Job) -> Result<()> {
         let body = async |tx: &Tx| self.bodies.submit(tx, to, &job).await;
-        let (put, timing) = self.call(due, to.host, body).await?;
+        let (put, timing) = self.call(due, body).await?;
         let outcome = put.map(|()| Outcome::Done);
         self.worker.record_call(Operation::Submit(job.serial, to), outcome, timing);
         Ok(())
@@ -197,14 +195,14 @@ impl<B: Bodies> Dispatcher<B> {
     async fn change(&self, due: Micros, operation: Operation) -> Result<()> {
         let changes = operation.changes();
         let body = async |tx: &Tx| self.bodies.change(tx, changes).await;
-        let (outcome, timing) = self.call(due, changes[0].bin.host, body).await?;
+        let (outcome, timing) = self.call(due, body).await?;
         self.worker.record_call(operation, outcome, timing);
         Ok(())
     }
 
     async fn look(&self, due: Micros, bins: &[Bin]) -> Result<()> {
         let body = async |tx: &Tx| self.bodies.look(tx, bins).await;
-        let (seen, timing) = self.call(due, bins[0].host, body).await?;
+        let (seen, timing) = self.call(due, body).await?;
         ensure!(seen.iter().flatten().all(|&stock| stock >= 0), "{bins:?} held {seen:?}");
         self.worker.record_call(Operation::Look(bins[0].host), seen.map(|_| Outcome::Done), timing);
         Ok(())
@@ -228,7 +226,7 @@ impl<B: Bodies> Dispatcher<B> {
     }
 
     async fn claim(&self) -> Result<Option<Taken>> {
-        let reader = Reader::begin(self.setting.as_ref(), self.own.host);
+        let reader = Reader::begin(self.setting.as_ref());
         let parked = Cell::new(None);
         let wake = || {
             if let Some(since) = parked.take().filter(|since| now() - since >= SECOND) {
@@ -274,7 +272,7 @@ impl<B: Bodies> Dispatcher<B> {
 
     async fn finish(&self, job: &Job, lease: &Lease) -> Result<()> {
         let body = async |tx: &Tx| self.bodies.finish(tx, job, lease).await;
-        match self.call(now(), job.host_or(self.own.host), body).await? {
+        match self.call(now(), body).await? {
             (Some(None), _) => self.worker.record(Record::Lapsed(job.serial)),
             (picked, timing) => self.record_pick(job, picked.flatten(), timing),
         }
@@ -283,7 +281,7 @@ impl<B: Bodies> Dispatcher<B> {
 
     async fn pick(&self, job: &Job) -> Result<()> {
         let body = async |tx: &Tx| self.bodies.pick(tx).await;
-        let (picked, timing) = self.call(now(), self.own.host, body).await?;
+        let (picked, timing) = self.call(now(), body).await?;
         let picked = picked.map(|it| it.context("the job that it claimed was not in its hand"));
         self.record_pick(job, picked.transpose()?, timing);
         Ok(())

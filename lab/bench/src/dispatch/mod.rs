@@ -99,7 +99,7 @@ impl<'a> Dispatch<'a> {
         observer(Event::Stage(format!("loading {} bins", options.bins)));
         let began = now();
         let bins = match options.has_records() {
-            true => Bins::Records(Records::create(&testbed, shape, START).await?),
+            true => Bins::Records(Records::create(&testbed, shape, options.classic, START).await?),
             false => Bins::create(&testbed, shape, options.plain, START).await?,
         };
         let queues = Queue::create_all(&testbed, options).await?;

@@ -5,12 +5,12 @@ use std::cell::Cell;
 
 use anyhow::Result;
 use serde::Serialize;
-use tessel::{Attempt, TVar, Tessel, Tx};
+use tessel::{Attempt, TCopied, TVar, Tessel, Tx};
 use tokio::time::sleep;
 
 use crate::clock::{Micros, SECOND, now, until};
 use crate::plan::Round;
-use crate::record::{HostIndex, Operation, Outcome, Record, SettingUse};
+use crate::record::{Operation, Outcome, Record, SettingUse};
 use crate::testbed::Testbed;
 use crate::worker::Worker;
 
@@ -22,44 +22,51 @@ const PERIOD: Micros = 2 * SECOND;
 pub enum SettingKind {
     /// One variable, on the busiest host
     Var,
-    /// A copy on each host. A transaction reads the copy on a host that it uses anyway
+    /// A variable with a copy on each host
     Copied,
 }
 
-/// Either one variable, or one for each host.
-pub struct Setting {
-    copies: Vec<TVar<u32>>,
+pub enum Setting {
+    Var(TVar<u32>),
+    Copied(TCopied<u32>),
 }
 
 impl Setting {
     pub async fn create(testbed: &Testbed, kind: SettingKind) -> Result<Self> {
-        let hosts = match kind {
-            SettingKind::Var => &testbed.hosts[..1],
-            SettingKind::Copied => &testbed.hosts[..],
-        };
-        let body = async |tx: &Tx| hosts.iter().map(|host| tx.on(host.id).var(0)).collect();
-        Ok(Self { copies: testbed.tessel.atomically(body).await? })
+        let busiest = testbed.tessel.on(testbed.hosts[0].id);
+        Ok(match kind {
+            SettingKind::Var => Self::Var(busiest.var(0).await?),
+            SettingKind::Copied => Self::Copied(busiest.copied(0).await?),
+        })
     }
 
     /// What another process needs to [`open`](Self::open) it.
-    pub fn ids(&self) -> Vec<String> {
-        self.copies.iter().map(|copy| copy.id().to_string()).collect()
+    pub fn id(&self) -> String {
+        match self {
+            Self::Var(it) => it.id().to_string(),
+            Self::Copied(it) => it.id().to_string(),
+        }
     }
 
-    pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
-        let open = |id: &String| Ok(tessel::binding::adopt(tessel, id.parse()?).cast()?);
-        Ok(Self { copies: ids.iter().map(open).collect::<Result<_>>()? })
+    pub fn open(tessel: &Tessel, id: &str) -> Result<Self> {
+        let handle = tessel::binding::adopt(tessel, id.parse()?);
+        Ok(handle.cast().map(Self::Var).or_else(|_| handle.cast().map(Self::Copied))?)
     }
 
-    /// Reads the copy on `host`, or the only one.
-    async fn read(&self, tx: &Tx, host: HostIndex) -> Attempt<u32> {
-        self.copies[usize::from(host) % self.copies.len()].read(tx).await
+    async fn read(&self, tx: &Tx) -> Attempt<u32> {
+        match self {
+            Self::Var(it) => it.read(tx).await,
+            Self::Copied(it) => it.read(tx).await,
+        }
     }
 
-    /// Writes the next version to every copy, and returns it.
+    /// Writes the next version, and returns it.
     async fn change(&self, tx: &Tx) -> Attempt<u32> {
-        let version = self.read(tx, 0).await? + 1;
-        self.copies.iter().try_for_each(|copy| copy.write(tx, version))?;
+        let version = self.read(tx).await? + 1;
+        match self {
+            Self::Var(it) => it.write(tx, version)?,
+            Self::Copied(it) => it.write(tx, version).await?,
+        }
         Ok(version)
     }
 
@@ -80,21 +87,20 @@ impl Setting {
 /// One call's reads of the setting. It does nothing if the run has no setting.
 pub struct Reader<'a> {
     setting: Option<&'a Setting>,
-    host: HostIndex,
     began: Micros,
     /// What the call's latest attempt read.
     version: Cell<u32>,
 }
 
 impl<'a> Reader<'a> {
-    /// Call it just before the call, which must use `host`.
-    pub fn begin(setting: Option<&'a Setting>, host: HostIndex) -> Self {
-        Self { setting, host, began: setting.map_or(0, |_| now()), version: Cell::new(0) }
+    /// Call it just before the call.
+    pub fn begin(setting: Option<&'a Setting>) -> Self {
+        Self { setting, began: setting.map_or(0, |_| now()), version: Cell::new(0) }
     }
 
     pub async fn read(&self, tx: &Tx) -> Attempt<()> {
         if let Some(setting) = self.setting {
-            self.version.set(setting.read(tx, self.host).await?);
+            self.version.set(setting.read(tx).await?);
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ pub struct Work {
     bins: Vec<String>,
     ask_first: bool,
     queues: Vec<Vec<String>>,
-    setting: Option<Vec<String>>,
+    setting: Option<String>,
     has_orders: bool,
 }
 
@@ -44,7 +44,7 @@ impl Work {
             bins: bins.ids(),
             ask_first: options.ask_first,
             queues: queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect(),
-            setting: setting.map(Setting::ids),
+            setting: setting.map(Setting::id),
             has_orders: options.real,
         }
     }
@@ -60,7 +60,7 @@ impl Work {
             has_rush: self.workload.rush,
             has_orders: self.has_orders,
         };
-        let setting = self.setting.as_ref().map(|ids| Setting::open(tessel, ids)).transpose()?;
+        let setting = self.setting.as_ref().map(|id| Setting::open(tessel, id)).transpose()?;
         match self.bodies {
             BodySet::Deferred => {
                 Dispatcher::run(worker, self.workload, Deferred(Classic(warehouse)), setting).await

@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
 
-use super::records::Records;
+use super::records::{Map, Records};
 use super::shape::Shape;
 use crate::record::{Bin, Change, Outcome};
 use crate::testbed::Testbed;
@@ -53,8 +53,8 @@ impl Bins {
         let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
-        } else if arrays.iter().all(|map| map.kind() == Kind::Map) {
-            Self::Records(Records(arrays.iter().map(|map| map.cast()).collect::<Result<_, _>>()?))
+        } else if arrays.iter().all(|map| matches!(map.kind(), Kind::Map | Kind::RecordMap)) {
+            Self::Records(Records(arrays.iter().map(Map::of).collect::<Result<_, _>>()?))
         } else {
             let arrays = arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?;
             Self::Counters { arrays, asks_first: false }

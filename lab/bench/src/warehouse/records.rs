@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Error, TMap, Tessel, Tx};
+use tessel::{AnyHandle, Attempt, Error, Id, TMap, TRecordMap, Tessel, Tx};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::shape::Shape;
@@ -61,7 +61,64 @@ fn key(Bin { host, index }: Bin) -> String {
     format!("S{host:02}/A{:03}/B{:04}", index / BINS_PER_AISLE, index % BINS_PER_AISLE)
 }
 
-type Map = TMap<String, BinRecord>;
+/// One host's bins.
+#[derive(Clone)]
+pub enum Map {
+    /// With `--classic`, a move rewrites its records.
+    Plain(TMap<String, BinRecord>),
+    /// Otherwise `count` is a counter field.
+    Counted(TRecordMap<String, BinRecord>),
+}
+
+impl Map {
+    pub fn of(handle: &AnyHandle) -> Result<Self, Error> {
+        handle.cast().map(Self::Plain).or_else(|_| handle.cast().map(Self::Counted))
+    }
+
+    pub fn id(&self) -> Id {
+        match self {
+            Self::Plain(map) => map.id(),
+            Self::Counted(map) => map.id(),
+        }
+    }
+
+    async fn get(&self, tx: &Tx, bin: Bin) -> Attempt<BinRecord> {
+        let record = match self {
+            Self::Plain(map) => map.get(tx, key(bin)).await?,
+            Self::Counted(map) => map.get(tx, key(bin)).await?,
+        };
+        Ok(record.ok_or_else(|| Error::Invalid(format!("bin {} is missing", key(bin))))?)
+    }
+
+    async fn count(&self, tx: &Tx, bin: Bin) -> Attempt<i64> {
+        match self {
+            Self::Plain(_) => Ok(self.get(tx, bin).await?.count),
+            Self::Counted(map) => map.field(tx, key(bin), "count").await,
+        }
+    }
+
+    async fn insert(&self, tx: &Tx, bin: Bin, record: BinRecord) -> Attempt<()> {
+        match self {
+            Self::Plain(map) => map.insert(tx, key(bin), record).await.map(drop),
+            Self::Counted(map) => map.insert(tx, key(bin), record).await.map(drop),
+        }
+    }
+}
+
+/// Makes one change at `time`, by escrow. It reads the record for its expiry, but not the count.
+async fn change_count(
+    tx: &Tx,
+    map: &TRecordMap<String, BinRecord>,
+    Change { bin, units }: Change,
+    time: u64,
+) -> Attempt<()> {
+    let key = key(bin);
+    tx.check(time < map.field(tx, &key, "expiry").await?)?;
+    match i64::from(units) {
+        units @ ..0 => map.deduct(tx, key, "count", -units).await,
+        units => map.add(tx, key, "count", units).await,
+    }
+}
 
 /// Each host's map.
 #[derive(Clone)]
@@ -69,13 +126,22 @@ pub struct Records(pub Vec<Map>);
 
 impl Records {
     /// Makes bins that each hold `units`. All hosts are loaded at once, each through its own node.
-    pub async fn create(testbed: &Testbed, shape: Shape, units: i64) -> Result<Self> {
+    pub async fn create(
+        testbed: &Testbed,
+        shape: Shape,
+        classic: bool,
+        units: i64,
+    ) -> Result<Self> {
         let create = async |(index, host): (HostIndex, &Host)| {
-            let map: Map = testbed.tessel.on(host.id).tmap().await?;
+            let there = testbed.tessel.on(host.id);
+            let map = match classic {
+                true => Map::Plain(there.tmap().await?),
+                false => Map::Counted(there.record_map(&["count"]).await?),
+            };
             let (id, endpoint) = (map.id(), host.home.clone());
             let loading = tokio::spawn(async move {
                 let tessel = endpoint.connect().await?;
-                let map = tessel::binding::adopt(&tessel, id).cast()?;
+                let map = Map::of(&tessel::binding::adopt(&tessel, id))?;
                 load(&tessel, &map, index, shape.bins_on(index), units).await
             });
             AbortOnDropHandle::new(loading).await??;
@@ -84,17 +150,17 @@ impl Records {
         Ok(Self(try_join_all((0..).zip(&testbed.hosts).map(create)).await?))
     }
 
+    fn of(&self, bin: Bin) -> &Map {
+        &self.0[usize::from(bin.host)]
+    }
+
     /// The records of `bins`, in one round.
     async fn get(&self, tx: &Tx, bins: impl Iterator<Item = Bin>) -> Attempt<Vec<BinRecord>> {
-        let get = async |bin: Bin| {
-            let record = self.0[usize::from(bin.host)].get(tx, key(bin)).await?;
-            Ok(record.ok_or_else(|| Error::Invalid(format!("bin {} is missing", key(bin))))?)
-        };
-        try_join_all(bins.map(get)).await
+        try_join_all(bins.map(|bin| self.of(bin).get(tx, bin))).await
     }
 
     pub async fn read(&self, tx: &Tx, bins: &[Bin]) -> Attempt<Vec<i64>> {
-        Ok(self.get(tx, bins.iter().copied()).await?.iter().map(|record| record.count).collect())
+        try_join_all(bins.iter().map(|&bin| self.of(bin).count(tx, bin))).await
     }
 
     /// Like `read`, but also describes each record in which anything but the count has changed.
@@ -106,11 +172,18 @@ impl Records {
 
     /// Makes `changes`. Retries if a bin would go below zero, or its lot has expired.
     pub async fn change(&self, tx: &Tx, changes: &[Change]) -> Attempt<()> {
-        let records = self.get(tx, changes.iter().map(|change| change.bin)).await?;
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let by_escrow = |&change: &Change| match self.of(change.bin) {
+            Map::Counted(map) => Some(change_count(tx, map, change, time)),
+            Map::Plain(_) => None,
+        };
+        if let Some(changes) = changes.iter().map(by_escrow).collect::<Option<Vec<_>>>() {
+            return try_join_all(changes).await.map(drop);
+        }
+        let records = self.get(tx, changes.iter().map(|change| change.bin)).await?;
         for (&Change { bin, units }, record) in changes.iter().zip(records) {
             let Some(record) = record.moved(units, time) else { return tx.retry() };
-            self.0[usize::from(bin.host)].insert(tx, key(bin), record).await?;
+            self.of(bin).insert(tx, bin, record).await?;
         }
         Ok(())
     }
@@ -121,7 +194,7 @@ async fn load(tessel: &Tessel, map: &Map, host: HostIndex, len: u32, units: i64)
         tessel.atomically(async move |tx: &Tx| {
             let bins =
                 (first..len.min(first.saturating_add(BATCH))).map(|index| Bin { host, index });
-            let inserts = bins.map(|bin| map.insert(tx, key(bin), BinRecord::of(bin, units)));
+            let inserts = bins.map(|bin| map.insert(tx, bin, BinRecord::of(bin, units)));
             try_join_all(inserts).await.map(drop)
         })
     };

@@ -55,6 +55,10 @@ def make_world(tx, hosts, prefix):
     registers |= {f"element {n}": array[n] for n in range(2)}
     registers |= {f"map {n}": table for n in range(3)}
     registers |= {f"name {n}": f"{prefix}register/" for n in range(2)}
+    # One has no copy at first but its own, so that the others are added under faults.
+    registers |= {"copied 0": tx.copied(hosts, None), "copied 1": tx.copied([], None)}
+    shelf = tx.record_map(["count"], host=host())
+    shelf.insert(tx, "bin", {"count": BALANCE})
     news, slots, ledger = tx.chan(broadcast=True, host=host()), tx.map(host=host()), tx.map()
     ledger.insert(tx, "balance", BALANCE)
     return {
@@ -64,7 +68,7 @@ def make_world(tx, hosts, prefix):
         **{key: tx.var(None, host=host()) for key in RESERVED},
         "purses": [tx.var(BALANCE, host=host()) for _ in range(3)],
         "things": model.make(tx, host, f"{prefix}model/"),
-        "accounts": [ledger]
+        "accounts": [ledger, shelf]
         + [new(BALANCE, host=host()) for new in (tx.var, tx.var, tx.counter, tx.counter, tx.sem)],
         "news": news,
         "containers": {
@@ -169,12 +173,16 @@ def kinds(tx, world, seen, rng, slot):
 
 
 def balance(tx, account):
+    if isinstance(account, tessel.TRecordMap):
+        return account.get(tx, "bin")["count"]
     if isinstance(account, tessel.TMap):
         return account.get(tx, "balance")
     return account.available(tx) if isinstance(account, tessel.TSem) else account.read(tx)
 
 
 def credit(tx, account, amount):
+    if isinstance(account, tessel.TRecordMap):
+        return (account.add if amount > 0 else account.take)(tx, "bin", "count", abs(amount))
     if isinstance(account, tessel.TCounter):
         return account.add(tx, amount) if amount > 0 else account.take(tx, -amount)
     if isinstance(account, tessel.TSem):

@@ -41,6 +41,8 @@ def triggers(tx, host, name):
     queue, full = tx.queue(host=host), tx.queue(1, host=host)
     mvar, chan = tx.mvar(host=host), tx.chan(host=host)
     full.push(tx, 0)
+    copied, shelf = tx.copied([host], 0), tx.record_map(["count", "other"], host=host)
+    shelf.insert(tx, 0, {"count": 0, "other": 0})
     neighbours = [name + tail for tail in ("/", "/a", " ", "\0", "é", "a", "b", "c")]
 
     def do(operation, *args):
@@ -60,6 +62,8 @@ def triggers(tx, host, name):
 
     return {
         "var": (is_set(var), do(var.write, 1), do(var.write, 0)),
+        "copied": (is_set(copied), do(copied.write, 1), do(copied.write, 0)),
+        "field": (do(shelf.take, 0, "count"), do(shelf.add, 0, "count"), do(shelf.add, 0, "other")),
         "element": (is_set(array[0]), do(array[0].write, 1), do(array[1].write, 1)),
         "map": (do(table.wait_for, 0), do(table.insert, 0, 1), do(table.insert, 1, 1)),
         "counter": (counter.take, counter.add, counter.get),

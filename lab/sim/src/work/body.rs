@@ -29,7 +29,7 @@ impl From<Stop> for Halt {
     }
 }
 
-type Attempted<T = ()> = Result<T, Halt>;
+pub(super) type Attempted<T = ()> = Result<T, Halt>;
 
 /// One attempt.
 pub struct Body<'a> {
@@ -108,10 +108,8 @@ impl Body<'_> {
                 self.handle_use.dropped.borrow_mut().extend(self.handle(nth));
                 Ok(())
             }
-            Step::AwaitChange(key) => {
-                let value = self.read(key).await?;
-                self.check(*self.awaited.borrow_mut().entry(key).or_insert(value.clone()) != value)
-            }
+            Step::AwaitChange(key) => self.await_change(key, self.read(key).await?),
+            Step::Kind(ref step) => self.kind_step(step).await,
             Step::Add(key, amount) => self.record_or(
                 key,
                 self.tx.add(key, amount),
@@ -180,14 +178,18 @@ impl Body<'_> {
         result
     }
 
+    pub(super) fn await_change(&self, key: Key, value: Value) -> Attempted {
+        self.check(*self.awaited.borrow_mut().entry(key).or_insert(value.clone()) != value)
+    }
+
     fn check(&self, holds: bool) -> Attempted {
         if holds { Ok(()) } else { Err(self.tx.retry().into()) }
     }
 
     fn create(&self, host: HostId, shape: Shape) -> Attempted<VarId> {
-        let things = Thing::of_shape(&shape);
+        let things = (0..).zip(Thing::of_shape(&shape)).chain(model::records_of(&shape));
         let var = self.tx.create(host, shape)?;
-        (0..).zip(things).for_each(|(at, thing)| self.note(Op::On(var.at(at), Act::Create(thing))));
+        things.for_each(|(at, thing)| self.note(Op::On(var.at(at), Act::Create(thing))));
         Ok(var)
     }
 
@@ -261,7 +263,8 @@ impl Body<'_> {
     fn created(&self) -> Vec<VarId> {
         let history = self.context.history.borrow();
         let keys = model::keys(&history.attempt(self.id).ops, |act| matches!(act, Act::Create(_)));
-        keys.into_iter().filter(|key| key.index == 0).map(|key| key.var).collect()
+        let roots = keys.iter().filter_map(|&key| history.copied.root_of(key));
+        keys.iter().filter(|key| key.index == 0).map(|key| key.var).chain(roots).collect()
     }
 
     fn referring(&self, vars: impl IntoIterator<Item = VarId>) -> Value {
@@ -269,7 +272,7 @@ impl Body<'_> {
     }
 
     /// A unique value, which identifies its call, its attempt and its position in the attempt.
-    fn fresh(&self) -> Value {
+    pub(super) fn fresh(&self) -> Value {
         let place = self.made.replace(self.made.get() + 1);
         format!("{}.{}.{place} ", self.id.0, self.id.1).as_bytes().into()
     }
@@ -298,7 +301,7 @@ impl Body<'_> {
         self.record(key, result, act)
     }
 
-    fn note(&self, op: Op) {
+    pub(super) fn note(&self, op: Op) {
         self.context.history.borrow_mut().attempt_mut(self.id).ops.push(op);
     }
 }

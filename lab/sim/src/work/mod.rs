@@ -5,8 +5,10 @@ mod call;
 mod context;
 mod deferring;
 mod kept_handles;
+mod kinds;
 mod step;
 
 pub use self::call::Patience;
 pub(crate) use self::context::Context;
+pub use self::kinds::KindStep;
 pub use self::step::Step;

@@ -81,6 +81,8 @@ pub enum Step {
     Remove(Key),
     /// Lists a table's filled slots, and reads them.
     Entries(VarId),
+    /// Uses a copied variable or a counter field.
+    Kind(super::KindStep),
     /// Runs the second steps if the first retry.
     OrElse(Vec<Step>, Vec<Step>),
     /// Runs the second steps if the first fail.

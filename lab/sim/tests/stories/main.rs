@@ -4,6 +4,7 @@
 mod backlogs;
 mod batches;
 mod busy_queues;
+mod copied;
 mod crowds;
 mod deciders;
 mod faults;

@@ -42,6 +42,7 @@ impl Sessions {
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
+        check_shapes(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
 
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
@@ -108,6 +109,13 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
         at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
+}
+
+/// No host may log a shape that one of its replicas might not know.
+fn check_shapes(request: &Request, format: Format) -> Verdict {
+    let Request::Commit { parts, .. } = request else { return Ok(()) };
+    let is_known = format >= Format::V0_3 || !parts.iter().any(|it| it.1.creates_record_table());
+    require(is_known, Shape::NO_RECORD_TABLES)
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.

@@ -168,7 +168,7 @@ impl Participant {
             let is_there = variable.version(item.index) != Timestamp::NEVER;
             assert!(is_there || !Rule::all_kept(), "an item is taken at most once");
         }
-        if cell.content.weight() == 0 && variable.table().is_some() {
+        if cell.content.is_blank_at(key.index) && variable.table().is_some() {
             self.purger.on_emptied(key.var);
         }
         self.clock.raise(cell.version, step);

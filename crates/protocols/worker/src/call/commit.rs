@@ -45,6 +45,9 @@ impl Call {
         mut parts: Parts,
     ) -> Result<Sent, Error> {
         let operations = attempt.changes.deferred.operations().count();
+        if parts.values().any(Part::creates_record_table) {
+            Box::pin(self.worker.require_record_tables()).await?;
+        }
         let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
         add_conditions(attempt, &mut parts);
         let hosts = Vec::from_iter(parts.keys().copied());

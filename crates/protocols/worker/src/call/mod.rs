@@ -7,6 +7,7 @@
 
 mod commit;
 mod compare;
+mod copies;
 mod deferring;
 mod park;
 mod protect;
@@ -227,6 +228,9 @@ impl Call {
         let tx = self.tx.as_ref().expect("an attempt has begun");
         if succeeded {
             tx.require_finished_operations();
+        }
+        if tx.has_read_copied() {
+            tx.finish_copied(succeeded).await?;
         }
         if succeeded
             && tx.stopped().is_none()

@@ -7,14 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use tessel::Dynamic;
-use tessel::binding::{self, Placing};
+use tessel::binding::{self, Placing, RecordLayout};
+use tessel::{Dynamic, Kind};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Key, Shape, Value, VarId};
+use tessel_worker::stored_field;
 
 use super::FIRST;
 use super::outline::{Outline, Room};
 use super::values::Values;
+use crate::inspector::id;
 use crate::json::to_json;
 
 pub struct Maps {
@@ -38,9 +40,9 @@ impl Maps {
     }
 
     /// Creates a map, unless that has been done for an entry which came before the map's own line.
-    pub fn create(&mut self, var: VarId, part: &mut Vec<Mutation>) {
+    pub fn create(&mut self, var: VarId, shape: Shape, part: &mut Vec<Mutation>) {
         self.maps.entry(var).or_insert_with(|| {
-            part.push(Mutation::Create(var, Shape::Table, FIRST));
+            part.push(Mutation::Create(var, shape, FIRST));
             Map::default()
         });
     }
@@ -72,7 +74,7 @@ impl Maps {
                 is_as_dumped = false;
                 (canonical, placing.key)
             };
-            let map = self.open(outline, cell.var, part)?;
+            let map = self.open(outline, cell.var, Shape::Table, part)?;
             // Keys that differ and have one hash are on one line.
             let is_free = map.indexes.insert(cell.index) || cells.contains_key(&cell);
             ensure!(is_free && keys.insert(placing.identity.bytes().to_vec()), twice(&key));
@@ -90,15 +92,49 @@ impl Maps {
         Ok(())
     }
 
+    /// Adds the records of one line, each to the part of its record map that it belongs in.
+    pub fn fill_records(
+        &mut self,
+        outline: &Outline,
+        var: VarId,
+        list: &Value,
+        part: &mut Vec<Mutation>,
+    ) -> Result<()> {
+        // No record map lists a table that is garbage, and so its fields are left as they are.
+        let alone = RecordLayout { parts: vec![id(Kind::Map, var, 0)], counters: Vec::new() };
+        let layout = outline.layout_of(var).unwrap_or(&alone);
+        for [given, mut record] in
+            pairs_in(list).context("its value is not a list of `[key, value]`")?
+        {
+            let placing = Placing::of(self.values.0, &given)?;
+            let table = layout.table_for(placing.index);
+            let mut cells = Vec::new();
+            for (index, count) in layout.split(placing.hashed().bytes(), &mut record)? {
+                cells.push((index, Content::Count(stored_field(table.at(index), Some(count))?)));
+            }
+            let entry = Dynamic::Array(vec![vec![placing.key, record].into()]);
+            let entry = Content::Value(self.values.encode(&to_json(&entry), &[])?);
+            cells.push((RecordLayout::record_index(placing.index), entry));
+            let map = self.open(outline, table, Shape::RecordTable, part)?;
+            map.entries += 1;
+            for (index, content) in cells {
+                ensure!(map.indexes.insert(index), twice(&given));
+                part.push(Mutation::Cell(table.at(index), Cell { version: FIRST, content }));
+            }
+        }
+        Ok(())
+    }
+
     fn open(
         &mut self,
         outline: &Outline,
         var: VarId,
+        shape: Shape,
         part: &mut Vec<Mutation>,
     ) -> Result<&mut Map> {
-        let is_map = matches!(outline.get(var), Some((_, Room::Map)));
+        let is_map = outline.get(var).is_some_and(|(_, room)| *room == Room::of(var, &shape));
         ensure!(is_map, "the entry belongs in {var}, which is not created as a map");
-        self.create(var, part);
+        self.create(var, shape, part);
         Ok(self.maps.get_mut(&var).expect("it is created"))
     }
 

@@ -15,6 +15,7 @@ mod lines;
 mod maps;
 mod outline;
 mod read;
+mod records;
 #[cfg(test)]
 mod tests;
 mod values;

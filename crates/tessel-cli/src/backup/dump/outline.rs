@@ -7,10 +7,11 @@ use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use tessel::binding::RecordLayout;
 use tessel::{Id, Kind, binding};
-use tessel_wire::{Content, Shape, VarId};
-use tessel_worker::WorkQueue;
+use tessel_wire::{Content, Shape, Value, VarId};
+use tessel_worker::{Copies, HostCopy, WorkQueue};
 
 use super::Line;
 use super::lines::Lines;
@@ -24,6 +25,10 @@ pub struct Outline {
     variables: HashMap<VarId, (u64, Room)>,
     /// The parts of the spread map that a map is a part of.
     spread_maps: HashMap<VarId, Arc<[Id]>>,
+    /// The layout of the record map that a table is a part of.
+    record_maps: HashMap<VarId, Arc<RecordLayout>>,
+    /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
+    digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
 }
 
@@ -36,6 +41,11 @@ pub enum Room {
     Parts(Arc<[Id]>),
     /// A value that refers to the ready jobs and the dead letters, and has no bytes.
     WorkQueue,
+    /// A value that lists the parts and the counter fields of a record map.
+    Layout(Arc<RecordLayout>),
+    /// A value that has no bytes, and refers to the copies of a copied variable.
+    Copies(Copies),
+    Records,
     Array {
         len: u64,
         of_counts: bool,
@@ -54,6 +64,7 @@ impl Outline {
             let found = line.and_then(|line| outline.note(lines.number, line, values));
             handles.extend(found.into_iter().flatten());
         }
+        outline.tell_copies_from_work_queues();
         for id in handles.iter().filter(|id| id.kind() == Kind::SpreadMap) {
             if let Some((_, Room::Parts(parts))) = outline.variables.get(&id.variable()) {
                 outline.spread_maps.extend(parts.iter().map(|it| (it.variable(), parts.clone())));
@@ -64,12 +75,33 @@ impl Outline {
         outline
     }
 
+    /// The root of a variable with one copy may look like that of a work queue, but for its stamp.
+    fn tell_copies_from_work_queues(&mut self) {
+        let as_copies = |(&root, (line, room)): (&VarId, &(u64, Room))| {
+            let queue = WorkQueue { root, max_tries: 1 };
+            (*room == Room::WorkQueue && *self.get(queue.dead_letters())?.1 == Room::Count)
+                .then_some(())?;
+            let copies =
+                Copies::listed_in(&Value::new(&[], vec![queue.dead_letters(), queue.ready()]))?;
+            Some((root, (*line, Room::Copies(copies))))
+        };
+        let roots = Vec::from_iter(self.variables.iter().filter_map(as_copies));
+        self.variables.extend(roots);
+    }
+
     /// Returns the handles in the line.
     fn note(&mut self, number: u64, mut line: Line, values: Values) -> Result<Vec<Id>> {
         if let Some(var) = line.remove("create") {
             let var = variable(&var)?;
             let shape = values.take_shape(var, &mut line)?;
             self.variables.entry(var).or_insert((number, Room::of(var, &shape)));
+            if let Shape::One(content) = &shape {
+                self.digests.insert(var, content.digest());
+            }
+            if let Some((_, Room::Layout(layout))) = self.variables.get(&var) {
+                self.record_maps
+                    .extend(layout.parts.iter().map(|it| (it.variable(), layout.clone())));
+            }
             Ok(value_in(&shape).map(|it| handles_in(&it)).unwrap_or_default())
         } else if let Some(id) = line.get("is") {
             Ok(vec![text(id)?.parse()?])
@@ -94,6 +126,11 @@ impl Outline {
         parts[binding::part_of_spread_map(index, parts.len())].variable()
     }
 
+    /// The layout of the record map that `table` is a part of.
+    pub fn layout_of(&self, table: VarId) -> Option<&RecordLayout> {
+        self.record_maps.get(&table).map(Arc::as_ref)
+    }
+
     /// Whether some handle in the dump fits the whole of this variable. If so, the variable is as
     /// it was meant to be, and a handle that does not fit may have been stored so, from text.
     pub fn is_vouched_for(&self, var: VarId) -> bool {
@@ -109,6 +146,20 @@ impl Outline {
     pub fn check(&self, id: Id) -> Result<()> {
         let Some((line, room)) = self.get(id.variable()) else { return Ok(()) };
         ensure!(room.suits(id), "the handle {id} does not fit line {line}, which creates {room}");
+        if let (Kind::Copied, Room::Copies(copies)) = (id.kind(), room) {
+            let content =
+                |copy: &HostCopy| [copy.stamp, copy.value].map(|it| self.digests.get(&it.var));
+            let first = copies.all()[0];
+            if let Some(other) = copies.all().iter().find(|it| content(it) != content(&first)) {
+                bail!(
+                    "the copies of {id} must be alike, but {} and {} differ from {} and {}",
+                    other.stamp.var,
+                    other.value.var,
+                    first.stamp.var,
+                    first.value.var
+                );
+            }
+        }
         if id.kind() == Kind::WorkQueue {
             let (ready, dead) = parts_of_work_queue(id);
             self.check(ready).and(self.check(dead))?;
@@ -118,7 +169,7 @@ impl Outline {
 }
 
 impl Room {
-    fn of(var: VarId, shape: &Shape) -> Self {
+    pub fn of(var: VarId, shape: &Shape) -> Self {
         let queue = WorkQueue { root: var, max_tries: 1 };
         let is_part =
             |id: &Id| matches!(id.kind(), Kind::Map | Kind::VarArray | Kind::CounterArray);
@@ -134,12 +185,17 @@ impl Room {
                 parts if !parts.is_empty() && parts.iter().all(is_part) => {
                     Self::Parts(parts.into())
                 }
+                _ if let Some(copies) = Copies::listed_in(value) => Self::Copies(copies),
+                _ if let Some(layout) = RecordLayout::stored_in(value) => {
+                    Self::Layout(layout.into())
+                }
                 _ => Self::Value,
             },
             Shape::Array { len, fill } => {
                 Self::Array { len: *len, of_counts: matches!(fill, Content::Count(_)) }
             }
             Shape::Table => Self::Map,
+            Shape::RecordTable => Self::Records,
             Shape::Bag | Shape::BoundedBag { .. } => Self::Bag(shape.capacity()),
             Shape::Queue { capacity } => Self::Queue(*capacity),
             Shape::Timer(_) => Self::Timer,
@@ -151,7 +207,10 @@ impl Room {
         let capacity = (extent > 0).then(|| extent.try_into().unwrap_or(i64::MAX));
         let array = |len, of_counts| *self == Self::Array { len, of_counts };
         match (id.kind(), self) {
-            (Kind::Var | Kind::MVar, Self::Value | Self::Parts(_) | Self::WorkQueue)
+            (
+                Kind::Var | Kind::MVar,
+                Self::Value | Self::Parts(_) | Self::WorkQueue | Self::Layout(_) | Self::Copies(_),
+            )
             | (Kind::Counter | Kind::Sem, Self::Count) => extent == 0,
             (Kind::Var | Kind::MVar, Self::Array { len, of_counts: false })
             | (Kind::Counter | Kind::Sem, Self::Array { len, of_counts: true }) => extent < *len,
@@ -161,7 +220,9 @@ impl Room {
             (Kind::Bag | Kind::BoundedBag, Self::Bag(most)) | (Kind::Queue, Self::Queue(most)) => {
                 *most == capacity
             }
-            (Kind::Map, Self::Map)
+            (Kind::Map, Self::Map | Self::Records)
+            | (Kind::RecordMap, Self::Layout(_))
+            | (Kind::Copied, Self::Copies(_))
             | (Kind::Timer | Kind::Lease, Self::Timer)
             | (Kind::WorkQueue, Self::WorkQueue) => true,
             (Kind::SpreadMap, Self::Parts(parts)) => parts.iter().all(|it| it.kind() == Kind::Map),
@@ -186,7 +247,11 @@ impl fmt::Display for Room {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Count => write!(f, "a cell with a `count`"),
-            Self::Value | Self::Parts(_) => write!(f, "a cell with a `value` and no `count`"),
+            Self::Copies(_) => write!(f, "a copied variable"),
+            Self::Records => write!(f, "a part of a record map"),
+            Self::Value | Self::Parts(_) | Self::Layout(_) => {
+                write!(f, "a cell with a `value` and no `count`")
+            }
             Self::WorkQueue => write!(f, "a work queue"),
             Self::Array { len, of_counts: true } => write!(f, "an array of {len} with a `count`"),
             Self::Array { len, of_counts: false } => write!(f, "an array of {len} with a `value`"),

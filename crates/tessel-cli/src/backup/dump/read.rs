@@ -144,7 +144,7 @@ impl Reader {
             *cell = within_limit(Delivery { schedule, target, item }.to_cell())?;
         }
         match shape {
-            Shape::Table => self.maps.create(var, part),
+            Shape::Table | Shape::RecordTable => self.maps.create(var, shape, part),
             _ => part.push(Mutation::Create(var, shape, FIRST)),
         }
         Ok(())
@@ -166,6 +166,9 @@ impl Reader {
                 let is_new = self.elements.entry(var).or_default().insert(index);
                 ensure!(is_new, "element {index} of {var} is given twice");
                 part.push(Mutation::Cell(var.at(index), Cell { version: FIRST, content }));
+            }
+            (Room::Records, Content::Value(list)) => {
+                self.maps.fill_records(&self.outline, var, &list, part)?
             }
             (Room::Map, content) => match (index_in_map(line)?, content) {
                 (at, Content::Value(list)) => {

@@ -259,3 +259,37 @@ fn a_timer_comes_back_as_the_date_delay_or_lease_that_it_was() {
     let refusal = read(timer(r#""due_us":5,"delay_us":5"#).as_bytes()).unwrap_err();
     assert!(format!("{refusal:#}").contains("only one of"), "{refusal:#}");
 }
+
+#[test]
+fn a_record_has_its_counts_in_its_fields() {
+    let with_records = |records: &str| {
+        dump(&[
+            r#"{"create":"1.0000000000000009.1","kind":"records"}"#,
+            &format!(r#"{{"in":"1.0000000000000009.1","value":[{records}]}}"#),
+            r#"{"create":"1.0000000000000009.2","kind":"cell","value":[[{"$ref":"map:1.0000000000000009.1"}],["count"]]}"#,
+        ])
+    };
+    let record = r#"["A1",{"count":7,"sku":"tea"}]"#;
+    let (_, cells) = data(&with_records(record));
+    let counts = cells.iter().filter(|(key, _)| Shape::FIELD_COUNTS.contains(&key.index));
+    assert!(counts.map(|(_, count)| count).eq([&Content::Count(8)]));
+    assert!(refusal(with_records(r#"["A1",{"sku":"tea"}]"#)).contains("`count` is missing"));
+    assert!(refusal(with_records(r#"["A1",{"count":-1}]"#)).contains("negative"));
+    assert!(refusal(with_records(&[record; 2].join(","))).contains("twice"));
+}
+
+#[test]
+fn the_copies_of_a_variable_must_be_edited_alike() {
+    let with_values = |first: u8, second: u8| {
+        dump(&[
+            r#"{"create":"1.9.1","kind":"cell","count":3}"#,
+            &format!(r#"{{"create":"1.9.2","kind":"cell","value":{first}}}"#),
+            r#"{"create":"2.9.3","kind":"cell","count":3}"#,
+            &format!(r#"{{"create":"2.9.4","kind":"cell","value":{second}}}"#),
+            r#"{"create":"1.9.5","kind":"cell","raw":"","refs":["1.9.1","1.9.2","2.9.3","2.9.4"]}"#,
+            r#"{"name":"setting","is":"copied:1.9.5"}"#,
+        ])
+    };
+    assert_eq!(read(with_values(5, 5).as_bytes()).unwrap().1, None);
+    assert!(refusal(with_values(5, 6)).contains("must be alike"));
+}

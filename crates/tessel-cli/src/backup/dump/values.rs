@@ -76,6 +76,7 @@ impl Values {
             "bag" => capacity(line)?.map_or(Shape::Bag, |capacity| Shape::BoundedBag { capacity }),
             "queue" => Shape::Queue { capacity: capacity(line)? },
             "map" => Shape::Table,
+            "records" => Shape::RecordTable,
             "timer" => {
                 let Some(schedule) = take_schedule(line)? else {
                     return Ok(Shape::Timer(Value::default()));
@@ -85,7 +86,9 @@ impl Values {
                 Shape::Timer(Delivery { schedule, target, item }.to_cell())
             }
             other => {
-                bail!("there is no kind `{other}`, only cell, array, bag, queue, map and timer")
+                bail!(
+                    "there is no kind `{other}`, only cell, array, bag, queue, map, records and timer"
+                )
             }
         })
     }

@@ -11,6 +11,7 @@ use tessel_store::archive::{Contents, Part};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Content, Delivery, HostId, Key, Schedule, Shape, Value, VarId, WallTime};
 
+use super::records::Counts;
 use super::values::{Values, span_field};
 use super::{Line, TITLE, VERSION};
 
@@ -27,6 +28,7 @@ pub fn write(
         out: BufWriter::new(out),
         values,
         shapes: HashMap::new(),
+        counts: Counts::default(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
@@ -42,6 +44,7 @@ struct Writer<W: Write> {
     values: Values,
     /// The shape of each host's latest variable. A variable's cells come straight after it.
     shapes: HashMap<HostId, Shape>,
+    counts: Counts,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
     dates_from: Option<WallTime>,
 }
@@ -73,6 +76,7 @@ impl<W: Write> Writer<W> {
             Shape::Bag | Shape::BoundedBag { .. } => "bag",
             Shape::Queue { .. } => "queue",
             Shape::Table => "map",
+            Shape::RecordTable => "records",
             Shape::Timer(_) => "timer",
         });
         if let Some(capacity) = capacity {
@@ -111,6 +115,14 @@ impl<W: Write> Writer<W> {
             (Some(Shape::Array { .. }), _) => json!(index),
             // Many readers of JSON would round so large a number.
             (Some(Shape::Table), _) if !is_empty => json!(format!("{index:x}")),
+            (Some(Shape::RecordTable), &Content::Count(stored)) => {
+                self.counts.note(var.at(index), stored);
+                return Ok(());
+            }
+            (Some(Shape::RecordTable), Content::Value(cell)) if !is_empty => {
+                let records = Content::Value(self.counts.join(var, cell)?);
+                return self.line(json!({ "in": var.to_string() }), Some(records));
+            }
             // It is an entry that was removed, or the length of a bag or queue.
             _ => return Ok(()),
         };

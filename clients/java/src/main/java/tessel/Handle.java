@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 public abstract sealed class Handle implements AutoCloseable
     permits TVar,
+        TCopied,
         TCounter,
         TBag,
         TQueue,
@@ -52,7 +53,9 @@ public abstract sealed class Handle implements AutoCloseable
           Lease::new,
           TMap::new,
           TSpreadArray::new,
-          TSpreadArray::new);
+          TSpreadArray::new,
+          TCopied::new,
+          TRecordMap::new);
 
   private final Encoder.Packed packed;
   private final Type type;

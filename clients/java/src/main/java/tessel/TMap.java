@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Millions of entries. Transactions conflict, and wake each other, only over the same key. */
-public final class TMap<K, V> extends Handle {
+public sealed class TMap<K, V> extends Handle permits TRecordMap {
   TMap(byte[] bytes, Type type) {
     super(bytes, type);
   }

@@ -206,6 +206,26 @@ public final class Tx {
     return create(TypeOf.generic(TMap.class, keys, values), "spread_map", hosts);
   }
 
+  /** As {@link #map}, for records in which the named fields are counters. */
+  public <K, V> TRecordMap<K, V> recordMap(Class<K> keys, Class<V> values, List<String> counters) {
+    return create(TypeOf.generic(TRecordMap.class, keys, values), "record_map", counters);
+  }
+
+  /** As {@link #recordMap}, but its records are spread evenly over {@code hosts}. */
+  public <K, V> TRecordMap<K, V> spreadRecordMap(
+      List<Integer> hosts, Class<K> keys, Class<V> values, List<String> counters) {
+    Type type = TypeOf.generic(TRecordMap.class, keys, values);
+    return create(type, "spread_record_map", hosts, counters);
+  }
+
+  /**
+   * Makes a variable with a copy on each of {@code hosts}. Any other host gets its copy when a
+   * transaction there first reads the variable, up to 1,000 copies in all.
+   */
+  public <T> TCopied<T> copied(List<Integer> hosts, T value) {
+    return create(TypeOf.generic(TCopied.class, classOf(value)), "copied", hosts, value);
+  }
+
   /** As {@link #array}, but spread over {@code hosts}. */
   public <T> TSpreadArray<TVar<T>> spreadArray(List<Integer> hosts, long length, T fill) {
     Type element = TypeOf.generic(TVar.class, classOf(fill));

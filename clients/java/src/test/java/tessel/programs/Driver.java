@@ -45,6 +45,7 @@ import tessel.TCounter;
 import tessel.TMVar;
 import tessel.TMap;
 import tessel.TQueue;
+import tessel.TRecordMap;
 import tessel.TSpreadArray;
 import tessel.TVar;
 import tessel.TWorkQueue;
@@ -195,6 +196,12 @@ public final class Driver {
       case "new.work_queue" -> tx.workQueue(Object.class, ((Long) first).intValue());
       case "new.spread_map" -> tx.spreadMap((List) first, Object.class, Object.class);
       case "new.spread_array" -> tx.spreadArray((List) first, (Long) args[1], args[2]).as(ANY);
+      case "new.copied" -> tx.copied((List) first, args[1]).as(ANY);
+      case "new.record_map" -> tx.recordMap(Object.class, Object.class, (List) first);
+      case "new.spread_record_map" ->
+          tx.spreadRecordMap((List) first, Object.class, Object.class, (List) args[1]);
+      case "record-map.field" ->
+          ((TRecordMap) first).field(tx, args[1], (String) args[2], Object.class);
       case "new.chan" -> tx.chan(Object.class);
       case "new.broadcast_chan" -> tx.broadcastChan(Object.class);
       default -> name.contains(".") ? operation(tx, name, args) : statement(tx, name, first, args);

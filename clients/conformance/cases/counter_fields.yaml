@@ -1,0 +1,47 @@
+- case: a record's counter field is shared with another language
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [name.register, ~/m, [let, m, [new.spread_record_map, $hosts, [list, count]]]]
+    - tx: [do, [record-map.insert, $m, A1, { sku: tea, count: 10 }], [record-map.insert, $m, B2, { sku: tea, count: 0 }]]
+    - { tx: [record-map.take, [let, m, [name.lookup, ~/m]], A1, count, 3], by: second }
+    - { tx: [do, [record-map.deduct, $m, A1, count, 1], [record-map.add, $m, B2, count, 1]], by: second, copies: 5 }
+    - { tx: [record-map.wait_for, $m, A1], gives: { sku: tea, count: 2 } }
+    - { tx: [list, [record-map.field, $m, B2, count], [record-map.field, $m, B2, sku], [record-map.len, $m]], gives: [5, tea, 2] }
+
+- case: a take from a counter field waits for enough
+  steps:
+    - tx: [record-map.insert, [let, m, [new.record_map, [list, count]]], A1, { count: 1 }]
+    - { tx: [or_else, [do, [record-map.deduct, $m, A1, count, 2], taken], short], gives: short }
+    - { tx: [record-map.take, $m, A1, count, 3], start: taker }
+    - waiting: taker
+    - tx: [record-map.add, $m, A1, count, 2]
+    - finish: taker
+    - { tx: [record-map.field, $m, A1, count], gives: 0 }
+
+- case: a count comes and goes with its record
+  steps:
+    - tx: [let, m, [new.record_map, [list, count]]]
+    - { tx: [record-map.len, $m], gives: 0 }
+    - { tx: [record-map.add, $m, A1, count, 1], fails: Misuse }
+    - { tx: [record-map.take, $m, A1, count, 0], fails: Misuse }
+    - tx: [record-map.insert, $m, A1, { count: 9 }]
+    - { tx: [do, [record-map.insert, $m, A1, { count: 4 }], [record-map.field, $m, A1, count]], gives: 4 }
+    - tx: [record-map.remove, $m, A1]
+    - { tx: [record-map.deduct, $m, A1, count, 1], fails: Misuse }
+    - { tx: [record-map.field, $m, A1, count], fails: Misuse }
+    - tx: [record-map.insert, $m, A1, { count: 0 }]
+    - { tx: [record-map.wait_for, $m, A1], gives: { count: 0 } }
+
+- case: a record that does not suit its map is refused whole
+  steps:
+    - tx: [record-map.insert, [let, m, [new.record_map, [list, count, held]]], A1, { sku: tea, count: 5, held: 1 }]
+    - { tx: [record-map.insert, $m, A1, { count: 1 }], fails: Misuse }
+    - { tx: [record-map.insert, $m, A1, { count: 1, held: many }], fails: Misuse }
+    - { tx: [record-map.insert, $m, A1, 7], fails: Misuse }
+    - { tx: [try, [record-map.insert, $m, A1, { count: 1, held: -1 }]], gives: Misuse }
+    - { tx: [try, [record-map.add, $m, A1, count, -1]], gives: Misuse }
+    - { tx: [record-map.add, $m, A1, sku, 1], fails: Misuse }
+    - { tx: [record-map.field, $m, A1, colour], fails: Misuse }
+    - { tx: [record-map.add, $m, A1, count, 9223372036854775803], fails: Overflow }
+    - { tx: [new.record_map, [list]], fails: Misuse }
+    - { tx: [record-map.wait_for, $m, A1], gives: { sku: tea, count: 5, held: 1 } }

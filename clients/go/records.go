@@ -1,0 +1,42 @@
+package tessel
+
+// A RecordMap is a [Map] of structs in which some fields are counters. Those are plain integers in
+// the struct, and many transactions can change one at once. Reading a whole record gives its exact
+// counts, and so conflicts with those changes.
+//
+// A field is named as it is stored. A method that takes a field fails with [ErrMisuse] if there is no
+// such record or field.
+type RecordMap[K, V any] struct{ Map[K, V] }
+
+func (RecordMap[K, V]) kind() string { return "record-map" }
+
+// NewRecordMap makes an empty map of records in which the named fields are counters.
+func NewRecordMap[K, V any](tx *Tx, counters []string) (RecordMap[K, V], error) {
+	return create[RecordMap[K, V]](tx, "record_map", counters)
+}
+
+// NewSpreadRecordMap is like [NewRecordMap], but the records are spread evenly over hosts.
+func NewSpreadRecordMap[K, V any](tx *Tx, hosts []Host, counters []string) (RecordMap[K, V], error) {
+	return create[RecordMap[K, V]](tx, "spread_record_map", hosts, counters)
+}
+
+// Add raises a counter field. A first attempt leaves it to the commit to find a missing record.
+func (m RecordMap[K, V]) Add(tx *Tx, key K, field string, amount int64) error {
+	return tx.do(nil, "map.add", m.Handle, mapKey{key}, field, amount)
+}
+
+// Take lowers a counter field, or retries if it is less than amount.
+func (m RecordMap[K, V]) Take(tx *Tx, key K, field string, amount int64) error {
+	return tx.do(nil, "map.take", m.Handle, mapKey{key}, field, amount)
+}
+
+// Deduct is like Take, but saves a round trip as [Counter.Deduct] does.
+func (m RecordMap[K, V]) Deduct(tx *Tx, key K, field string, amount int64) error {
+	return tx.do(nil, "map.deduct", m.Handle, mapKey{key}, field, amount)
+}
+
+// Field returns one field of a record, as in Field[string](tx, bins, "A1", "sku"). It does not
+// conflict with changes to the record's other counter fields.
+func Field[T, K, V any](tx *Tx, m RecordMap[K, V], key K, field string) (T, error) {
+	return get[T](tx, "map.field", m.Handle, mapKey{key}, field)
+}

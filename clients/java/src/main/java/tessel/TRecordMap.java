@@ -1,0 +1,37 @@
+package tessel;
+
+import java.lang.reflect.Type;
+
+/**
+ * A map of records in which some fields are counters. Those are plain integers in the record, and
+ * many transactions can change one at once. Reading a whole record gives its exact counts, and so
+ * conflicts with those changes.
+ *
+ * <p>A field is named as it is stored. A method that takes a field fails with {@code MISUSE} if
+ * there is no such record or field.
+ */
+public final class TRecordMap<K, V> extends TMap<K, V> {
+  TRecordMap(byte[] bytes, Type type) {
+    super(bytes, type);
+  }
+
+  /** Raises a counter field. A first attempt leaves it to the commit to find a missing record. */
+  public void add(Tx tx, K key, String field, long amount) {
+    tx.ask(Object.class, "map.add", this, new Encoder.Key(key), field, amount);
+  }
+
+  /** Lowers a counter field, or retries if it is less than {@code amount}. */
+  public void take(Tx tx, K key, String field, long amount) {
+    tx.ask(Object.class, "map.take", this, new Encoder.Key(key), field, amount);
+  }
+
+  /** As {@link #take}, but saves a round trip as {@link TCounter#deduct} does. */
+  public void deduct(Tx tx, K key, String field, long amount) {
+    tx.ask(Object.class, "map.deduct", this, new Encoder.Key(key), field, amount);
+  }
+
+  /** One field of a record. This does not conflict with changes to its other counter fields. */
+  public <T> T field(Tx tx, K key, String field, Class<T> type) {
+    return tx.ask(type, "map.field", this, new Encoder.Key(key), field);
+  }
+}

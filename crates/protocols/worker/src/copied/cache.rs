@@ -1,0 +1,162 @@
+//! What a session remembers of copied variables.
+//!
+//! The cache is filled only by confirmed reads that are part of no attempt's view. So each value in
+//! it was durably committed with its stamp, and fetching it adds no host to a transaction.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_base::Time;
+use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Timestamp, Value, VarId, Want};
+
+use super::{Copied, Copies};
+use crate::{Stop, Tx};
+
+/// A cache that grows past either of these forgets everything.
+const MAX_VARIABLES: usize = 1024;
+const MAX_BYTES: usize = 32 << 20;
+/// How long a session waits between its tries to add a copy to one variable.
+const EXTENSION_PAUSE: Duration = Duration::from_secs(1);
+
+/// A value that a copied variable has had, with its stamp and its validity interval.
+#[derive(Clone)]
+pub(super) struct Stamped {
+    pub value: Value,
+    pub stamp: i64,
+    since: Timestamp,
+    until: Timestamp,
+}
+
+impl Stamped {
+    /// Adds the interval of a later read of the same stamp. The value was the same in between.
+    pub fn extended_by(self, again: &Self) -> Self {
+        Self { until: self.until.max(again.until), ..self }
+    }
+
+    /// Whether there was a state in which both variables had these values.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.since <= other.until && other.since <= self.until
+    }
+}
+
+#[derive(Default)]
+struct Entry {
+    copies: Option<Copies>,
+    latest: Option<Stamped>,
+    /// Whether the value last had references. Only a read in an attempt's view protects those.
+    has_refs: bool,
+    extended_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Cache(FxHashMap<VarId, Entry>);
+
+impl Cache {
+    pub(super) fn get(&self, var: Copied) -> Option<(Copies, Stamped)> {
+        let entry = self.0.get(&var.0)?;
+        entry.copies.clone().zip(entry.latest.clone())
+    }
+
+    pub(super) fn forget_value(&mut self, var: Copied) {
+        self.entry(var).latest = None;
+    }
+
+    /// Has the next read fetch the list of copies again.
+    pub fn forget_copies(&mut self, var: Copied) {
+        self.entry(var).copies = None;
+    }
+
+    /// Notes a value that was read in a view, which shows whether fetching one is worth while.
+    pub(super) fn note_value(&mut self, var: Copied, value: &Value) {
+        self.entry(var).has_refs = !value.refs().is_empty();
+    }
+
+    /// Whether it is time for another try to add a copy. If so, the caller is to make that try.
+    pub(super) fn start_extension(&mut self, var: Copied, now: Time) -> bool {
+        let last = &mut self.entry(var).extended_at;
+        let is_due = last.is_none_or(|last| last + EXTENSION_PAUSE <= now);
+        if is_due {
+            *last = Some(now);
+        }
+        is_due
+    }
+
+    fn entry(&mut self, var: Copied) -> &mut Entry {
+        if self.0.len() >= MAX_VARIABLES && !self.0.contains_key(&var.0) {
+            self.0.clear();
+        }
+        self.0.entry(var.0).or_default()
+    }
+
+    fn keep(&mut self, var: Copied, stamped: Stamped) {
+        let values = self.0.values().filter_map(|entry| entry.latest.as_ref());
+        if values.map(|it| it.value.weight()).sum::<usize>() > MAX_BYTES {
+            self.0.clear();
+        }
+        self.entry(var).latest = Some(stamped);
+    }
+}
+
+impl Tx {
+    /// Some of the variable's copies, unless the attempt is to get them from the root itself.
+    pub(super) async fn cached_copies(&self, var: Copied) -> Result<Option<Copies>, Stop> {
+        if self.with(|state| Ok(state.knows_root(var)))? {
+            return Ok(None);
+        }
+        let cached = self.worker().copied().entry(var).copies.clone();
+        if cached.is_some() {
+            return Ok(cached);
+        }
+        let Some(([Seen { found: Found::Value(root), .. }], _)) =
+            self.read_aside([var.0.head()]).await?
+        else {
+            return Ok(None);
+        };
+        // Only the root keeps the copies, and no later call need go to its host.
+        self.worker().enrol_hold(var.0).await?;
+        let copies = Copies::listed_in(&root);
+        self.worker().copied().entry(var).copies.clone_from(&copies);
+        Ok(copies)
+    }
+
+    /// Fetches the value into the cache, if it is one that may be cached.
+    pub(super) async fn refresh(
+        &self,
+        var: Copied,
+        copies: &Copies,
+    ) -> Result<Option<Stamped>, Stop> {
+        if self.worker().copied().entry(var).has_refs {
+            return Ok(None);
+        }
+        let copy = self.with(|state| Ok(copies.nearest(state.hosts_in_use(), self.home())))?;
+        let Some(([stamp, value], until)) = self.read_aside([copy.stamp, copy.value]).await? else {
+            return Ok(None);
+        };
+        let since = stamp.since.max(value.since);
+        let (Found::Count(stamp), Found::Value(value)) = (stamp.found, value.found) else {
+            return Ok(None);
+        };
+        let mut cache = self.worker().copied();
+        cache.note_value(var, &value);
+        cache.forget_value(var);
+        let stamped = value.refs().is_empty().then_some(Stamped { value, stamp, since, until });
+        Ok(stamped.inspect(|it| cache.keep(var, it.clone())))
+    }
+
+    /// Reads keys of one host, and gives the end of the answers' validity. An attempt that takes
+    /// locks gets no answer, since all that it waits for must go by wound-wait.
+    async fn read_aside<const N: usize>(
+        &self,
+        keys: [Key; N],
+    ) -> Result<Option<([Seen; N], Timestamp)>, Stop> {
+        if self.with(|state| Ok(state.locks.attempt > 1))? {
+            return Ok(None);
+        }
+        let asks = keys.map(|key| Ask { key, want: Want::Exact, lock: Lock::None });
+        let query = (keys[0].host(), Query::ConfirmedRead(asks.into()));
+        Ok(match self.round(vec![query]).await?.pop() {
+            Some(Answer::Read { seen, clock, .. }) => seen.try_into().ok().zip(Some(clock)),
+            _ => None,
+        })
+    }
+}

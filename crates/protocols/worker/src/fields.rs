@@ -1,0 +1,132 @@
+//! The counter fields of records, which are counts in a [record table](tessel_wire::Shape::RecordTable).
+//!
+//! A field's cell holds its count plus one, or zero if there is no such record. So the bound that
+//! escrow checks for a change also shows that the record exists, and the record need not be read.
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Format, Key, Shape, Value};
+
+use super::attempt::{Attempt, Halt, each};
+use super::{Error, Stop, Tx, Worker, rules};
+
+/// A change to a counter field, with its amount. Each is as the [`Tx`] method of that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the methods say what they do")]
+pub enum FieldChange {
+    Add(i64),
+    Take(i64),
+    Deduct(i64),
+}
+
+/// The count of a field whose cell holds `stored`, if its record exists.
+pub fn field_count(stored: i64) -> Option<i64> {
+    (stored > 0).then(|| stored - 1)
+}
+
+/// What the cell at `key` holds if its field has this count.
+pub fn stored_field(key: Key, count: Option<i64>) -> Result<i64, Error> {
+    match count {
+        Some(count @ ..0) => Err(Error::Negative(count)),
+        Some(count) => count.checked_add(1).ok_or(Error::Overflow(key)),
+        None => Ok(0),
+    }
+}
+
+impl Tx {
+    /// Changes a field by escrow. Returns false, and changes nothing, if its record does not exist.
+    /// On a call's first attempt, only a take asks whether it does.
+    pub async fn change_field(&self, key: Key, change: FieldChange) -> Result<bool, Stop> {
+        self.run(|attempt| match attempt.change_field(key, change) {
+            Err(Halt::Stop(Stop::Retry)) if attempt.count(key)? == 0 => Ok(false),
+            changed => changed.map(|()| true),
+        })
+        .await
+    }
+
+    /// A record's cell and the counts of its fields, in one round.
+    pub async fn read_record(
+        &self,
+        cell: Key,
+        fields: &[Key],
+    ) -> Result<(Value, Vec<Option<i64>>), Stop> {
+        self.run(|attempt| {
+            attempt.require_known(cell, fields)?;
+            Ok((attempt.read(cell)?, each(fields, |key| attempt.count(key).map(field_count))?))
+        })
+        .await
+    }
+
+    /// Sets a cell and the fields that [`Self::read_record`] has read. A count of `None` says that
+    /// the record no longer exists.
+    pub fn write_record(
+        &self,
+        cell: Key,
+        value: Value,
+        fields: &[(Key, Option<i64>)],
+    ) -> Result<(), Stop> {
+        self.hold(value.refs());
+        self.with(|state| match state.attempt.write_record(cell, value, fields) {
+            Ok(()) => Ok(()),
+            Err(Halt::Stop(stop)) => Err(stop),
+            Err(_) => Err(Error::Invalid("the record has not been read".into()).into()),
+        })
+    }
+}
+
+impl Worker {
+    /// Fails unless the cluster has record tables. An older node could not even decode a commit that
+    /// creates one, and so could not say why it refused it.
+    pub(super) async fn require_record_tables(&self) -> Result<(), Error> {
+        match self.request(Request::Map).await? {
+            Response::Map(map) if map.formats.in_use >= Format::V0_3 => Ok(()),
+            _ => Err(Error::Invalid(Shape::NO_RECORD_TABLES.into())),
+        }
+    }
+}
+
+impl Attempt {
+    /// Asks in one round for whichever of a stored value and some counts are not known yet.
+    pub fn require_known(&self, value: Key, counts: &[Key]) -> Result<(), Halt> {
+        let require = |key| match key == value {
+            true => self.read_stored(key).map(drop),
+            false => self.count(key).map(drop),
+        };
+        each(&[&[value], counts].concat(), require).map(drop)
+    }
+
+    fn write_record(
+        &mut self,
+        cell: Key,
+        value: Value,
+        fields: &[(Key, Option<i64>)],
+    ) -> Result<(), Halt> {
+        let step = |&(key, count): &_| Ok((key, stored_field(key, count)? - self.count(key)?));
+        let steps = fields.iter().map(step).collect::<Result<Vec<_>, Halt>>()?;
+        // A cell that is left alone does not conflict with the readers of the other fields.
+        if self.read(cell)? != value {
+            self.write(cell, value)?;
+        }
+        steps.into_iter().try_for_each(|(key, step)| match step {
+            0 => Ok(()),
+            1.. => Ok(self.add(key, step)?),
+            _ => self.take(key, -step),
+        })
+    }
+
+    /// Takes the one that stands for the record along with the amount, and puts that one back.
+    fn change_field(&mut self, key: Key, change: FieldChange) -> Result<(), Halt> {
+        match change {
+            FieldChange::Add(amount) if !rules::FieldsNeedTheirRecord.kept() => {
+                return Ok(self.add(key, amount)?);
+            }
+            FieldChange::Add(_) => self.deduct(key, 1)?,
+            FieldChange::Take(amount) => self.take(key, stored_field(key, Some(amount))?)?,
+            FieldChange::Deduct(amount) => self.deduct(key, stored_field(key, Some(amount))?)?,
+        }
+        self.add(key, 1)?;
+        if let FieldChange::Add(amount) = change {
+            self.add(key, amount)?;
+        }
+        Ok(())
+    }
+}

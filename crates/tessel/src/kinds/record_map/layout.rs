@@ -1,0 +1,90 @@
+//! How a record map is stored. `docs/values.md` specifies it, and a restore lays records out by it too.
+//!
+//! The map's own variable lists its parts and the names of its counter fields. Each part is a
+//! [record table](Shape::RecordTable). A record is stored as in a map, but each of its counter fields
+//! holds a *pointer*: the index of the count, which follows from the key and the field's name.
+
+use tessel_wire::{Shape, Value, VarId};
+use twox_hash::XxHash64;
+
+use crate::kinds::spread::place_of;
+use crate::{Dynamic, Error, Id, Result, binding};
+
+/// The MessagePack extension type of a pointer: `C`.
+const POINTER: i8 = 67;
+
+/// What a record map's own variable holds. It never changes.
+#[derive(Debug, PartialEq)]
+pub struct RecordLayout {
+    /// The tables, of which there is at least one.
+    pub parts: Vec<Id>,
+    /// The names of the counter fields.
+    pub counters: Vec<String>,
+}
+
+impl RecordLayout {
+    /// The layout that `value` holds, if it holds one.
+    pub fn stored_in(value: &Value) -> Option<Self> {
+        let (parts, counters): (Vec<Dynamic>, _) = crate::value::parse(value).ok()?;
+        let parts = parts.iter().map(|part| Some(binding::unheld(part)?.id()));
+        let parts = parts.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty())?;
+        Some(Self { parts, counters })
+    }
+
+    /// The table for a key that has this hash.
+    pub fn table_for(&self, hash: u64) -> VarId {
+        self.parts[place_of(hash, self.parts.len())].var
+    }
+
+    /// The index of the record whose key has this hash. It keeps the hashes' order.
+    pub fn record_index(hash: u64) -> u64 {
+        Shape::FIELD_COUNTS.end | hash >> 1
+    }
+
+    /// The least hash of the records at `index`.
+    pub(super) fn first_hash_at(index: u64) -> u64 {
+        index << 1
+    }
+
+    /// The index of a field's count. `key` is the bytes by which the record's key is hashed.
+    pub fn count_index(key: &[u8], field: &str) -> u64 {
+        let seed = XxHash64::oneshot(0, field.as_bytes());
+        Shape::FIELD_COUNTS.start | XxHash64::oneshot(seed, key) >> 2
+    }
+
+    /// Replaces each counter field of `record` with a pointer. Returns their indexes and counts.
+    pub fn split(&self, key: &[u8], record: &mut Dynamic) -> Result<Vec<(u64, i64)>> {
+        let split = |name: &String| {
+            let invalid = |why| Error::Invalid(format!("the counter field `{name}` {why}"));
+            let field = field_of(record, name)
+                .ok_or_else(|| invalid("is missing from the record".to_owned()))?;
+            let count = (field.as_i64())
+                .ok_or_else(|| invalid(format!("must be a whole number, and {field} is not")))?;
+            let index = Self::count_index(key, name);
+            *field = Dynamic::Ext(POINTER, index.to_be_bytes().into());
+            Ok((index, count))
+        };
+        let counts = self.counters.iter().map(split).collect::<Result<Vec<_>>>()?;
+        if Self::pointers(record).count() != counts.len() {
+            let why = format!("a record map keeps the extension type {POINTER} for its counters");
+            return Err(Error::Unencodable(why));
+        }
+        Ok(counts)
+    }
+
+    /// The counter fields of a stored record, each with the index of its count.
+    pub fn pointers(record: &mut Dynamic) -> impl Iterator<Item = (u64, &mut Dynamic)> {
+        fields_of(record).iter_mut().filter_map(|(_, field)| {
+            let (_, index) = field.as_ext().filter(|&(tag, _)| tag == POINTER)?;
+            Some((u64::from_be_bytes(index.try_into().ok()?), field))
+        })
+    }
+}
+
+fn fields_of(record: &mut Dynamic) -> &mut [(Dynamic, Dynamic)] {
+    if let Dynamic::Map(fields) = record { fields } else { &mut [] }
+}
+
+pub(super) fn field_of<'a>(record: &'a mut Dynamic, name: &str) -> Option<&'a mut Dynamic> {
+    fields_of(record).iter_mut().find(|(it, _)| it.as_str() == Some(name)).map(|(_, field)| field)
+}

@@ -1,0 +1,255 @@
+//! Maps of records in which some fields are counters.
+
+pub(crate) mod layout;
+mod slot;
+
+use std::borrow::Borrow;
+use std::collections::BTreeSet;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::{Content, HostId, Shape};
+use tessel_worker::FieldChange;
+
+use self::layout::RecordLayout;
+use self::slot::{Slot, entries_in, fill_counts};
+use super::map::{AsKey, Cursor, Page, all_pages, len_of};
+use super::spread::{first_index, place_of};
+use crate::handle::typed_handle;
+use crate::{AnyHandle, Attempt, Dynamic, Error, Kind, Result, Tessel, Tx, value};
+
+/// A map of records, on one host or spread over several, in which some fields are counters.
+///
+/// Those fields are named when the map is created, and are plain integers in the record's type.
+/// [`add`](Self::add), [`take`](Self::take) and [`deduct`](Self::deduct) change one as they would a
+/// [`TCounter`](crate::TCounter), without reading or rewriting its record. Reading a whole record
+/// gives its exact counts, and so conflicts with those changes. [`field`](Self::field) reads another
+/// field without that conflict.
+///
+/// ```
+/// #[derive(serde::Serialize, serde::Deserialize)]
+/// struct Bin {
+///     sku: String,
+///     count: i64,
+/// }
+///
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let bins = tessel.record_map::<String, Bin>(&["count"]).await?;
+/// let tea = Bin { sku: "tea".into(), count: 10 };
+/// tessel.atomically(async |tx| bins.insert(tx, "A1", &tea).await).await?;
+/// tessel.atomically(async |tx| bins.take(tx, "A1", "count", 3).await).await?;
+/// assert_eq!(tessel.atomically(async |tx| bins.wait_for(tx, "A1").await).await?.count, 7);
+/// # Ok(()) }
+/// ```
+pub struct TRecordMap<K, V> {
+    any: AnyHandle,
+    holds: PhantomData<fn(&mut (K, V))>,
+}
+
+typed_handle!([K, V] TRecordMap<K, V>, Kind::RecordMap);
+
+/// Each of these fails with [`Error::Invalid`] if there is no such record or field.
+impl<K, V> TRecordMap<K, V> {
+    /// Raises a counter field. Like [`deduct`](Self::deduct), a first attempt leaves it to the commit
+    /// to find out whether the record exists.
+    pub fn add(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+        amount: i64,
+    ) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TRecordMap::add`", self.change(tx, key, field, FieldChange::Add(amount)))
+    }
+
+    /// Lowers a counter field, or [retries](Tx::retry) if it is less than `amount`.
+    pub fn take(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+        amount: i64,
+    ) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TRecordMap::take`", self.change(tx, key, field, FieldChange::Take(amount)))
+    }
+
+    /// As [`take`](Self::take), but it saves a round trip, as
+    /// [`TCounter::deduct`](crate::TCounter::deduct) does.
+    pub fn deduct(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+        amount: i64,
+    ) -> impl Future<Output = Attempt<()>> {
+        let change = self.change(tx, key, field, FieldChange::Deduct(amount));
+        tx.operation("`TRecordMap::deduct`", change)
+    }
+
+    /// One field of a record. This does not conflict with changes to its other counter fields.
+    pub fn field<T: Serialize + DeserializeOwned>(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+    ) -> impl Future<Output = Attempt<T>> {
+        tx.operation("`TRecordMap::field`", async move {
+            let field = Slot::of(tx, &self.any, &key).await?.field(field).await?;
+            Ok(self.typed(tx, &field)?)
+        })
+    }
+
+    async fn change(
+        &self,
+        tx: &Tx,
+        key: impl Serialize,
+        field: &str,
+        change: FieldChange,
+    ) -> Attempt<()> {
+        let slot = Slot::of(tx, &self.any, &key).await?;
+        let exists = tx.core.change_field(slot.counter(field)?, change).await?;
+        if exists { Ok(()) } else { Err(slot.missing().into()) }
+    }
+
+    fn typed<T: Serialize + DeserializeOwned>(&self, tx: &Tx, value: &Dynamic) -> Result<T> {
+        tx.decode(&value::encode(value, tx.welcome.cluster)?, self.id())
+    }
+}
+
+impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
+    /// The record for `key`, with its exact counts, if there is one.
+    pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TRecordMap::get`", async move {
+            let record = Slot::of(tx, &self.any, &key).await?.load().await?.record()?;
+            Ok(record.map(|record| self.typed(tx, &record)).transpose()?)
+        })
+    }
+
+    /// As [`get`](Self::get), but [retries](Tx::retry) while there is none.
+    pub fn wait_for(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<V>> {
+        tx.operation("`TRecordMap::wait_for`", async move {
+            self.get(tx, key).await?.map_or_else(|| tx.retry(), Ok)
+        })
+    }
+
+    /// Sets the record for `key`, counts included, and returns the one that it replaces.
+    pub fn insert(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        record: impl Borrow<V>,
+    ) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TRecordMap::insert`", self.replace(tx, key, Some(record)))
+    }
+
+    /// Removes `key`, and returns the record that it had.
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TRecordMap::remove`", self.replace(tx, key, None::<V>))
+    }
+
+    async fn replace(
+        &self,
+        tx: &Tx,
+        key: impl Serialize,
+        new: Option<impl Borrow<V>>,
+    ) -> Attempt<Option<V>> {
+        let slot = Slot::of(tx, &self.any, &key).await?;
+        let loaded = slot.load().await?;
+        // The old record is decoded first, so that a write which would drop its fields is refused.
+        let old = loaded.record()?.map(|record| self.typed(tx, &record)).transpose()?;
+        let dynamic =
+            |new: &V| value::decode(&tx.encode_over(new, Some(self.id().var))?.0, self.id());
+        slot.replace(loaded, new.map(|new| dynamic(new.borrow())).transpose()?)?;
+        Ok(old)
+    }
+
+    /// See [`TMap::len`](crate::TMap::len). It involves every host of the map.
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.listing("`TRecordMap::len`", move || async move {
+            let layout = tx.layout_of(&self.any).await?;
+            let lens = try_join_all(layout.parts.iter().map(|part| len_of(tx, part.var)));
+            Ok(lens.await?.iter().sum())
+        })
+    }
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
+    /// See [`TMap::entries`](crate::TMap::entries). Each counter field counts as an entry towards
+    /// that limit.
+    pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
+        tx.listing("`TRecordMap::entries`", move || all_pages(|cursor| self.page(tx, cursor)))
+    }
+
+    /// See [`TSpreadMap::page`](crate::TSpreadMap::page).
+    pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>> {
+        tx.listing("`TRecordMap::page`", move || async move {
+            let parts = &tx.layout_of(&self.any).await?.parts;
+            let place = place_of(from.0, parts.len());
+            let table = parts[place].var;
+            let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
+            let cells = Vec::from_iter(listing.indexes.iter().map(|&index| table.at(index)));
+            let mut entries = Vec::with_capacity(cells.len());
+            for stored in tx.core.read_many(&cells).await? {
+                entries.append(&mut entries_in(&stored, self.id())?);
+            }
+            fill_counts(tx, table, &mut entries).await?;
+            let typed = |(key, record): &_| Ok((self.typed(tx, key)?, self.typed(tx, record)?));
+            let next = listing.next.map(RecordLayout::first_hash_at);
+            let next = next.or_else(|| first_index(place + 1, parts.len()));
+            Ok((entries.iter().map(typed).collect::<Result<_>>()?, next.map(Cursor)))
+        })
+    }
+}
+
+impl Tx {
+    /// Creates an empty map on [`home`](Self::home), for records in which the fields that `counters`
+    /// names are counters. It comes to exist if the transaction commits.
+    pub fn record_map<K, V>(&self, counters: &[&str]) -> Attempt<TRecordMap<K, V>> {
+        self.spread_record_map(&[self.home], counters)
+    }
+
+    /// As [`record_map`](Self::record_map), with a part on each of `hosts`.
+    pub fn spread_record_map<K, V>(
+        &self,
+        hosts: &[HostId],
+        counters: &[&str],
+    ) -> Attempt<TRecordMap<K, V>> {
+        if hosts.is_empty() || counters.is_empty() {
+            let why = "a record map needs at least one host, and at least one counter field";
+            return Err(Error::Invalid(why.into()).into());
+        }
+        let part = |&host: &HostId| self.on(host).create(Kind::Map, 0, Shape::RecordTable);
+        let parts = hosts.iter().map(part).collect::<Attempt<Vec<AnyHandle>>>()?;
+        let layout = self.encode(&(parts, BTreeSet::from_iter(counters)))?;
+        self.create(Kind::RecordMap, 0, Shape::One(Content::Value(layout)))
+    }
+
+    async fn layout_of(&self, map: &AnyHandle) -> Attempt<Arc<RecordLayout>> {
+        let var = self.admit(map)?.var;
+        if let Some(layout) = self.directories.layouts.get(var) {
+            return Ok(layout);
+        }
+        let layout = RecordLayout::stored_in(&Box::pin(self.core.read(var.head())).await?);
+        let layout = layout.ok_or(Error::Mislabelled(var.head()))?;
+        Ok(self.directories.layouts.keep(var, layout.into()))
+    }
+}
+
+impl Tessel {
+    /// As [`Tx::record_map`], in a transaction of its own.
+    pub async fn record_map<K, V>(&self, counters: &[&str]) -> Result<TRecordMap<K, V>> {
+        self.atomically(async |tx| tx.record_map(counters)).await
+    }
+
+    /// As [`record_map`](Self::record_map), with a part on every host.
+    pub async fn spread_record_map<K, V>(&self, counters: &[&str]) -> Result<TRecordMap<K, V>> {
+        let hosts = self.hosts().await?;
+        self.atomically(async |tx| tx.spread_record_map(&hosts, counters)).await
+    }
+}

@@ -1,0 +1,163 @@
+//! Finding, reading and replacing one record of a record map, whatever its type.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tessel_wire::{Key, Value, VarId};
+use tessel_worker::field_count;
+
+use super::layout::{RecordLayout, field_of};
+use crate::key::Canonical;
+use crate::kinds::map::note_turnover;
+
+use crate::{AnyHandle, Attempt, Dynamic, Error, Id, Result, Tx, value};
+
+/// The keys and stored records in one cell. A key whose hash is taken is refused, so there is at most one.
+pub(super) type Entries = Vec<(Dynamic, Dynamic)>;
+
+/// Where the record for one key is, or would be.
+pub(super) struct Slot<'a> {
+    tx: &'a Tx,
+    map: Id,
+    layout: Arc<RecordLayout>,
+    key: Canonical,
+    cell: Key,
+}
+
+/// What a slot holds.
+pub(super) struct Loaded {
+    entry: Option<(Dynamic, Dynamic)>,
+    others: Entries,
+    counts: Vec<(Key, Option<i64>)>,
+}
+
+impl Loaded {
+    /// The record, with its counts in their fields.
+    pub fn record(&self) -> Result<Option<Dynamic>> {
+        let Some((key, mut record)) = self.entry.clone() else { return Ok(None) };
+        for (index, field) in RecordLayout::pointers(&mut record) {
+            let count = self.counts.iter().find(|it| it.0.index == index).and_then(|it| it.1);
+            let lost = || Error::Invalid(format!("the record at {key} has a field with no count"));
+            *field = count.ok_or_else(lost)?.into();
+        }
+        Ok(Some(record))
+    }
+}
+
+impl<'a> Slot<'a> {
+    pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
+        let (key, layout) = (Canonical::of(tx, key)?, tx.layout_of(map).await?);
+        let table = layout.table_for(key.place.index);
+        let cell = table.at(RecordLayout::record_index(key.place.index));
+        Ok(Self { tx, map: map.id(), layout, key, cell })
+    }
+
+    /// The cell of a counter field.
+    pub fn counter(&self, name: &str) -> Result<Key> {
+        let Self { map, layout, .. } = self;
+        if !self.is_counter(name) {
+            let all = layout.counters.join("`, `");
+            let why = format!("`{name}` is not a counter field of {map}, which has `{all}`");
+            return Err(Error::Invalid(why));
+        }
+        Ok(self.cell.var.at(RecordLayout::count_index(self.key.hashed.bytes(), name)))
+    }
+
+    pub fn missing(&self) -> Error {
+        Error::Invalid(format!("{} has no record with the key {}", self.map, self.key.place.key))
+    }
+
+    /// Reads the record and its counts, in one round.
+    pub async fn load(&self) -> Attempt<Loaded> {
+        let cells = self.counters()?;
+        let (stored, counts) = self.tx.core.read_record(self.cell, &cells).await?;
+        let (entry, others) = self.parse(&stored)?;
+        Ok(Loaded { entry, others, counts: cells.into_iter().zip(counts).collect() })
+    }
+
+    /// One field. It reads either that field's count, or the record without any count.
+    pub async fn field(&self, name: &str) -> Attempt<Dynamic> {
+        if self.is_counter(name) {
+            let count = field_count(self.tx.core.count(self.counter(name)?).await?);
+            if let Some(count) = count {
+                return Ok(count.into());
+            }
+        } else if let (Some((key, mut record)), _) =
+            self.parse(&self.tx.core.read(self.cell).await?)?
+        {
+            let absent = || Error::Invalid(format!("the record at {key} has no field `{name}`"));
+            let field = field_of(&mut record, name).ok_or_else(absent)?;
+            return Ok(std::mem::replace(field, Dynamic::Nil));
+        }
+        // This ends the attempt if an earlier change has presumed that the record exists.
+        Box::pin(self.load()).await?;
+        Err(self.missing().into())
+    }
+
+    /// Stores a record, or removes it. Nothing may have been awaited since it was loaded.
+    pub fn replace(&self, loaded: Loaded, mut record: Option<Dynamic>) -> Attempt<()> {
+        let Loaded { entry: old, others: mut entries, counts: old_counts } = loaded;
+        let (was_there, is_there) = (old.is_some(), record.is_some());
+        let counts: Vec<_> = match &mut record {
+            Some(record) => {
+                let counts = self.layout.split(self.key.hashed.bytes(), record)?.into_iter();
+                counts.map(|(index, count)| (self.cell.var.at(index), Some(count))).collect()
+            }
+            None if was_there => old_counts.iter().map(|&(cell, _)| (cell, None)).collect(),
+            None => return Ok(()),
+        };
+        let key = old.map_or_else(|| self.key.place.key.clone(), |(key, _)| key);
+        let is_counted = old_counts.iter().any(|(_, count)| count.is_some());
+        if !was_there && (is_counted || !entries.is_empty()) {
+            let why = format!("the key {key} has the same hash as another key of {}", self.map);
+            return Err(Error::Invalid(why).into());
+        }
+        entries.extend(record.map(|record| (key, record)));
+        let stored = match entries.is_empty() {
+            true => Value::default(),
+            false => value::encode(&entries, self.tx.welcome.cluster)?,
+        };
+        self.tx.core.write_record(self.cell, stored, &counts)?;
+        if was_there != is_there {
+            note_turnover(self.tx, self.cell.var, was_there)?;
+        }
+        Ok(())
+    }
+
+    fn is_counter(&self, name: &str) -> bool {
+        self.layout.counters.iter().any(|it| it == name)
+    }
+
+    fn counters(&self) -> Result<Vec<Key>> {
+        self.layout.counters.iter().map(|name| self.counter(name)).collect()
+    }
+
+    /// This key's entry, and the others in its cell.
+    fn parse(&self, stored: &Value) -> Attempt<(Option<(Dynamic, Dynamic)>, Entries)> {
+        let mut entries = entries_in(stored, self.map)?;
+        let at = entries.iter().position(|(other, _)| self.key.place.matches(self.tx, other));
+        Ok((at.map(|at| entries.remove(at)), entries))
+    }
+}
+
+pub(super) fn entries_in(stored: &Value, map: Id) -> Result<Entries> {
+    if stored.bytes().is_empty() { Ok(Vec::new()) } else { value::decode(stored, map) }
+}
+
+/// Replaces the pointers in these records of `table` with their counts, in one round.
+pub(super) async fn fill_counts(
+    tx: &Tx,
+    table: VarId,
+    entries: &mut [(Dynamic, Dynamic)],
+) -> Attempt<()> {
+    let (mut cells, mut fields) = (Vec::new(), Vec::new());
+    for (index, field) in entries.iter_mut().flat_map(|it| RecordLayout::pointers(&mut it.1)) {
+        cells.push(table.at(index));
+        fields.push(field);
+    }
+    let counts = tx.core.count_many(&cells).await?;
+    for ((field, stored), cell) in fields.into_iter().zip(counts).zip(cells) {
+        *field = field_count(stored).ok_or(Error::Mislabelled(cell))?.into();
+    }
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! Reading a copied variable adds no host to a transaction, and writing one is not starved.
+
+use tessel_sim::KindStep::*;
+
+use super::*;
+
+fn create(world: &mut World, hosts: &[u32]) -> Verdict<Key> {
+    let hosts = hosts.iter().copied().map(HostId).collect();
+    let steps = [Create(HostId(1), Shape::Bag), Kind(CreateCopied(HostId(1), hosts))];
+    Ok(world.create(0, steps)?[1].head())
+}
+
+/// The hosts of the commit that these steps make on worker 0, whose home is host 1.
+fn hosts_of(world: &mut World, steps: &[Step]) -> Verdict<Vec<HostId>> {
+    let call = world.complete(0, steps)?;
+    let history = world.history();
+    let mut commits = history.commits.values();
+    Ok(commits.find(|it| it.attempt.0 == call && it.timestamp().is_some()).unwrap().hosts.clone())
+}
+
+#[test]
+fn a_read_adds_no_host_wherever_it_comes_in_a_body() {
+    tell(|world| {
+        let keys = [create(world, &[2, 3])?, create(world, &[2, 3])?];
+        let [read, other] = keys.map(|key| move || Kind(ReadCopied(key)));
+        for steps in [
+            vec![read(), Set(B)],
+            vec![read(), Append(B)],
+            vec![Append(B), read()],
+            vec![read(), other(), Set(B)],
+        ] {
+            for changed in keys {
+                world.complete(2, [Kind(SetCopied(changed))])?;
+                // The first call finds its cached value out of date, and the second does not.
+                assert_eq!(hosts_of(world, &steps)?, [B.host()], "{steps:?}");
+                assert_eq!(hosts_of(world, &steps)?, [B.host()], "{steps:?}");
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_host_with_no_copy_gets_one() {
+    tell(|world| {
+        let key = create(world, &[])?;
+        let steps = [Kind(ReadCopied(key)), Set(C)];
+        assert_eq!(hosts_of(world, &steps)?, [A.host(), C.host()]);
+        assert_eq!(hosts_of(world, &steps)?, [C.host()]);
+        world.complete(1, [Kind(SetCopied(key))])?;
+        assert_eq!(hosts_of(world, &steps)?, [C.host()]);
+        Ok(())
+    });
+}
+
+#[test]
+fn neither_a_writer_nor_a_reader_is_starved() {
+    tell(|world| {
+        let key = create(world, &[2, 3])?;
+        let counters = [1, 2, 3].map(|host| Create(HostId(host), Shape::One(Content::Count(0))));
+        let adds = world.create(0, counters)?.into_iter().map(|var| Add(var.head(), 1));
+        let reads = Vec::from_iter([Kind(ReadCopied(key))].into_iter().chain(adds));
+        let writes = [Kind(SetCopied(key))];
+        assert!(commits_under(world, &reads, ms(300), &writes)?.attempts.len() <= 4);
+        assert!(commits_under(world, &writes, ms(300), &reads)?.attempts.len() <= 8);
+        Ok(())
+    });
+}
