@@ -40,3 +40,12 @@ func (m RecordMap[K, V]) Deduct(tx *Tx, key K, field string, amount int64) error
 func Field[T, K, V any](tx *Tx, m RecordMap[K, V], key K, field string) (T, error) {
 	return get[T](tx, "map.field", m.Handle, mapKey{key}, field)
 }
+
+// FieldMany returns the same field of several records, in one request.
+func FieldMany[T, K, V any](tx *Tx, m RecordMap[K, V], keys []K, field string) ([]T, error) {
+	marked := make([]any, len(keys))
+	for i, key := range keys {
+		marked[i] = key
+	}
+	return get[[]T](tx, "map.field_many", m.Handle, mapKey{marked}, field)
+}

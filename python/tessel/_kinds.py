@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 from . import _native
@@ -405,6 +405,12 @@ class TRecordMap(TMap[K, T]):
     def field(self, tx: Attempt, key: K, field: str, of: Any = None) -> Any:
         """One field, as the type `of`. This does not conflict with changes to other counts."""
         return tx._ask(self, "field", Key(key), field, then=of and (lambda it: revive(it, of)))
+
+    @operation
+    def field_many(self, tx: Attempt, keys: Iterable[K], field: str, of: Any = None) -> list[Any]:
+        """The same field of several records, in one request."""
+        then = of and (lambda found: [revive(it, of) for it in found])
+        return tx._ask(self, "field_many", Key(list(keys)), field, then=then)
 
 
 class TMVar(_Cell, Generic[T]):

@@ -7,6 +7,8 @@
     - { tx: [do, [record-map.deduct, $m, A1, count, 1], [record-map.add, $m, B2, count, 1]], by: second, copies: 5 }
     - { tx: [record-map.wait_for, $m, A1], gives: { sku: tea, count: 2 } }
     - { tx: [list, [record-map.field, $m, B2, count], [record-map.field, $m, B2, sku], [record-map.len, $m]], gives: [5, tea, 2] }
+    - { tx: [list, [record-map.field_many, $m, [list, B2, A1], count], [record-map.field_many, $m, [list, A1], sku], [record-map.field_many, $m, [list], sku]], gives: [[5, 2], [tea], []] }
+    - { tx: [record-map.field_many, $m, [list, A1, C3], count], fails: Misuse }
 
 - case: a take from a counter field waits for enough
   steps:

@@ -360,6 +360,11 @@ export class TRecordMap<K, V> extends TMap<K, V> {
   field<F extends string & keyof V>(tx: Tx, key: K, field: F): Promise<V[F]> {
     return scopeOf(tx).ask("map.field", [this, key, field]);
   }
+
+  /** The same field of several records, in one request. */
+  fieldMany<F extends string & keyof V>(tx: Tx, keys: K[], field: F): Promise<V[F][]> {
+    return scopeOf(tx).ask("map.field_many", [this, keys, field]);
+  }
 }
 
 /** A box that holds one value or none: a reply slot, a mailbox, or a token to pass around. */

@@ -303,6 +303,10 @@ async fn record_map(
         "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
         "deduct" => map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
         "field" => map.field(tx, args.value(), &args.text()?).await,
+        "field_many" => {
+            let keys = args.list()?.rest(|keys| Ok(keys.value()))?;
+            map.field_many(tx, &keys, &args.text()?).await.map(Dynamic::Array)
+        }
         _ => whole_records(tx, map, verb, args).await,
     }
 }

@@ -291,7 +291,8 @@ var makers = map[string]any{
 	"new.spread_array": tessel.NewSpreadVarArray[any], "new.spread_counters": tessel.NewSpreadCounterArray,
 	"new.copied": tessel.NewCopied[any], "new.record_map": tessel.NewRecordMap[any, any],
 	"new.spread_record_map": tessel.NewSpreadRecordMap[any, any], "record-map.field": tessel.Field[any, any, any],
-	"name.lookup": tessel.Lookup[tessel.Handle], "name.wait_for": tessel.WaitFor[tessel.Handle],
+	"record-map.field_many": tessel.FieldMany[any, any, any],
+	"name.lookup":           tessel.Lookup[tessel.Handle], "name.wait_for": tessel.WaitFor[tessel.Handle],
 	"lookup_bag": tessel.Lookup[tessel.Bag[any]],
 	"read_vars":  tessel.ReadVars[any], "read_counters": tessel.ReadCounters,
 }

@@ -90,10 +90,13 @@ impl Map {
         Ok(record.ok_or_else(|| Error::Invalid(format!("bin {} is missing", key(bin))))?)
     }
 
-    async fn count(&self, tx: &Tx, bin: Bin) -> Attempt<i64> {
+    async fn counts(&self, tx: &Tx, bins: &[Bin]) -> Attempt<Vec<i64>> {
+        let count = async |&bin: &Bin| Ok(self.get(tx, bin).await?.count);
         match self {
-            Self::Plain(_) => Ok(self.get(tx, bin).await?.count),
-            Self::Counted(map) => map.field(tx, key(bin), "count").await,
+            Self::Plain(_) => try_join_all(bins.iter().map(count)).await,
+            Self::Counted(map) => {
+                map.field_many(tx, &Vec::from_iter(bins.iter().copied().map(key)), "count").await
+            }
         }
     }
 
@@ -105,19 +108,23 @@ impl Map {
     }
 }
 
-/// Makes one change at `time`, by escrow. It reads the record for its expiry, but not the count.
-async fn change_count(
+/// Makes changes to one map at `time`, by escrow. It reads the records' expiry, but not their counts.
+async fn change_counts(
     tx: &Tx,
     map: &TRecordMap<String, BinRecord>,
-    Change { bin, units }: Change,
+    changes: &[Change],
     time: u64,
 ) -> Attempt<()> {
-    let key = key(bin);
-    tx.check(time < map.field(tx, &key, "expiry").await?)?;
-    match i64::from(units) {
-        units @ ..0 => map.deduct(tx, key, "count", -units).await,
-        units => map.add(tx, key, "count", units).await,
+    let keys = Vec::from_iter(changes.iter().map(|change| key(change.bin)));
+    let expiries: Vec<u64> = map.field_many(tx, &keys, "expiry").await?;
+    tx.check(expiries.iter().all(|&expiry| time < expiry))?;
+    for (key, change) in keys.iter().zip(changes) {
+        match i64::from(change.units) {
+            units @ ..0 => map.deduct(tx, key, "count", -units).await?,
+            units => map.add(tx, key, "count", units).await?,
+        }
     }
+    Ok(())
 }
 
 /// Each host's map.
@@ -160,7 +167,8 @@ impl Records {
     }
 
     pub async fn read(&self, tx: &Tx, bins: &[Bin]) -> Attempt<Vec<i64>> {
-        try_join_all(bins.iter().map(|&bin| self.of(bin).count(tx, bin))).await
+        let by_host = bins.chunk_by(|a, b| a.host == b.host);
+        Ok(try_join_all(by_host.map(|bins| self.of(bins[0]).counts(tx, bins))).await?.concat())
     }
 
     /// Like `read`, but also describes each record in which anything but the count has changed.
@@ -173,11 +181,12 @@ impl Records {
     /// Makes `changes`. Retries if a bin would go below zero, or its lot has expired.
     pub async fn change(&self, tx: &Tx, changes: &[Change]) -> Attempt<()> {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let by_escrow = |&change: &Change| match self.of(change.bin) {
-            Map::Counted(map) => Some(change_count(tx, map, change, time)),
+        let by_host = changes.chunk_by(|a, b| a.bin.host == b.bin.host);
+        let by_escrow = by_host.map(|changes| match self.of(changes[0].bin) {
+            Map::Counted(map) => Some(change_counts(tx, map, changes, time)),
             Map::Plain(_) => None,
-        };
-        if let Some(changes) = changes.iter().map(by_escrow).collect::<Option<Vec<_>>>() {
+        });
+        if let Some(changes) = by_escrow.collect::<Option<Vec<_>>>() {
             return try_join_all(changes).await.map(drop);
         }
         let records = self.get(tx, changes.iter().map(|change| change.bin)).await?;

@@ -27,11 +27,13 @@ impl Worker {
         Box::pin(async move {
             let mut call = self.call(Kind::of(&var));
             call.has_credit = true;
-            if let Ok(tx) = call.begin().await {
-                let extended = var.extend_to(&tx, host).await;
-                _ = call.finish(extended.is_ok()).await;
+            // If the root cannot be reached, the session goes on using the copies that it knows.
+            if let Ok(tx) = call.begin().await
+                && var.extend_to(&tx, host).await.is_ok()
+            {
+                _ = call.finish(true).await;
+                self.copied().forget_copies(var);
             }
-            self.copied().forget_copies(var);
         })
     }
 }

@@ -15,7 +15,7 @@ use tessel_wire::{Content, HostId, Shape};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
-use self::slot::{Slot, entries_in, fill_counts};
+use self::slot::{Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
@@ -100,8 +100,25 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
     ) -> impl Future<Output = Attempt<T>> {
         tx.operation("`TRecordMap::field`", async move {
-            let field = Slot::of(tx, &self.any, &key).await?.field(field).await?;
-            Ok(self.typed(tx, &field)?)
+            let slot = [Slot::of(tx, &self.any, &key).await?];
+            Ok(self.typed(tx, &read_fields(tx, &slot, field).await?[0])?)
+        })
+    }
+
+    /// The same field of several records, in one request. Use it to read busy counts together: joined
+    /// reads are separate answers, which must all still be true at the end.
+    pub fn field_many<T: Serialize + DeserializeOwned>(
+        &self,
+        tx: &Tx,
+        keys: &[impl AsKey<K>],
+        field: &str,
+    ) -> impl Future<Output = Attempt<Vec<T>>> {
+        tx.operation("`TRecordMap::field_many`", async move {
+            let layout = tx.layout_of(&self.any).await?;
+            let slots = keys.iter().map(|key| Slot::new(tx, self.id(), layout.clone(), key));
+            let slots = slots.collect::<Result<Vec<_>>>()?;
+            let fields = read_fields(tx, &slots, field).await?;
+            fields.iter().map(|field| Ok(self.typed(tx, field)?)).collect()
         })
     }
 

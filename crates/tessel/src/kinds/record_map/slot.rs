@@ -46,10 +46,19 @@ impl Loaded {
 
 impl<'a> Slot<'a> {
     pub async fn of(tx: &'a Tx, map: &AnyHandle, key: &impl Serialize) -> Attempt<Self> {
-        let (key, layout) = (Canonical::of(tx, key)?, tx.layout_of(map).await?);
+        Ok(Self::new(tx, map.id(), tx.layout_of(map).await?, key)?)
+    }
+
+    pub fn new(
+        tx: &'a Tx,
+        map: Id,
+        layout: Arc<RecordLayout>,
+        key: &impl Serialize,
+    ) -> Result<Self> {
+        let key = Canonical::of(tx, key)?;
         let table = layout.table_for(key.place.index);
         let cell = table.at(RecordLayout::record_index(key.place.index));
-        Ok(Self { tx, map: map.id(), layout, key, cell })
+        Ok(Self { tx, map, layout, key, cell })
     }
 
     /// The cell of a counter field.
@@ -75,23 +84,12 @@ impl<'a> Slot<'a> {
         Ok(Loaded { entry, others, counts: cells.into_iter().zip(counts).collect() })
     }
 
-    /// One field. It reads either that field's count, or the record without any count.
-    pub async fn field(&self, name: &str) -> Attempt<Dynamic> {
-        if self.is_counter(name) {
-            let count = field_count(self.tx.core.count(self.counter(name)?).await?);
-            if let Some(count) = count {
-                return Ok(count.into());
-            }
-        } else if let (Some((key, mut record)), _) =
-            self.parse(&self.tx.core.read(self.cell).await?)?
-        {
-            let absent = || Error::Invalid(format!("the record at {key} has no field `{name}`"));
-            let field = field_of(&mut record, name).ok_or_else(absent)?;
-            return Ok(std::mem::replace(field, Dynamic::Nil));
-        }
-        // This ends the attempt if an earlier change has presumed that the record exists.
-        Box::pin(self.load()).await?;
-        Err(self.missing().into())
+    /// A field that is no counter, if the record is in the cell that holds `stored`.
+    fn field_in(&self, stored: &Value, name: &str) -> Attempt<Option<Dynamic>> {
+        let (Some((key, mut record)), _) = self.parse(stored)? else { return Ok(None) };
+        let absent = || Error::Invalid(format!("the record at {key} has no field `{name}`"));
+        let field = field_of(&mut record, name).ok_or_else(absent)?;
+        Ok(Some(std::mem::replace(field, Dynamic::Nil)))
     }
 
     /// Stores a record, or removes it. Nothing may have been awaited since it was loaded.
@@ -138,6 +136,29 @@ impl<'a> Slot<'a> {
         let at = entries.iter().position(|(other, _)| self.key.place.matches(self.tx, other));
         Ok((at.map(|at| entries.remove(at)), entries))
     }
+}
+
+/// One field of each of these records. It reads either that field's counts, or the records without any.
+pub(super) async fn read_fields(tx: &Tx, slots: &[Slot<'_>], name: &str) -> Attempt<Vec<Dynamic>> {
+    let fields: Vec<_> = if slots.first().is_some_and(|slot| slot.is_counter(name)) {
+        let cells = slots.iter().map(|slot| slot.counter(name)).collect::<Result<Vec<_>>>()?;
+        let counts = tx.core.count_many(&cells).await?;
+        counts.into_iter().map(|stored| field_count(stored).map(Dynamic::from)).collect()
+    } else {
+        let cells = Vec::from_iter(slots.iter().map(|slot| slot.cell));
+        let stored = tx.core.read_many(&cells).await?;
+        slots
+            .iter()
+            .zip(&stored)
+            .map(|(slot, it)| slot.field_in(it, name))
+            .collect::<Attempt<_>>()?
+    };
+    let Some(missing) = fields.iter().position(Option::is_none) else {
+        return Ok(fields.into_iter().flatten().collect());
+    };
+    // This ends the attempt if an earlier change has presumed that the record exists.
+    Box::pin(slots[missing].load()).await?;
+    Err(slots[missing].missing().into())
 }
 
 pub(super) fn entries_in(stored: &Value, map: Id) -> Result<Entries> {

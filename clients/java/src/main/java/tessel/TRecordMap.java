@@ -1,6 +1,7 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.util.List;
 
 /**
  * A map of records in which some fields are counters. Those are plain integers in the record, and
@@ -33,5 +34,11 @@ public final class TRecordMap<K, V> extends TMap<K, V> {
   /** One field of a record. This does not conflict with changes to its other counter fields. */
   public <T> T field(Tx tx, K key, String field, Class<T> type) {
     return tx.ask(type, "map.field", this, new Encoder.Key(key), field);
+  }
+
+  /** The same field of several records, in one request. */
+  public <T> List<T> fieldMany(Tx tx, List<K> keys, String field, Class<T> type) {
+    Type list = TypeOf.generic(List.class, type);
+    return tx.ask(list, "map.field_many", this, new Encoder.Key(keys), field);
   }
 }

@@ -202,6 +202,8 @@ public final class Driver {
           tx.spreadRecordMap((List) first, Object.class, Object.class, (List) args[1]);
       case "record-map.field" ->
           ((TRecordMap) first).field(tx, args[1], (String) args[2], Object.class);
+      case "record-map.field_many" ->
+          ((TRecordMap) first).fieldMany(tx, (List) args[1], (String) args[2], Object.class);
       case "new.chan" -> tx.chan(Object.class);
       case "new.broadcast_chan" -> tx.broadcastChan(Object.class);
       default -> name.contains(".") ? operation(tx, name, args) : statement(tx, name, first, args);
