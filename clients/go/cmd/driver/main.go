@@ -362,8 +362,12 @@ func convert(value any, to reflect.Type) reflect.Value {
 	if value == nil {
 		return reflect.Zero(to)
 	}
-	if items, ok := value.([]any); ok && len(items) == 0 && to.Kind() == reflect.Slice {
-		return reflect.Zero(to)
+	if items, ok := value.([]any); ok && to.Kind() == reflect.Slice {
+		slice := reflect.Zero(to)
+		for _, item := range items {
+			slice = reflect.Append(slice, convert(item, to.Elem()))
+		}
+		return slice
 	}
 	if v, ok := value.(tessel.Variable); ok && to.Kind() == reflect.Struct {
 		value, _ = typed(v.Untyped().Kind(), v)

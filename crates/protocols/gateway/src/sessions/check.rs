@@ -131,3 +131,14 @@ fn check_directory(request: &Request, cluster: ClusterId) -> Verdict {
         "host 0 holds only the cluster's map, which commands such as `tessel drain` change",
     )
 }
+
+#[test]
+fn no_record_table_is_created_until_the_upgrade_is_finalised() {
+    let var = VarId { host: HostId(1), maker: 1, serial: 1 };
+    let part = Part { creates: vec![(var, Shape::RecordTable)], ..Part::default() };
+    let priority = Priority::default();
+    let id = TxId { born: Timestamp(1), session: priority.session, seal: 0 };
+    let request = Request::Commit { id, priority, parts: vec![(var.host, part)] };
+    assert!(check_shapes(&request, Format::V0_2).is_err());
+    assert!(check_shapes(&request, Format::V0_3).is_ok());
+}
