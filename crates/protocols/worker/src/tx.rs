@@ -251,7 +251,8 @@ impl Tx {
     pub async fn put_bounded(&self, items: Items, capacity: i64, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
         if self.with(|it| {
-            Ok(it.rounds_open == 0 && it.attempt.put_presuming(items, capacity, value.clone())?)
+            let is_untold = it.rounds_open == 0 && it.copied.is_empty();
+            Ok(is_untold && it.attempt.put_presuming(items, capacity, value.clone())?)
         })? {
             return Ok(());
         }

@@ -40,6 +40,7 @@ impl State {
         let keys = asked.chain(changes.accesses().map(|(key, _)| key));
         let expected = self.prefetched.keys().copied().chain(self.locks.changed());
         (self.attempt.view.hosts())
+            .chain(self.deferred_hosts())
             .chain(keys.map(Key::host))
             .chain(changes.created_vars().map(|var| var.host))
             .chain(expected.map(Key::host))
@@ -51,8 +52,15 @@ impl State {
             || self.attempt.view.known(var.0.head()).is_some()
     }
 
+    fn deferred_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.attempt.changes.deferred.operations().filter_map(|step| step.action.host())
+    }
+
+    /// Whether the body has asked a host anything, or has gone on as if one had answered.
     fn has_asked(&self) -> bool {
         !(self.asked.asks.is_empty() && self.asked.takes().is_empty())
+            || self.attempt.presumed_room.is_some()
+            || self.deferred_hosts().next().is_some()
     }
 
     fn assumptions(&self) -> impl Iterator<Item = (&Reading, &Stamped)> {
@@ -78,8 +86,7 @@ impl State {
 
     /// The count in a stamp that was prefetched for this attempt.
     fn prefetched_stamp(&self, copies: &Copies) -> Option<&Found> {
-        let is_stamp = |key: Key| copies.on(key.host()).is_some_and(|copy| copy.stamp == key);
-        self.prefetched.values().find(|it| is_stamp(it.key)).map(|it| &it.seen.found)
+        self.prefetched.values().find(|it| copies.has_stamp(it.key)).map(|it| &it.seen.found)
     }
 
     /// The checks of the assumptions whose stamps are not in the view yet. Each is at one of the hosts
@@ -164,10 +171,21 @@ impl Tx {
 
     /// Ends the attempt unless these answers bear out its assumptions.
     pub(crate) fn check_stamps(&self, checks: &[StampCheck], new: &[Sighting]) -> Result<(), Stop> {
+        if checks.is_empty() {
+            return Ok(());
+        }
         let holds = |check: &&StampCheck| {
             new.iter().any(|it| it.key == check.key && it.seen.found == Found::Count(check.stamp))
         };
-        let Some(failed) = checks.iter().find(|check| !holds(check)) else { return Ok(()) };
+        let Some(failed) = checks.iter().find(|check| !holds(check)) else {
+            // Deferred steps may be run in place after the stamps were left to a commit.
+            return self.with(|State { attempt, copied, .. }| {
+                attempt
+                    .presumed
+                    .retain(|&key, _| !copied.iter().any(|it| it.copies.has_stamp(key)));
+                Ok(())
+            });
+        };
         self.worker().copied().forget_value(failed.var);
         self.with(|state| {
             if state.attempt.may_presume {
@@ -186,7 +204,9 @@ impl Tx {
     pub(crate) async fn settle_assumptions(&self, succeeded: bool) -> Result<(), Stop> {
         let must_read = self.with(|state| {
             let checks = state.stamp_checks(&[], self.home());
-            let commits = succeeded && state.noted.is_none() && !state.attempt.changes.is_empty();
+            let writes =
+                !state.attempt.changes.is_empty() || state.deferred_hosts().next().is_some();
+            let commits = succeeded && state.noted.is_none() && writes;
             if commits && state.attempt.may_presume {
                 checks.iter().for_each(|check| check.presume(state));
                 return Ok(false);
@@ -207,7 +227,8 @@ impl Tx {
             let lacks = |Reading { var, copies, .. }: &Reading| {
                 let asked = state.asked.asks.keys().chain(state.asked.takes()).copied();
                 let keys = asked.chain(state.attempt.changes.accesses().map(|(key, _)| key));
-                let mut hosts = keys.filter(|key| !is_copy(key)).map(Key::host).peekable();
+                let hosts = keys.filter(|key| !is_copy(key)).map(Key::host);
+                let mut hosts = state.deferred_hosts().chain(hosts).peekable();
                 let first = *hosts.peek().filter(|&&host| host != HostId::DIRECTORY)?;
                 (hosts.all(|host| copies.on(host).is_none())
                     && copies.all().len() < Copied::MAX_COPIES

@@ -66,6 +66,10 @@ impl Copies {
         self.0.get(at).copied().filter(|copy| copy.stamp.host() == host)
     }
 
+    fn has_stamp(&self, key: Key) -> bool {
+        self.on(key.host()).is_some_and(|copy| copy.stamp == key)
+    }
+
     /// The copy on the first of `hosts` that has one, or else on `home`, or else any.
     fn nearest(&self, hosts: impl IntoIterator<Item = HostId>, home: HostId) -> HostCopy {
         let near = hosts.into_iter().chain([home]).find_map(|host| self.on(host));
