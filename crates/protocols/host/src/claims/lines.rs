@@ -40,7 +40,10 @@ impl Standing {
 /// The keys that a claim would have read, had its worker run it.
 fn keys_of(part: &Part) -> impl Iterator<Item = Key> {
     let sources = part.takes().flat_map(|take| &take.sources).map(|source| source.var.head());
-    let exact = part.conditions.iter().filter(|it| matches!(it, ReadCondition::Version(..)));
+    let exact = part.conditions.iter().filter(|it| match it {
+        ReadCondition::Within(_, bounds) => bounds.min == bounds.max,
+        other => matches!(other, ReadCondition::Version(..)),
+    });
     sources.chain(exact.map(|condition| condition.key()))
 }
 

@@ -264,7 +264,15 @@ impl Leader {
         let version = step.state().version(key);
         while let Some((ticket, claim)) = self.claims.lines.next(key, last) {
             last = Some(ticket);
-            let is_stale = |it: &ReadCondition| matches!(*it, ReadCondition::Version(read, seen) if read == key && seen != version);
+            let is_stale = |it: &ReadCondition| match *it {
+                ReadCondition::Version(read, seen) => read == key && seen != version,
+                ReadCondition::Within(read, bounds) if read == key && bounds.min == bounds.max => {
+                    step.state()
+                        .cell(key)
+                        .is_some_and(|cell| cell.content != tessel_wire::Content::Count(bounds.min))
+                }
+                _ => false,
+            };
             if claim.commit.proposal.part.conditions.iter().any(is_stale) {
                 self.turn_away(ticket, Unmet::Woken, step);
                 continue;
