@@ -55,7 +55,7 @@ fn reached_from(mut found: Vec<VarId>, serial: &Serial, timestamp: Timestamp) ->
     let mut reached = BTreeSet::new();
     while let Some(var) = found.pop() {
         if reached.insert(var) {
-            found.extend(serial.refs(var, timestamp).chain(history.copied.listed_by(var)));
+            found.extend(serial.refs(var, timestamp));
         }
     }
     reached

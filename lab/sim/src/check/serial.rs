@@ -80,6 +80,7 @@ impl<'a> Serial<'a> {
     pub(super) fn refs(&self, var: VarId, timestamp: Timestamp) -> impl Iterator<Item = VarId> {
         let keys = self.changes.range(var.head()..=var.at(u64::MAX));
         keys.flat_map(move |(&key, _)| self.at(key, timestamp).refs())
+            .chain(self.history.copied.listed_by(var))
     }
 
     /// One timestamp for each state of the keys that an attempt read, as far as it could have seen
