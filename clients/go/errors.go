@@ -17,6 +17,7 @@ var (
 	ErrBadValue    = errors.New("tessel: bad value")
 	ErrWrongType   = errors.New("tessel: wrong type")
 	ErrOverflow    = errors.New("tessel: overflow")
+	ErrFull        = errors.New("tessel: full")
 	ErrLeaseLost   = errors.New("tessel: lease lost")
 	ErrMisuse      = errors.New("tessel: misuse")
 	ErrFolder      = errors.New("tessel: unusable folder")
@@ -45,7 +46,7 @@ var errorKinds = map[string]error{
 	"NameTaken": ErrNameTaken, "TooLarge": ErrTooLarge, "BadValue": ErrBadValue,
 	"WrongType": ErrWrongType, "Overflow": ErrOverflow, "Misuse": ErrMisuse, "Folder": ErrFolder,
 	"Timeout": context.DeadlineExceeded, "Cancelled": context.Canceled, "Forgotten": ErrForgotten,
-	"LeaseLost": ErrLeaseLost,
+	"LeaseLost": ErrLeaseLost, "Full": ErrFull,
 }
 
 func replyError(kind, message string) error {

@@ -41,6 +41,10 @@ class Overflow(Error, OverflowError):
     """A counter would pass 2**63 - 1."""
 
 
+class Full(Error):
+    """A node is nearly out of disk or memory, and the transaction would store more."""
+
+
 class LeaseLost(Error):
     """A lease has run out or been ended, so its job may be another worker's by now."""
 

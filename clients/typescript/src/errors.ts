@@ -11,6 +11,7 @@ export type ErrorCode =
   | "WrongType"
   | "Overflow"
   | "LeaseLost"
+  | "Full"
   | "Misuse"
   | "Folder";
 

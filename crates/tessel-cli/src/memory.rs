@@ -26,13 +26,19 @@ pub fn give_back_in_background() {
     // SAFETY: no other thread can be reading the option.
     unsafe { mi_option_set(PURGE_DELAY, HOUR_MS) };
     thread::spawn(|| {
-        // Collecting does nothing on a thread that the allocator has not been told of.
-        // SAFETY: any thread may call it at any time.
-        unsafe { mi_thread_init() };
         loop {
             thread::sleep(GIVE_BACK_EVERY);
-            // SAFETY: any thread may call it at any time, and it touches only what has been freed.
-            unsafe { mi_collect(true) };
+            give_back();
         }
     });
+}
+
+/// Gives the system what has been freed.
+pub fn give_back() {
+    // SAFETY: any thread may call these at any time, and they touch only what has been freed.
+    unsafe {
+        // Collecting does nothing on a thread that the allocator has not been told of.
+        mi_thread_init();
+        mi_collect(true);
+    }
 }

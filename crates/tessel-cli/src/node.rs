@@ -15,7 +15,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel::NodeOptions;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_server::{Config, Listener, NodeError, Pace, Retention};
+use tessel_server::{Config, Listener, Memory, NodeError, Pace, Retention};
 use tessel_store::Folder;
 use tessel_tls::FOLDER_VARIABLE;
 
@@ -121,6 +121,7 @@ fn start(
     let address = listener.local_addr().to_string();
     let serve = |http: String| Console::start(&http, settings.insecure, address.clone(), dir);
     let console = settings.http.map(serve).transpose()?;
+    folder.await_room()?;
     let joining_in = settings.join.is_some().then(|| folder.path());
     let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     if let Some(sibling) = sibling {
@@ -135,7 +136,10 @@ fn start(
     // Siblings move together, so a new identity must not part them while one is down.
     let named = || tessel_server::given_machine_identity().filter(|_| sibling.is_none());
     let given = machine.clone().or_else(named);
-    let config = Config { listener: Some(listener), machine, zone, seeds, pace, retention, core };
+    let limit_bytes = settings.memory_limit.map(|limit| limit.as_u64());
+    let memory = Memory { limit_bytes, give_back: memory::give_back };
+    let config =
+        Config { listener: Some(listener), machine, zone, seeds, pace, retention, core, memory };
     let node = Arc::new(tessel_server::Node::start(folder, config)?);
     whereabouts::record_in_background(node.clone(), address, given);
     Ok((node, console))

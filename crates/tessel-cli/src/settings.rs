@@ -17,6 +17,7 @@ use crate::typed;
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
 
 const LEAST_LOG_LIMIT: ByteSize = ByteSize::mib(1);
+const LEAST_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
 const LONGEST_PERIOD: f64 = 86_400.0;
 
 #[derive(Debug, Default, PartialEq, clap::Args, Deserialize)]
@@ -89,6 +90,11 @@ pub struct Settings {
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
     #[serde(deserialize_with = "log_limit_in_file")]
     pub log_limit: Option<ByteSize>,
+    /// The memory that each node is to stay within, such as 4GiB [default: what its machine and its
+    /// container allow]
+    #[arg(long, env = "TESSEL_MEMORY_LIMIT", value_name = "SIZE", value_parser = memory_limit)]
+    #[serde(deserialize_with = "memory_limit_in_file")]
+    pub memory_limit: Option<ByteSize>,
     /// How often to collect unreachable variables, in seconds. Use the same value on every node
     /// [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
@@ -148,6 +154,7 @@ impl Settings {
             http: self.http.or(fallback.http),
             log_format: self.log_format.or(fallback.log_format),
             log_limit: self.log_limit.or(fallback.log_limit),
+            memory_limit: self.memory_limit.or(fallback.memory_limit),
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
             keep_outcomes: self.keep_outcomes.or(fallback.keep_outcomes),
             core: self.core.or(fallback.core),
@@ -209,12 +216,31 @@ fn log_limit_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<ByteS
     checked(value, check_log_limit)
 }
 
+fn memory_limit_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<ByteSize>, D::Error> {
+    checked(value, check_memory_limit)
+}
+
 fn period_in_file<'de, D: Deserializer<'de>>(value: D) -> Result<Option<f64>, D::Error> {
     checked(value, check_period)
 }
 
 pub fn log_limit(text: &str) -> Result<ByteSize, String> {
-    check_log_limit(text.trim().parse().map_err(|_| "expected a size, such as 64MiB")?)
+    check_log_limit(size(text)?)
+}
+
+fn memory_limit(text: &str) -> Result<ByteSize, String> {
+    check_memory_limit(size(text)?)
+}
+
+fn size(text: &str) -> Result<ByteSize, String> {
+    text.trim().parse().map_err(|_| "expected a size, such as 64MiB".into())
+}
+
+fn check_memory_limit(limit: ByteSize) -> Result<ByteSize, String> {
+    if limit < LEAST_MEMORY_LIMIT {
+        return Err(format!("the memory limit must be at least {LEAST_MEMORY_LIMIT}"));
+    }
+    Ok(limit)
 }
 
 fn check_log_limit(limit: ByteSize) -> Result<ByteSize, String> {

@@ -43,6 +43,8 @@ pub enum ErrorKind {
     WrongType,
     /// A counter would pass its maximum.
     Overflow,
+    /// A node is nearly out of disk or memory, and the transaction would store more.
+    Full,
     /// A lease has run out or been ended.
     LeaseLost,
     /// The program made a mistake.
@@ -99,6 +101,7 @@ impl From<Error> for Fault {
             Unencodable(_) => ErrorKind::BadValue,
             WrongKind { .. } | WrongType { .. } => ErrorKind::WrongType,
             Overflow(_) => ErrorKind::Overflow,
+            Full(_) => ErrorKind::Full,
             LeaseLost => ErrorKind::LeaseLost,
             Open { .. } => ErrorKind::Folder,
             _ => ErrorKind::Misuse,

@@ -17,6 +17,7 @@ use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::acceptor::Acceptor;
+use crate::capacity::{Capacity, Memory};
 use crate::mailbox::Mail;
 use crate::network::Network;
 use crate::process::{ProcessChecker, machine_of};
@@ -33,6 +34,7 @@ pub struct Driver {
     store: Store,
     core: Core,
     process_checker: ProcessChecker,
+    capacity: Capacity,
     id: NodeId,
     /// This node's, as it was started.
     address: String,
@@ -48,7 +50,7 @@ impl Driver {
         id: NodeId,
         map: Arc<ClusterMap>,
         seeds: Seeds,
-        (pace, retention): (Pace, Retention),
+        (pace, retention, memory): (Pace, Retention, Memory),
         reactor: Reactor,
         acceptor: Acceptor,
     ) -> Result<Self, NodeError> {
@@ -71,6 +73,7 @@ impl Driver {
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
             process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
+            capacity: Capacity::watch(store.gauge(), memory, reactor.mailbox.clone())?,
             address,
             tenure,
             network: Network::new(id, map, reactor, acceptor)?,
@@ -141,6 +144,8 @@ impl Driver {
                     if let Response::Status(status) = &mut message.response {
                         status.process = system::process_status();
                         status.flushes = self.store.flush_times();
+                    } else if let Response::Headroom(headroom) = &mut message.response {
+                        *headroom = self.capacity.latest();
                     }
                     self.network.send_to_worker(id, &message);
                 }

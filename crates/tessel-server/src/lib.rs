@@ -13,6 +13,7 @@
 
 mod acceptor;
 mod call;
+mod capacity;
 mod connection;
 mod delayed_acks;
 mod driver;
@@ -36,6 +37,7 @@ mod unjoined;
 
 pub use acceptor::is_reserved;
 pub use call::{CallError, fetch_map, in_parallel};
+pub use capacity::Memory;
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};
 pub use listener::Listener;

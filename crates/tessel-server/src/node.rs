@@ -18,7 +18,7 @@ use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
 use crate::succession::Tenure;
 use crate::unjoined::UnjoinedNode;
-use crate::{Listener, NodeError, Pace, Retention, seeds, system};
+use crate::{Listener, Memory, NodeError, Pace, Retention, seeds, system};
 
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
@@ -41,6 +41,8 @@ pub struct Config {
     pub retention: Retention,
     /// A CPU core that has been set aside for the event loop.
     pub core: Option<usize>,
+    /// How much memory the process may use, and how it gives some back.
+    pub memory: Memory,
 }
 
 /// A node, running on a thread of its own. Dropping this stops it, and waits.
@@ -141,7 +143,7 @@ fn run(
     mut reactor: Reactor,
     lifecycle: &Lifecycle,
 ) -> Result<Infallible, NodeError> {
-    let Config { listener, machine, zone, mut seeds, pace, retention, core } = config;
+    let Config { listener, machine, zone, mut seeds, pace, retention, core, memory } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
@@ -169,7 +171,8 @@ fn run(
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver = Driver::start(folder, node, map, witnesses, (pace, retention), reactor, acceptor)?;
+    let driver =
+        Driver::start(folder, node, map, witnesses, (pace, retention, memory), reactor, acceptor)?;
     // Pin the thread only now, so that the threads that it has started do not inherit the core.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");

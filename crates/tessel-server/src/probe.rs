@@ -37,10 +37,16 @@ pub struct Probe<'a> {
 impl Probe<'_> {
     /// The node's report, which leaves out the connection that asked for it.
     pub fn status(self) -> Result<NodeStatus, String> {
-        let mut status = match self.ask(Request::Status).map_err(in_plain_words)? {
+        let mut line = self.open().map_err(in_plain_words)?;
+        let mut status = match line.ask(Request::Status).map_err(in_plain_words)? {
             Response::Status(status) => *status,
             other => return Err(format!("it answered {other:?}")),
         };
+        if status.release.newest >= tessel_wire::Format::V0_3
+            && let Ok(Response::Headroom(headroom)) = line.ask(Request::Headroom)
+        {
+            status.headroom = headroom;
+        }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)
     }

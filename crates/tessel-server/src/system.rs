@@ -56,6 +56,16 @@ pub(crate) fn process_status() -> ProcessStatus {
     }
 }
 
+/// Has the C library's allocator give the system what has been freed. Only glibc needs telling.
+#[allow(unsafe_code)]
+pub(crate) fn trim_heap() {
+    // SAFETY: any thread may call it at any time, and it touches only what has been freed.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}
+
 /// Reads the clocks that timers go by. `at` is the monotonic time.
 pub(crate) fn machine_time(at: Time) -> MachineTime {
     let uptime: Duration = clock_gettime(ClockId::Boottime).try_into().unwrap_or_default();

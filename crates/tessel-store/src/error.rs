@@ -39,6 +39,14 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Whether a write found no room, and so may be tried again. A failed flush never may, because
+    /// a second one can succeed although the data is gone.
+    pub(crate) fn is_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { action, error, .. }
+            if *action != "flush" && matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
     pub(crate) fn damaged(path: &Path, problem: impl ToString) -> Self {
         Self::Damaged { path: path.into(), problem: problem.to_string() }
     }
@@ -79,5 +87,13 @@ pub(crate) fn survivable<T>(result: Result<T>) -> Result<Result<T>> {
     match result {
         Ok(_) | Err(StoreError::Damaged { .. }) => Ok(result),
         Err(fatal) => Err(fatal),
+    }
+}
+
+/// The result of work that can be left undone, or `None` if the disk had no room for it.
+pub(crate) fn if_room<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_full() => Ok(None),
+        result => result.map(Some),
     }
 }

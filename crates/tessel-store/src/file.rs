@@ -15,7 +15,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -38,6 +38,8 @@ pub const UNFINISHED: &str = "new";
 pub const STEP_BYTES: usize = 256 << 10;
 /// The pause between two steps of freeing a file.
 const FREEING_REST: Duration = Duration::from_micros(500);
+/// The pause before a write that found the disk full is tried again.
+pub const FULL_REST: Duration = Duration::from_millis(100);
 
 /// The cluster and node that a file belongs to. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,12 +55,35 @@ pub struct OwnedDir {
     pub owner: Owner,
     /// What files are written in. Clones share it, since a cluster is upgraded while it runs.
     format: Arc<AtomicU16>,
+    /// Whether writes [wait for room](Self::with_room). Clones share it too.
+    waits_for_room: Arc<AtomicBool>,
 }
 
 impl OwnedDir {
     /// Its files are written in the oldest format, until another is set.
     pub fn new(path: impl Into<PathBuf>, owner: Owner) -> Self {
-        Self { path: path.into(), owner, format: Arc::new(Format::OLDEST.0.into()) }
+        let format = Arc::new(Format::OLDEST.0.into());
+        Self { path: path.into(), owner, format, waits_for_room: Arc::default() }
+    }
+
+    pub fn set_waits_for_room(&self, waits: bool) {
+        self.waits_for_room.store(waits, Ordering::SeqCst);
+    }
+
+    /// Repeats `write` for as long as it finds the disk full and the store is running.
+    pub fn with_room(&self, mut write: impl FnMut() -> Result<()>) -> Result<()> {
+        let mut has_warned = false;
+        loop {
+            match write() {
+                Err(error) if error.is_full() && self.waits_for_room.load(Ordering::SeqCst) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("{error}; waiting for room");
+                    }
+                    std::thread::sleep(FULL_REST);
+                }
+                result => return result,
+            }
+        }
     }
 
     pub fn format(&self) -> Format {
@@ -74,8 +99,9 @@ impl OwnedDir {
         let path = self.path.join(name);
         let temporary = path.with_extension(UNFINISHED);
         let file = private().truncate(true).open(&temporary).doing("create", &temporary)?;
-        let mut writer = Writer::start(&file, &temporary, self.owner, self.format())?;
-        fill(&mut writer)?;
+        let writer = Writer::start(&file, &temporary, self.owner, self.format())
+            .and_then(|mut writer| fill(&mut writer).map(|()| writer))
+            .inspect_err(|_| _ = fs::remove_file(&temporary))?;
         flush(&file, &temporary, File::sync_all)?;
         let old = File::options().write(true).open(&path);
         rename(&temporary, &path)?;

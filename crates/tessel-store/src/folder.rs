@@ -16,7 +16,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Predecessors, Runs};
 use crate::error::{Doing, Result, StoreError, survivable};
 use crate::file::{self, OwnedDir, Owner, Reader};
 use crate::log::{self, Limit};
-use crate::{Mark, Replacing, Store, recovery, snapshot};
+use crate::{LEAST_FREE_BYTES, Mark, Replacing, Store, recovery, snapshot, space};
 
 const LOCK: &str = "lock";
 const TOKEN: &str = "token";
@@ -208,6 +208,20 @@ impl Folder {
     /// the limit follows the snapshots' size, from 64 MiB to 256 MiB.
     pub fn set_log_limit(&mut self, bytes: u64) {
         self.limit = Limit::Fixed(bytes);
+    }
+
+    /// Waits until the disk has the little room that a start needs. It first removes the files that
+    /// a crash left unfinished, since they may be what has filled the disk.
+    pub fn await_room(&self) -> Result<()> {
+        let is_full = || space::free_bytes(&self.path).is_some_and(|it| it < LEAST_FREE_BYTES);
+        if is_full() {
+            tracing::warn!("the disk of {} is full; waiting for room", self.path.display());
+            recovery::remove_temporaries(&OwnedDir::new(self.path.join(STORE), Owner::default()))?;
+        }
+        while is_full() {
+            std::thread::sleep(file::FULL_REST);
+        }
+        Ok(())
     }
 
     /// Reads everything back, and starts the threads that write. They call `notify` with each

@@ -13,7 +13,8 @@
 //! ```
 //!
 //! - Nothing is reported or read back before it is durable.
-//! - After a failed write, nothing more is reported.
+//! - A write that finds the disk full waits for room, unless it can be left undone. After any other
+//!   failed write, or a failed flush, nothing more is reported.
 //! - A crash loses only what was never reported. Any other loss is *damage*: the replicas that it
 //!   touches come back blank, or the start fails if one of them is its host's only replica.
 
@@ -26,6 +27,7 @@ mod log;
 mod mark;
 mod recovery;
 mod snapshot;
+mod space;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -33,4 +35,5 @@ mod tests;
 pub use error::StoreError;
 pub use folder::{Folder, Identity, LockIdentity};
 pub use mark::{Mark, Replacing};
+pub use space::{DiskGauge, LEAST_FREE_BYTES};
 pub use store::Store;

@@ -148,7 +148,7 @@ fn set_aside(dir: &OwnedDir, names: Vec<String>) -> Result<()> {
     file::sync_folder(&dir.path)
 }
 
-fn remove_temporaries(dir: &OwnedDir) -> Result<()> {
+pub fn remove_temporaries(dir: &OwnedDir) -> Result<()> {
     (file::names(&dir.path)?.iter().map(|name| dir.path.join(name)))
         .filter(|path| path.extension().is_some_and(|extension| extension == file::UNFINISHED))
         .try_for_each(|path| fs::remove_file(&path).doing("remove", &path))

@@ -22,16 +22,18 @@ use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId, Predecessors, Runs};
 
 use crate::dormant::SpillWriter;
-use crate::error::{Doing, Result, StoreError};
+use crate::error::{Doing, Result, StoreError, if_room};
 use crate::file::OwnedDir;
 use crate::folder::{Lock, PREDECESSORS, RUNS, save_map};
 use crate::log::{Appender, Limit, Maintainer, SharedLedger};
-use crate::snapshot;
+use crate::{DiskGauge, snapshot};
 
 /// How long the log must be quiet before its seal is worth a flush of its own.
 const IDLE: Duration = Duration::from_millis(200);
 /// How soon a request for a snapshot is repeated.
 const REMIND: Duration = Duration::from_millis(200);
+/// The pause after a snapshot that did not fit, in which the log has the room to itself.
+const UNSAVED_REST: Duration = Duration::from_millis(500);
 
 type Notify = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
 
@@ -53,8 +55,16 @@ pub struct Store {
     ledger: SharedLedger,
     flush_ns: Arc<AtomicU64>,
     flushes: Arc<Mutex<Histogram>>,
+    dir: OwnedDir,
+    limit: Limit,
     _threads: [Joined; 4],
     _lock: Lock,
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.dir.set_waits_for_room(false);
+    }
 }
 
 enum Bulk {
@@ -87,7 +97,7 @@ impl Store {
         let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
         let (flush_ns, flushes) = (Arc::<AtomicU64>::default(), Arc::<Mutex<_>>::default());
         let shared = Arc::new(Shared {
-            dir,
+            dir: dir.clone(),
             ledger: ledger.clone(),
             flush_ns: flush_ns.clone(),
             flushes: flushes.clone(),
@@ -111,7 +121,10 @@ impl Store {
             shared.spawn("tessel-keeper", |shared| shared.keep(maintainer, chore_queue, to_log))?;
         fetching = shared.spawn("tessel-fetch", |shared| shared.fetch(fetch_queue))?;
         let threads = [appending, saving, keeping, fetching];
+        dir.set_waits_for_room(true);
         Ok(Self {
+            dir,
+            limit,
             appends,
             snapshots,
             chores,
@@ -122,6 +135,11 @@ impl Store {
             _threads: threads,
             _lock: lock,
         })
+    }
+
+    /// A gauge of the room that is left on the disk.
+    pub fn gauge(&self) -> DiskGauge {
+        DiskGauge::new(self.dir.path.clone(), self.ledger.clone(), self.limit)
     }
 
     /// How long the last append to the log took with its flush. Each measurement is returned only
@@ -228,7 +246,7 @@ impl Shared {
                         numbers.push((host, number));
                     }
                     Append::Runs(runs) => {
-                        self.dir.save(RUNS, &runs)?;
+                        self.dir.with_room(|| self.dir.save(RUNS, &runs))?;
                         self.report([DiskEvent::RunsSaved(runs)]);
                     }
                     Append::Discard(host) => {
@@ -273,11 +291,20 @@ impl Shared {
                     continue;
                 }
                 Bulk::Dormant(bundle) => {
-                    spill_writer.spill(&bundle)?;
+                    // Without room, its variables stay in memory.
+                    if_room(spill_writer.spill(&bundle))?;
                     continue;
                 }
             };
-            let saved = self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot))??;
+            let point = snapshot.point;
+            let saved = self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot))?;
+            let Some(saved) = if_room(saved)? else {
+                tracing::warn!(%host, "the disk has no room for a snapshot");
+                thread::sleep(UNSAVED_REST);
+                self.ledger.lock().give_up_saving(host);
+                self.report([DiskEvent::Unsaved(host, point)]);
+                continue;
+            };
             self.ledger.lock().end_saving(host, saved);
             self.report([DiskEvent::Saved(host, saved.point)]);
             _ = chores.send(Chore::Look);
@@ -320,7 +347,9 @@ impl Shared {
             for chore in [first].into_iter().chain(queue.try_iter()) {
                 match chore {
                     Chore::Look => {}
-                    Chore::Predecessors(all) => self.dir.save(PREDECESSORS, &all)?,
+                    Chore::Predecessors(all) => {
+                        self.dir.with_room(|| self.dir.save(PREDECESSORS, &all))?
+                    }
                     Chore::Map(map) => newest = Some(map),
                     Chore::Discard(host) => discards.push(Append::Discard(host)),
                     Chore::Delete(host) => {
@@ -330,7 +359,7 @@ impl Shared {
                 }
             }
             if let Some(map) = newest {
-                save_map(&self.dir, &map)?;
+                self.dir.with_room(|| save_map(&self.dir, &map))?;
                 self.report([DiskEvent::MapSaved(map)]);
             }
             if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {

@@ -23,6 +23,7 @@
 pub mod activity;
 pub mod backup;
 mod block;
+pub mod capacity;
 mod codec;
 pub mod consistency;
 pub mod deferred;

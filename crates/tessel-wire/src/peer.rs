@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::Resource;
 use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
 use crate::{ClusterMap, HostId, NodeId, Runs, TxId, reclaim, replica};
@@ -32,6 +33,8 @@ pub enum PeerMessage {
     /// microseconds that run of the receiver has existed, as far as the sender can tell.
     Runs(Runs, u64),
     Envelope(Box<Envelope>),
+    /// What the sender is short of, if anything. A shortage is repeated while it lasts. Since format 0.3.
+    Shortage(Option<Resource>),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

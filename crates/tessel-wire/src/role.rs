@@ -87,6 +87,7 @@ impl Request {
             | Self::Alive
             | Self::Ping
             | Self::Map
+            | Self::Headroom
             | Self::Status => Role::Worker,
         }
     }
@@ -130,6 +131,7 @@ impl Request {
             }
             Self::Ping
             | Self::Map
+            | Self::Headroom
             | Self::Status
             | Self::Why(_)
             | Self::Residences(_)

@@ -21,6 +21,9 @@ pub struct NodeStatus {
     pub process: ProcessStatus,
     /// How long each write and flush of the log has taken. The core leaves this empty too.
     pub flushes: Histogram,
+    /// This is no part of the message. A probe fills it in from a request of its own.
+    #[serde(skip)]
+    pub headroom: Vec<crate::capacity::Headroom>,
 }
 
 /// What a node runs. The default is this build.

@@ -520,4 +520,6 @@ pub enum Refusal {
     PerhapsForgotten,
     /// Its deferred operations have not been run. Since format 0.3.
     Unmet(Unmet),
+    /// It would store more at a host that has a replica on a nearly full node. Since format 0.3.
+    Full(crate::capacity::Shortage),
 }

@@ -93,6 +93,8 @@ pub enum Request {
     /// An operator's word that these predecessors of this node, if any, have stopped. The response
     /// is `Predecessors`. Since format 0.3.
     Stopped(Vec<PredecessorId>),
+    /// Asks how much disk and memory the node has left. The response is `Headroom`. Since format 0.3.
+    Headroom,
 }
 
 impl Request {
@@ -216,6 +218,8 @@ pub enum Response {
     Predecessors(Vec<Predecessor>),
     /// As `Committed`, for a commit that has deferred operations. Since format 0.3.
     Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
+    /// One entry for each resource that the node can measure. Since format 0.3.
+    Headroom(Vec<capacity::Headroom>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -68,6 +68,8 @@ pub enum Error {
     OutOfRange { index: u64, len: u64 },
     #[error("the count of {} would go above {}", .0.var, i64::MAX)]
     Overflow(Key),
+    #[error(transparent)]
+    Full(tessel_wire::capacity::Shortage),
     #[error("the amount {0} is negative; `add` raises a counter and `take` lowers it")]
     Negative(i64),
     #[error("the lease has run out or been ended, so the job may be another worker's by now")]
@@ -119,6 +121,7 @@ impl Error {
             Core::WrongKind(key) => Self::Mislabelled(key),
             Core::Overflow(key) => Self::Overflow(key),
             Core::TooLarge { size, limit } => Self::TooLarge { size, limit },
+            Core::Full(shortage) => Self::Full(shortage),
             Core::Negative(amount) => Self::Negative(amount),
             Core::LeaseLost => Self::LeaseLost,
             Core::EmptyRetry => Self::EmptyRetry,

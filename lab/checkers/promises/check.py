@@ -26,6 +26,7 @@ from pathlib import Path
 
 import detours
 import faults
+import filling
 import joins
 import judge
 import languages
@@ -43,6 +44,7 @@ RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
 SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS | stops.SCENARIOS
+SCENARIOS |= filling.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
 SPECIAL = SCENARIOS["absence"] + SCENARIOS["stops"] + SCENARIOS["growth"]
 SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]

@@ -378,14 +378,13 @@ def full_disk(f):
     )
     f.wait(2, 6)
     if f.rng.random() < 0.5:
+        f.run.notice_exit(node)
         node.process.kill()
         node.process.wait()
         f.start([node])
         f.wait(1, 2)
     sh(f"rm {node.disk.path}/filler.*")
     time.sleep(0.5)
-    if node.process.poll() is not None:
-        f.start([node])
 
 
 def empty_folder(f):

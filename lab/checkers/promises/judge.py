@@ -606,6 +606,11 @@ def errors(record):
             | OTHER_OUTCOMES.get(call.kind, set())
             | ({"Timeout", "InDoubt"} if call.begin["timeout"] else set())
         )
+        if call.outcome == "Full":
+            # The others believe a node's shortage for 3 s after it has died.
+            faults = record.faults_during(call.began - 3, call.ended)
+            if any(re.match("full|fill", it) for fault in faults for it in fault["details"]):
+                allowed.add("Full")
         record.examined[promise] += 1
         if call.outcome not in allowed and (call.outcome != "ok" or call.kind == "oversized"):
             yield (

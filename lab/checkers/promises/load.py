@@ -419,11 +419,11 @@ def swap(a, chain):
 
 
 def persist(action, *args, **options):
-    """Repeats an action for as long as it ends as `Unreachable`, which applies nothing."""
+    """Repeats an action while it ends as `Unreachable` or `Full`, which apply nothing."""
     while True:
         try:
             return action(*args, **options)
-        except tessel.Unreachable:
+        except (tessel.Unreachable, tessel.Full):
             time.sleep(0.1)
 
 

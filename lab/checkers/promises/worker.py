@@ -310,7 +310,7 @@ async def flood(world):
             try:
                 await t.atomically(raise_many, rng.sample(world.flood, 3), rng.randrange(1990))
                 commits += 1
-            except tessel.Unreachable:
+            except (tessel.Unreachable, tessel.Full):
                 await asyncio.sleep(0.1)
 
     callers = asyncio.gather(*(keep_calling() for _ in range(4000)))
@@ -328,7 +328,7 @@ async def crowd(world):
         while True:
             try:
                 return await t.atomically(body, *args)
-            except tessel.Unreachable:
+            except (tessel.Unreachable, tessel.Full):
                 await asyncio.sleep(0.1)
 
     async def raise_count(tx, gate, parked, caller):

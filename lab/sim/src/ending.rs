@@ -199,6 +199,7 @@ impl World {
                 End::Error(Error::Timeout) => "call: timed out",
                 End::Error(Error::Unreachable(_)) => "call: unreachable",
                 End::Error(Error::Overflow(_)) => "call: overflowed",
+                End::Error(Error::Full(_)) => "call: refused for want of room",
                 End::Error(_) => "call: other error",
                 End::InDoubt(id) if history.commits.get(id)?.timestamp().is_some() => {
                     "call: in doubt, and applied"

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
+use tessel_io::Fullness;
 use tessel_placement as placement;
+use tessel_wire::capacity::Resource;
 use tessel_wire::{NodeId, Standing};
 
 use crate::dice::{Dice, ms, us};
@@ -74,6 +76,8 @@ pub enum Hazard {
     MachineOutage,
     /// A machine loses all its disks, often after it has run without the others for a while.
     MachineLoss,
+    /// A node runs short of disk or memory, or its disk fills completely and may stand still.
+    Filling,
 }
 
 impl Hazard {
@@ -163,6 +167,7 @@ impl Strike<'_> {
                 self.storm(Some(step), &[0.0, 0.5, 0.9]);
             }
             Hazard::SlowDisk => self.world.inflict(Fault::StallDisk(node, lasts)),
+            Hazard::Filling => self.fill(),
             Hazard::SlowMachine => {
                 let fault = self.dice.pick(&[Fault::SlowFlushes, Fault::HalveCpu]);
                 let span = self.dice.span(ms(10), ms(100));
@@ -214,6 +219,16 @@ impl Strike<'_> {
     fn spell(&mut self, fault: Fault, ending: Fault) {
         self.world.inflict(fault);
         self.world.inflict_after(self.lasts, ending);
+    }
+
+    fn fill(&mut self) {
+        let [disk, memory] = [Resource::Disk, Resource::Memory].map(Fullness::Short);
+        let (node, fullness) = (self.node, self.dice.pick(&[disk, memory, Fullness::Exhausted]));
+        self.lasts += self.dice.pick(&[us(0), us(0), ms(3000)]);
+        if fullness == Fullness::Exhausted && self.dice.chance(0.5) {
+            self.world.inflict_after(self.lasts / 2, Fault::StallDisk(node, self.lasts / 2));
+        }
+        self.spell(Fault::Fill(node, fullness), Fault::Fill(node, Fullness::Roomy));
     }
 
     fn fork(&mut self, parent: usize) {

@@ -50,6 +50,8 @@ pub struct History {
     pub timer_calls: BTreeSet<usize>,
     /// Whether some node's wall clock has ever been wrong.
     pub has_wrong_wall_clock: bool,
+    /// The nodes that have ever been short of disk or memory.
+    pub filled: BTreeSet<NodeId>,
     /// Since when so many nodes have had their wall clocks set forward while they were stopped that
     /// they could be a majority of a host's replicas.
     pub clocks_misled: Option<Time>,

@@ -75,6 +75,8 @@ pub struct Options {
     pub hand_backs: bool,
     /// Whether bodies use copied variables and counter fields. It cannot be combined with `restores`.
     pub kinds: bool,
+    /// Whether half of the faults fill a disk or a memory.
+    pub full: bool,
     /// Whether nodes share machines, which go down or are destroyed as a whole.
     pub machines: bool,
 }
@@ -111,6 +113,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     let twins = if options.twins && options.machines { plan.hazards.clone() } else { Vec::new() };
     let mut plan = if options.machines { plan.with_shared_machines(&mut dice) } else { plan };
     plan.hazards.extend(twins);
+    if options.full {
+        plan.hazards.extend(vec![hazard::Hazard::Filling; plan.hazards.len().max(1)]);
+    }
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);

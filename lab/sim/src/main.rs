@@ -66,6 +66,9 @@ struct Arguments {
     /// Have bodies use copied variables and counter fields
     #[arg(long, conflicts_with = "restore")]
     kinds: bool,
+    /// Make half of the faults fill a node's disk or memory
+    #[arg(long, conflicts_with = "hours")]
+    full: bool,
     /// Put several nodes on one machine, and have whole machines go down or be destroyed
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
     machines: bool,
@@ -99,6 +102,7 @@ fn main() -> ExitCode {
         links: arguments.links,
         hand_backs: arguments.hand_backs,
         kinds: arguments.kinds,
+        full: arguments.full,
         machines: arguments.machines,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };

@@ -84,6 +84,12 @@ fn so_do_they_when_workers_have_sponsors() {
 }
 
 #[test]
+fn so_do_they_when_disks_and_memories_fill() {
+    let paths = ["call: refused for want of room", "snapshot did not fit"];
+    check_seeds(Options { full: true, ..Options::default() }, &paths);
+}
+
+#[test]
 fn so_do_they_when_most_faults_are_clean_stops() {
     check_seeds(Options { stops: true, ..Options::default() }, &[]);
 }

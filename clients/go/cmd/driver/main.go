@@ -447,6 +447,7 @@ var errorKinds = map[error]string{
 	tessel.ErrNotFound: "NotFound", tessel.ErrNameTaken: "NameTaken", tessel.ErrTooLarge: "TooLarge",
 	tessel.ErrBadValue: "BadValue", tessel.ErrWrongType: "WrongType", tessel.ErrOverflow: "Overflow",
 	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten", tessel.ErrLeaseLost: "LeaseLost",
+	tessel.ErrFull: "Full",
 }
 
 func describe(err error) (kind, message string) {

@@ -80,6 +80,7 @@ impl Gateway {
             Request::Goodbye => sessions.holds.goodbye(conn),
             Request::Alive
             | Request::Status
+            | Request::Headroom
             | Request::Backup(..)
             | Request::Override { .. }
             | Request::OverrideSeed(_)

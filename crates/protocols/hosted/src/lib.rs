@@ -20,6 +20,7 @@ use tessel_replica::{Lead, Replica};
 use tessel_state::Fetched;
 use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
+use tessel_wire::capacity::Shortage;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::CopyStatus;
@@ -41,6 +42,7 @@ pub struct HostedReplica {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink: Shrink,
+    shortage: Option<Shortage>,
     /// The earliest time for the next slice of a recount.
     recount_at: Time,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
@@ -59,6 +61,7 @@ impl HostedReplica {
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
+            shortage: None,
             recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
         }
@@ -75,6 +78,12 @@ impl HostedReplica {
         self.machine_time = time;
         self.replica.set_machine_time(time);
         self.leader.iter_mut().for_each(|it| it.clocks().advance(time, self.replica.format()));
+    }
+
+    /// Has the leader here, and any later one, refuse growth for as long as there is a `shortage`.
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+        self.shortage = shortage;
+        self.leader.iter_mut().for_each(|leader| leader.participant().shortage = shortage);
     }
 
     pub fn has_leader(&self) -> bool {
@@ -265,6 +274,7 @@ impl HostedReplica {
         let clocks = self.leader.insert(leader).clocks();
         clocks.catch_up(self.replica.agreed_time().unwrap_or(0));
         clocks.advance(self.machine_time, self.replica.format());
+        self.set_shortage(self.shortage);
         true
     }
 }

@@ -1,7 +1,8 @@
 //! What a node asks of its disk, and what it finds there when it starts.
 //!
 //! A finished write is one more input, so a test can crash a node on either side of it. A write
-//! that fails is never reported: the driver stops the node.
+//! that finds the disk full waits for room, but a snapshot is given up. A write that fails otherwise
+//! is never reported: the driver stops the node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,6 +74,8 @@ pub enum DiskEvent {
     Flushed(HostId, u64),
     /// The host's snapshot at this point is durable.
     Saved(HostId, Point),
+    /// The disk had no room for the host's snapshot at this point, and still has the one before.
+    Unsaved(HostId, Point),
     /// A new snapshot of this host would let the log shrink. The disk repeats this for as long as
     /// it is true.
     WantSnapshot(HostId),

@@ -5,6 +5,7 @@ pub mod disk;
 use std::sync::Arc;
 
 use tessel_base::ConnId;
+use tessel_wire::capacity::Resource;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::worker::{FromWorker, ToWorker};
@@ -33,6 +34,8 @@ pub enum Input {
     PeerLost(NodeId),
     /// News from the disk.
     Disk(DiskEvent),
+    /// The node's disk or memory has become nearly full, or is so no longer.
+    Fullness(Fullness),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
     /// A peer has called from an address that is later than the one in the map.
@@ -47,6 +50,18 @@ pub enum Input {
     Retire,
     /// The node is to stop as soon as hosts have logged the goodbyes of its workers.
     Part,
+}
+
+/// Whether a node has room for its hosts to grow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fullness {
+    /// It has room.
+    #[default]
+    Roomy,
+    /// It needs the rest of this resource for its own work.
+    Short(Resource),
+    /// Its disk has no room even for that, so its replicas are about to stand still.
+    Exhausted,
 }
 
 /// Something for the driver to do.

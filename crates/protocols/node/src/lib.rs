@@ -16,6 +16,7 @@ mod outbox;
 mod overrides;
 mod retirement;
 pub mod rules;
+mod shortages;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -51,6 +52,7 @@ pub use self::lineage::Origin;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
+use self::shortages::Shortages;
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
 /// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
@@ -76,6 +78,7 @@ pub struct Node {
     unmapped: Stored,
     reclaimer: Reclaimer,
     inquiries: Inquiries,
+    shortages: Shortages,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
@@ -139,6 +142,7 @@ impl Node {
             unmapped: Stored::new(),
             reclaimer,
             inquiries: Inquiries::default(),
+            shortages: Shortages::default(),
             discarding: BTreeSet::new(),
             controller: None,
             retirement: Retirement::NotBegun,
@@ -212,6 +216,7 @@ impl Node {
             }
             Input::Retire => self.retire(now),
             Input::Part => self.part(now),
+            Input::Fullness(fullness) => self.shortages.set_own(fullness, now),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) if map == *self.map() => self.spread_map(),
             Input::Map(map) => self.adopt(map, now),
@@ -237,6 +242,7 @@ impl Node {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
         self.replicas.values_mut().for_each(|hosted| hosted.set_machine_time(self.machine_time));
+        self.poll_shortages(now);
         self.answer_one_inquiry(now);
         self.seek_detours(now);
         self.keys_left = KEYS_PER_TURN;
@@ -288,6 +294,7 @@ impl Node {
         let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
             self.reclaimer.next_timer(),
             self.inquiries.next_timer(),
+            self.shortages.next_timer(),
             if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
             self.departure_check_timer(),
@@ -383,6 +390,7 @@ impl Node {
             }
             DiskEvent::Flushed(host, _)
             | DiskEvent::Saved(host, _)
+            | DiskEvent::Unsaved(host, _)
             | DiskEvent::Digested(host, ..)
             | DiskEvent::WantSnapshot(host) => {
                 self.replicas
@@ -400,6 +408,8 @@ impl Node {
         }
         let response = match message.request {
             Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
+            // The driver fills this in.
+            Request::Headroom => Response::Headroom(Vec::new()),
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)
@@ -461,6 +471,7 @@ impl Node {
                     self.gateway.handle_delay(from, delay, is_contended, now);
                 }
             }
+            PeerMessage::Shortage(resource) => self.shortages.hear(from, resource, now),
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
             PeerMessage::Envelope(envelope) => self.handle_envelope(from, envelope, now),
         }

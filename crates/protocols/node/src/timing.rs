@@ -17,3 +17,7 @@ pub const HAND_OVER_LIMIT: Duration = times(WAKE_DEADLINE, 5);
 /// And then on finishing commits, since its workers wait meanwhile. They resolve the rest
 /// elsewhere. It is also how long the node waits for another to take its deposit.
 pub const CLOSE_LIMIT: Duration = times(HEARTBEAT, 5);
+/// How often a node that is nearly full says so.
+pub const SHORTAGE_INTERVAL: Duration = part(LOST_AFTER, 1, 4);
+/// For how long the others then believe it.
+pub const SHORTAGE_MEMORY: Duration = times(LOST_AFTER, 3);

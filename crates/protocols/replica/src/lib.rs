@@ -257,6 +257,7 @@ impl Replica {
         match event {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
+            DiskEvent::Unsaved(_, point) => self.handle_unsaved(point),
             DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
             DiskEvent::WantSnapshot(_) => self.free_old_log(),
             DiskEvent::Fetched(..)
@@ -558,6 +559,13 @@ impl Replica {
             },
         }
         true
+    }
+
+    /// Frees the entries that are kept only for a follower that is far behind, which then needs a
+    /// snapshot.
+    pub fn save_memory(&mut self) {
+        let most = self.sizes.tail_bytes + self.kept_for_snapshots();
+        self.consensus.trim(self.consensus.applied(), most);
     }
 
     fn trim_log(&mut self) {

@@ -119,7 +119,9 @@ impl Replica {
         let is_unchanged = std::mem::replace(&mut slowness.end, end) == end;
         slowness.idle_ticks = count(slowness.idle_ticks, is_unchanged);
         // An idle host gains nothing by moving, and its followers' disks may not have been timed.
-        let is_used = slowness.idle_ticks < SLOW_TICKS / 2;
+        // But it may be idle only because this disk has all but stopped, as a full one does.
+        let flush = Duration::from_micros(slowness.delays.unwrap_or_default().flush_us.into());
+        let is_used = slowness.idle_ticks < SLOW_TICKS / 2 || flush > timing::WAKE_DEADLINE / 2;
         let (Some(own), Some(leader_state)) = (slowness.delays, &mut self.leader_state) else {
             return;
         };

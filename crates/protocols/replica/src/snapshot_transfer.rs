@@ -258,6 +258,12 @@ impl Replica {
         self.incoming.as_ref().is_some_and(|incoming| incoming.phase == Phase::Saving)
     }
 
+    /// The snapshot that is to be installed once it has been saved.
+    pub(super) fn awaited_snapshot(&self) -> Option<Snapshot> {
+        let incoming = self.incoming.as_ref().filter(|_| self.is_installing())?;
+        Some(Snapshot { point: incoming.point, state: incoming.state.clone() })
+    }
+
     /// Installs the snapshot at `point`, which has just been saved, if the replica was waiting for
     /// it.
     pub(super) fn install_if_awaited(&mut self, point: Point) {

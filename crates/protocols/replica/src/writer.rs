@@ -178,6 +178,15 @@ impl Replica {
         self.install_if_awaited(point);
     }
 
+    /// A leader's snapshot is tried again. The replica's own is dropped, since a later one may be
+    /// smaller, and the disk goes on asking for one.
+    pub(super) fn handle_unsaved(&mut self, point: Point) {
+        if self.writer.saving == point {
+            self.writer.saving = self.writer.saved;
+            self.awaited_snapshot().into_iter().for_each(|snapshot| self.save(snapshot));
+        }
+    }
+
     pub(super) fn applied_snapshot(&self) -> Snapshot {
         let point = self.consensus.log().point(self.consensus.applied());
         Snapshot { point, state: self.speculative.settled_state() }

@@ -114,6 +114,11 @@ pub trait Behaviour {
     /// The mutations that would build it as `var`.
     fn mutations(&self, var: VarId) -> Mutations;
 
+    /// Whether the cell at `index` takes room of its own, as an array's does only once it is written.
+    fn is_stored(&self, _index: u64) -> bool {
+        true
+    }
+
     /// A quick estimate of how many bytes it takes.
     fn weight(&self) -> usize;
 

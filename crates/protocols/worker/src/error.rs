@@ -1,5 +1,6 @@
 //! The ways in which an operation or a call can end without its result.
 
+use tessel_wire::capacity::Shortage;
 use tessel_wire::{ClusterId, HostId, Key, VarId};
 
 use super::InDoubt;
@@ -20,6 +21,8 @@ pub enum Error {
     Overflow(Key),
     #[error("a size of {size} is over the limit of {limit}; split the value or the transaction")]
     TooLarge { size: usize, limit: usize },
+    #[error(transparent)]
+    Full(Shortage),
     #[error("an amount cannot be negative, and {0} is")]
     Negative(i64),
     #[error("the lease has run out or been ended, so the job may be another worker's by now")]

@@ -7,6 +7,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet,
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tessel_wire::activity::Histogram;
+use tessel_wire::capacity::Headroom;
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
 
 use super::gauges::{Disk, Queue};
@@ -53,6 +54,11 @@ const REPLICA_GAUGES: [Metric<CopyStatus>; 12] = [
     ("tessel_copy_waiting", "Requests in wait queues", |it| {
         it.leader.as_ref().map_or(0, |leader| leader.waiting)
     }),
+];
+
+const HEADROOM_GAUGES: [Metric<Headroom>; 2] = [
+    ("tessel_spare_bytes", "What may be used before growth is refused", |it| it.spare_bytes()),
+    ("tessel_reserve_bytes", "What the node keeps for its own work", |it| it.reserve_bytes),
 ];
 
 /// All that one scrape reports.
@@ -112,6 +118,10 @@ impl Collector for Report {
         for (name, help, value) in REPLICA_GAUGES {
             let replicas = status.copies.iter().map(|it| ([("host", it.host.0)], value(it)));
             family(&mut out, name, help, replicas)?;
+        }
+        for (name, help, value) in HEADROOM_GAUGES {
+            let series = |it: &Headroom| ([("resource", it.resource.to_string())], value(it));
+            family(&mut out, name, help, status.headroom.iter().map(series))?;
         }
         let oldest = status.activity.oldest.first().map_or(0.0, |it| it.age_us as f64 / 1e6);
         let help = "The age of the oldest transaction that is committing or holds locks";

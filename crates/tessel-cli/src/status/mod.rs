@@ -4,6 +4,7 @@
 //! is needed.
 
 mod activity;
+mod headroom;
 mod machines;
 mod names;
 mod problems;
@@ -78,6 +79,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
         .iter()
         .chain(&under_way)
         .chain(&risks)
+        .chain(&Vec::from_iter(headroom::warnings(survey)))
         .chain(&unheard(survey))
         .try_for_each(|line| say(format_args!("\n{line}")))
 }
@@ -144,7 +146,7 @@ pub fn to_json(survey: &Survey) -> Value {
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),
         "problems": problems,
-        "risks": machines::risks(survey),
+        "risks": Value::from_iter(machines::risks(survey).into_iter().chain(headroom::warnings(survey))),
         "under_way": under_way::find(survey),
         "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
         "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),
@@ -162,6 +164,7 @@ fn node_json(survey: &Survey, node: NodeId) -> Value {
         "up": report.is_ok(),
         "error": report.err(),
         "gateway": report.ok().map(|report| &report.gateway),
+        "headroom": report.ok().map(|report| &report.headroom),
     })
 }
 

@@ -6,7 +6,7 @@ use tessel_launch::Survey;
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{HostId, NodeId};
 
-use super::{machines, under_way};
+use super::{headroom, machines, under_way};
 use crate::output::listed;
 use crate::refound;
 
@@ -24,7 +24,7 @@ pub fn find(survey: &Survey) -> Vec<String> {
     });
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
-    let nodes = silent.chain(returning).chain(lone);
+    let nodes = silent.chain(headroom::shortages(survey)).chain(returning).chain(lone);
     divergent.chain(nodes).chain(machines::waits(survey)).chain(hosts).chain(stalled).collect()
 }
 

@@ -19,7 +19,7 @@ use tessel_base::timing::PING_TICK;
 use tessel_io::Input;
 use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{RequestId, Timestamp, frame, limits};
+use tessel_wire::{Format, Refusal, RequestId, Timestamp, frame, limits};
 
 use super::bulk;
 use super::shm_channels::ShmChannels;
@@ -38,6 +38,13 @@ const PAUSE_BYTES: usize = 1 << 20;
 const SPARE_BYTES: usize = limits::TRANSACTION_BYTES;
 /// With this much unsent, a worker's connection is closed.
 const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
+
+/// What to tell a worker in place of a refusal that its `format` lacks. Both mean that nothing was applied.
+fn in_format(message: &ToWorker, format: Format) -> Option<ToWorker> {
+    let Response::Refused(Refusal::Full(shortage)) = message.response else { return None };
+    let response = Response::Invalid(shortage.to_string());
+    (format < Format::V0_3).then_some(ToWorker { response, ..*message })
+}
 
 struct Worker {
     connection: Connection,
@@ -200,7 +207,8 @@ impl Workers {
         let message = &*pack(message, worker.connection.format());
         let is_behind = worker.connection.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
-        frame::put(lighter.as_ref().unwrap_or(message), worker.connection.outbox());
+        let instead = lighter.or_else(|| in_format(message, worker.connection.format()));
+        frame::put(instead.as_ref().unwrap_or(message), worker.connection.outbox());
         self.round_robin.enter(id, worker);
     }
 

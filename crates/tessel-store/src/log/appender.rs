@@ -66,11 +66,11 @@ impl Appender {
         let header = batch::encode(self.next_batch, batch, &mut self.buffer);
         let rolled = self.make_room()?;
         self.buffer[..HEADER_BYTES].copy_from_slice(&header.to_bytes(self.tail.segment.salt));
-        self.tail.write(&self.buffer, self.tail.end)?;
+        self.dir.with_room(|| self.tail.write(&self.buffer, self.tail.end))?;
         self.tail.flush()?;
         self.tail.end += self.buffer.len() as u64;
         self.next_batch += 1;
-        self.seal.write(self.tail.segment, self.next_batch)?;
+        self.dir.with_room(|| self.seal.write(self.tail.segment, self.next_batch))?;
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES);
 

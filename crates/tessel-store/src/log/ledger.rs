@@ -3,7 +3,7 @@
 //! The ledger is told of a batch or a snapshot only once that is durable. Segments are dropped only
 //! from the old end. No thread does I/O while it holds the ledger's lock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessel_wire::log::{Ballot, Point, Record};
@@ -35,6 +35,8 @@ pub struct Ledger {
     ready: VecDeque<Segment>,
     next_batch: u64,
     hosts: BTreeMap<HostId, Account>,
+    /// The most that the log's limit may be, for the size of the node's disk and memory.
+    pub ceiling_bytes: u64,
 }
 
 struct Used {
@@ -81,6 +83,7 @@ impl Ledger {
             ready: manifest.segments[1..].iter().copied().collect(),
             next_batch: manifest.first_batch,
             hosts: manifest.ballots.iter().map(account).collect(),
+            ceiling_bytes: u64::MAX,
         }
     }
 
@@ -167,6 +170,10 @@ impl Ledger {
         self.account(host).saving += 1;
     }
 
+    pub fn give_up_saving(&mut self, host: HostId) {
+        self.account(host).saving -= 1;
+    }
+
     pub fn end_saving(&mut self, host: HostId, saved: Saved) {
         self.account(host).saving -= 1;
         self.account(host).rewritten_bytes = 0;
@@ -179,6 +186,19 @@ impl Ledger {
 
     pub fn ballot(&self, host: HostId) -> Ballot {
         self.hosts.get(&host).map_or(Ballot::default(), |account| account.ballot)
+    }
+
+    /// The hosts that have entries which their snapshots do not cover.
+    pub fn changed_hosts(&self) -> BTreeSet<HostId> {
+        self.used.iter().flat_map(|used| self.pinning(used)).collect()
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.hosts.values().any(|account| account.saving > 0)
+    }
+
+    pub fn largest_snapshot_bytes(&self) -> u64 {
+        self.hosts.values().map(|account| account.saved.bytes).max().unwrap_or(0)
     }
 
     pub fn has_entries(&self, host: HostId) -> bool {

@@ -11,7 +11,7 @@ use tessel_wire::HostId;
 use super::ledger::{Ledger, SharedLedger};
 use super::manifest::{FIRST_OFFSET, SMALLEST_SEGMENT};
 use super::packing::{self, Run};
-use crate::error::{Doing, Result, survivable};
+use crate::error::{Doing, Result, if_room, survivable};
 use crate::file::{self, OwnedDir};
 use crate::snapshot::{self, Saved};
 
@@ -33,11 +33,11 @@ pub enum Limit {
 }
 
 impl Limit {
-    fn bytes(self, ledger: &Ledger) -> u64 {
-        match self {
+    pub fn bytes(self, ledger: &Ledger) -> u64 {
+        ledger.ceiling_bytes.min(match self {
             Self::Balanced => (4 * ledger.snapshot_bytes()).clamp(64 << 20, 256 << 20),
             Self::Fixed(bytes) => bytes,
-        }
+        })
     }
 
     fn full_segment(self, ledger: &Ledger) -> u64 {
@@ -50,13 +50,14 @@ pub struct Maintainer {
     ledger: SharedLedger,
     limit: Limit,
     asked: BTreeMap<HostId, Instant>,
-    /// A segment could not be read for packing. Only snapshots can now make it needless.
-    has_damage: bool,
+    /// A segment could not be read for packing, or the copy did not fit. Only snapshots can now
+    /// make it needless.
+    cannot_pack: bool,
 }
 
 impl Maintainer {
     pub fn new(dir: OwnedDir, ledger: SharedLedger, limit: Limit) -> Self {
-        Self { dir, ledger, limit, asked: BTreeMap::new(), has_damage: false }
+        Self { dir, ledger, limit, asked: BTreeMap::new(), cannot_pack: false }
     }
 
     pub fn tidy(&mut self) -> Result<()> {
@@ -112,13 +113,13 @@ impl Maintainer {
             return Ok(());
         }
         self.asked.clear();
-        self.has_damage = false;
+        self.cannot_pack = false;
         self.unlist()
     }
 
     /// The segments to pack now, if that is a cheaper way than snapshots to get under the limit.
     fn to_pack(&self) -> Option<Run> {
-        if self.has_damage || !self.is_over_limit() {
+        if self.cannot_pack || !self.is_over_limit() {
             return None;
         }
         let ledger = self.ledger.lock();
@@ -135,14 +136,18 @@ impl Maintainer {
     fn pack(&mut self) -> Result<()> {
         let Some(run) = self.to_pack() else { return Ok(()) };
         let slot = self.ledger.lock().manifest().free_slot(packing::FIRST_SLOT);
-        match survivable(packing::pack(&self.dir, &run, slot))? {
-            Ok((segment, end)) => {
+        match survivable(if_room(packing::pack(&self.dir, &run, slot)))? {
+            Ok(None) => {
+                self.cannot_pack = true;
+                Ok(())
+            }
+            Ok(Some((segment, end))) => {
                 self.ledger.lock().note_packed(&run, segment, end);
                 self.unlist()
             }
             Err(damage) => {
                 tracing::warn!("{damage}; taking snapshots, so that it is no longer needed");
-                self.has_damage = true;
+                self.cannot_pack = true;
                 Ok(())
             }
         }
@@ -178,8 +183,15 @@ impl Maintainer {
             let grown = 4 * segment.size.max(end).next_power_of_two();
             (ledger.manifest(), grown.min(self.limit.full_segment(&ledger)))
         };
-        let segment = manifest.extend(&self.dir, size)?;
-        self.ledger.lock().add_ready(segment);
+        // Without a new segment the last one grows, and so takes only the room that it needs.
+        if crate::space::free_bytes(&self.dir.path).is_some_and(|free| free < 2 * size)
+            && manifest.unlisted(&self.dir)?.is_empty()
+        {
+            return Ok(());
+        }
+        if let Some(segment) = if_room(manifest.extend(&self.dir, size))? {
+            self.ledger.lock().add_ready(segment);
+        }
         Ok(())
     }
 

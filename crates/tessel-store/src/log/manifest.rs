@@ -49,7 +49,7 @@ impl Manifest {
     }
 
     pub fn save(&self, dir: &OwnedDir) -> Result<()> {
-        dir.save(MANIFEST, self)
+        dir.with_room(|| dir.save(MANIFEST, self))
     }
 
     /// Prepares one more segment, and saves the manifest with that at its end.
@@ -106,8 +106,14 @@ impl Segment {
         segment.create_with(dir, &[]).map(|()| segment)
     }
 
-    /// Makes its file durable, with these batches at its start.
+    /// Makes its file durable, with these batches at its start. If that fails the file is removed,
+    /// since on a full disk it would take the room that the log needs.
     pub fn create_with(self, dir: &OwnedDir, batches: &[u8]) -> Result<()> {
+        let remove = |_: &_| _ = std::fs::remove_file(dir.path.join(self.name()));
+        self.write_file(dir, batches).inspect_err(remove)
+    }
+
+    fn write_file(self, dir: &OwnedDir, batches: &[u8]) -> Result<()> {
         let path = dir.path.join(self.name());
         let file = file::private().open(&path).doing("create", &path)?;
         for (offset, step) in (FIRST_OFFSET..).step_by(STEP_BYTES).zip(batches.chunks(STEP_BYTES)) {

@@ -8,7 +8,6 @@
 //! - It is durable before it is listed, and one manifest both lists it and unlists the run.
 //! - No batch is ever added to it, so none of its blocks is written twice.
 
-use std::fs;
 use std::ops::Range;
 
 use super::batch::{self, HEADER_BYTES};
@@ -41,7 +40,5 @@ pub fn pack(dir: &OwnedDir, run: &Run, slot: u64) -> Result<(Segment, u64)> {
     // If a crash leaves it last in the log, a start may mark the log's end after it.
     packed.extend([0; HEADER_BYTES]);
     let segment = Segment { slot, salt, size: FIRST_OFFSET + packed.len() as u64 };
-    // On a full disk, part of a copy would take the room that the next start needs.
-    let remove = |_: &_| _ = fs::remove_file(dir.path.join(segment.name()));
-    segment.create_with(dir, &packed).inspect_err(remove).map(|()| (segment, end))
+    segment.create_with(dir, &packed).map(|()| (segment, end))
 }

@@ -60,6 +60,7 @@ impl Workload {
             DiskEvent::Flushed(host, number) => self.story(host).flushed = number as usize,
             DiskEvent::Saved(host, point) => self.story(host).saved = point,
             DiskEvent::WantSnapshot(_)
+            | DiskEvent::Unsaved(..)
             | DiskEvent::Fetched(..)
             | DiskEvent::Digested(..)
             | DiskEvent::Discarded(_)

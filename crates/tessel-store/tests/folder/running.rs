@@ -104,14 +104,29 @@ fn entries_after_a_leaders_snapshot_survive_a_crash_before_its_restart() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_full_disk_stops_the_store() {
+fn a_snapshot_that_does_not_fit_is_given_up_and_the_store_goes_on() {
     let root = enrolled(&map(1));
     let mut running = Running::start(&root);
     running.append(BUSY, 2, 10);
     std::os::unix::fs::symlink("/dev/full", stored_file(&root, "snapshot-1.new")).unwrap();
+    let snapshot = snapshot_at(BUSY, 2);
+    running.store.submit([DiskJob::Snapshot(BUSY, snapshot.clone().into())]);
+    assert_eq!(running.next().unwrap(), DiskEvent::Unsaved(BUSY, snapshot.point));
+    running.append(BUSY, 3, 10);
+    running.save(BUSY, snapshot);
+    drop(running);
+    assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(3, 10)]);
+}
+
+#[test]
+fn a_failed_write_stops_the_store() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    running.append(BUSY, 2, 10);
+    std::os::unix::fs::symlink(".", stored_file(&root, "snapshot-1.new")).unwrap();
     running.store.submit([DiskJob::Snapshot(BUSY, snapshot_at(BUSY, 2).into())]);
     let error = running.next().unwrap_err();
-    assert!(error.to_string().contains("No space left"), "{error}");
+    assert!(error.to_string().contains("Is a directory"), "{error}");
 
     running.store.submit([DiskJob::Append { host: BUSY, number: 9, records: Vec::new() }]);
     drop(running.store);

@@ -289,7 +289,7 @@ impl Start {
             seeds: options.seeds,
             pace: options.pace,
             retention: options.retention,
-            core: None,
+            ..Config::default()
         };
         let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);
         let routes = Routes::inside(Arc::downgrade(&node), address);

@@ -67,6 +67,7 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
         let ops = call.attempts.last().map_or(&[][..], |last| &last.ops);
         let has_cause = match *error {
             Error::Timeout => true,
+            Error::Full(shortage) => history.filled.contains(&shortage.node),
             Error::EmptyRetry => model::surely_read(ops).is_empty(),
             Error::Overflow(key) => {
                 let overflows =

@@ -142,6 +142,11 @@ impl Disk {
         Some(DiskEvent::Saved(host, point))
     }
 
+    pub fn give_up_save(&mut self) -> Option<DiskEvent> {
+        let (host, snapshot) = self.unsaved.pop_front()?;
+        Some(DiskEvent::Unsaved(host, snapshot.point))
+    }
+
     /// Returns how many records were lost: all that were unflushed, if it had `written_none`.
     pub fn crash(&mut self, written_none: bool, dice: &mut Dice) -> usize {
         let written: Vec<_> = (self.unflushed.drain(..))

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tessel_base::ConnId;
-use tessel_io::Input;
+use tessel_io::{Fullness, Input};
 use tessel_node::Origin;
 use tessel_wire::{ClusterMap, NodeId};
 
@@ -61,6 +61,8 @@ pub enum Fault {
     Weather(Weather),
     /// The node's disk finishes nothing for this long.
     StallDisk(NodeId, Duration),
+    /// The node's disk or memory is this full from now on.
+    Fill(NodeId, Fullness),
     /// The node does not save its map for this long, or until it crashes.
     StallMap(NodeId, Duration),
     /// Each of the node's flushes takes this much longer. Zero ends that.
@@ -151,6 +153,7 @@ impl World {
                 let until = &mut self.machine(node).disk_stalled_until;
                 *until = (now + span).max(*until);
             }
+            Fault::Fill(node, fullness) => self.fill(node, fullness),
             Fault::StallMap(node, span) => self.machine(node).map_stalled_until = now + span,
             Fault::SlowFlushes(node, extra) => self.machine(node).extra_flush = extra,
             Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
@@ -199,6 +202,7 @@ impl World {
         self.network.weather = Weather::default();
         for node in self.all_nodes() {
             self.bury_original(node);
+            self.fill(node, Fullness::Roomy);
             let machine = self.machine(node);
             (machine.extra_flush, machine.time_slice, machine.map_stalled_until) =
                 Default::default();

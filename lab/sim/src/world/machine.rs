@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessel_base::{MachineTime, Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob};
-use tessel_io::{Effect, Input};
+use tessel_io::{Effect, Fullness, Input};
 use tessel_node::{Fence, Node, Origin};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, Run, WallTime};
@@ -24,6 +24,7 @@ pub struct Machine {
     /// How many times the node has started. Events for an earlier incarnation are dropped.
     pub life: u32,
     pub disk: Disk,
+    pub fullness: Fullness,
     /// Nothing is flushed or saved before this.
     pub disk_stalled_until: Time,
     /// The map is not saved before this, while the log and the snapshots go on.
@@ -79,6 +80,7 @@ impl Machine {
             process: None,
             life: 0,
             disk,
+            fullness: Fullness::Roomy,
             disk_stalled_until: Time(0),
             map_stalled_until: Time(0),
             extra_flush: Duration::ZERO,
@@ -166,6 +168,7 @@ impl World {
             stall_began: None,
         });
         self.note_run(id);
+        self.report_fullness_at_start(id);
         self.run_node_at(id, now);
     }
 
@@ -345,7 +348,7 @@ impl World {
     }
 
     pub(super) fn finish_save(&mut self, id: NodeId) {
-        if let Some(event) = self.machine(id).disk.finish_save() {
+        if let Some(event) = self.save_if_room(id) {
             self.feed(id, Input::Disk(event));
         }
     }

@@ -13,6 +13,7 @@ mod costs;
 mod disk;
 mod dormant;
 mod fault;
+mod filling;
 mod hardware;
 mod health;
 mod lineage;

@@ -8,6 +8,7 @@ mod copied;
 mod crowds;
 mod deciders;
 mod faults;
+mod filling;
 mod hot_data;
 mod large;
 mod locks;

@@ -24,6 +24,7 @@ mod enrolment;
 mod escrow;
 mod evaluate;
 mod firing;
+mod growth;
 mod intents;
 mod old_spans;
 mod outbox;
@@ -42,6 +43,7 @@ use std::sync::Arc;
 
 use tessel_base::Time;
 use tessel_state::{Position, SpeculativeState, State};
+use tessel_wire::capacity::Shortage;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
@@ -92,6 +94,8 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
+    /// Set while a node with a replica of the host is nearly full.
+    pub shortage: Option<Shortage>,
     barrier: Barrier,
     enrolments: Enrolments,
     purger: Purger,
@@ -119,6 +123,7 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
+            shortage: None,
             barrier: Barrier::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(step.state()),

@@ -107,6 +107,7 @@ impl Participant {
         {
             return Err(Refusal::Missing(target.head()).into());
         }
+        self.check_growth(part, state)?;
         if !access::keeps_queue_order(state, &accesses) || policy.refuses(&accesses) {
             return Err(Refusal::Conflict.into());
         }

@@ -72,6 +72,10 @@ impl Behaviour for Array {
         Box::new(once(create).chain(runs))
     }
 
+    fn is_stored(&self, index: u64) -> bool {
+        self.cell(index).is_some_and(|cell| !std::ptr::eq(cell, &self.fill))
+    }
+
     fn weight(&self) -> usize {
         self.pages.len() * PAGE_CELLS * size_of::<Cell>()
     }

@@ -135,10 +135,15 @@ impl Call {
                 return Ok(Finish::Rerun);
             }
             Refusal::PerhapsForgotten => unreachable!("that refusal has been explained"),
-            Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
+            Refusal::Malformed => {
+                return Err(Error::Invalid(
+                    "a host refused the commit; see `tessel status`".into(),
+                ));
+            }
             Refusal::Missing(key) => Error::NotFound(key),
             Refusal::WrongKind(key) => Error::WrongKind(key),
             Refusal::Overflow(key) => Error::Overflow(key),
+            Refusal::Full(shortage) => Error::Full(shortage),
         };
         // The body may have made the bad write only because what it read was stale.
         match self.confirm_conditions(attempt, true).await? {

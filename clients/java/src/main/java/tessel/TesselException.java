@@ -28,6 +28,8 @@ public final class TesselException extends RuntimeException {
     OVERFLOW,
     /** A lease has run out or been ended, so its job may be another worker's by now. */
     LEASE_LOST,
+    /** A node is nearly out of disk or memory, and the transaction would store more. */
+    FULL,
     /** The program made a mistake, such as a nested transaction or a retry that read nothing. */
     MISUSE,
     /** A folder of certificates cannot be used. */

@@ -1,0 +1,35 @@
+//! Disks and memories that fill up.
+//!
+//! A node is told of its fullness whenever that changes, and as it starts. An exhausted disk saves no
+//! snapshot.
+
+use tessel_io::disk::DiskEvent;
+use tessel_io::{Fullness, Input};
+use tessel_wire::NodeId;
+
+use super::World;
+
+impl World {
+    pub(super) fn fill(&mut self, node: NodeId, fullness: Fullness) {
+        if std::mem::replace(&mut self.machine(node).fullness, fullness) != fullness {
+            self.history.borrow_mut().filled.insert(node);
+            self.feed(node, Input::Fullness(fullness));
+        }
+    }
+
+    pub(super) fn report_fullness_at_start(&mut self, node: NodeId) {
+        let fullness = self.machine(node).fullness;
+        if fullness != Fullness::Roomy {
+            self.feed(node, Input::Fullness(fullness));
+        }
+    }
+
+    /// Ends the saving of the node's oldest snapshot, in one way or the other.
+    pub(super) fn save_if_room(&mut self, node: NodeId) -> Option<DiskEvent> {
+        if self.machine(node).fullness != Fullness::Exhausted {
+            return self.machine(node).disk.finish_save();
+        }
+        self.probes.hit("snapshot did not fit");
+        self.machine(node).disk.give_up_save()
+    }
+}

@@ -1,0 +1,72 @@
+//! A node runs out of disk or memory.
+
+use tessel_io::Fullness;
+use tessel_wire::capacity::{Resource, Shortage};
+use tessel_worker::Error;
+
+use super::*;
+
+fn bag_of_one(world: &mut World) -> Verdict<Items> {
+    let bag = Items::Bag(world.create(0, [Create(A.host(), Shape::Bag)])?[0]);
+    world.complete(0, [Put(bag)]).map(|_| bag)
+}
+
+/// The shortage for which a put is refused, or `None` if it commits.
+fn refusal(world: &mut World, bag: Items) -> Verdict<Option<Shortage>> {
+    let call = world.complete(2, [Put(bag)])?;
+    match the_call(world, call).end {
+        Some((_, End::Done)) => Ok(None),
+        Some((_, End::Error(Error::Full(shortage)))) => Ok(Some(shortage)),
+        other => panic!("the put ended as {other:?}"),
+    }
+}
+
+#[test]
+fn a_short_leader_or_follower_stops_puts_and_not_takes_until_it_has_room() {
+    for (node, resource) in [(ONE, Resource::Memory), (NodeId(2), Resource::Disk)] {
+        tell(|world| {
+            let bag = bag_of_one(world)?;
+            world.inflict(Fault::Fill(node, Fullness::Short(resource)));
+            for wait in [ms(20), ms(10_000)] {
+                world.run_for(wait);
+                assert_eq!(refusal(world, bag)?, Some(Shortage { node, resource }));
+            }
+            assert!(ends_within(world, ms(100), 2, &[Pop(bag), Read(A)]));
+            world.inflict(Fault::Fill(node, Fullness::Roomy));
+            world.run_for(ms(20));
+            assert_eq!(refusal(world, bag)?, None);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_shortage_outlasts_a_leader_and_not_its_own_node() {
+    for (killed, is_refused) in [(ONE, true), (NodeId(2), false)] {
+        tell(|world| {
+            let bag = bag_of_one(world)?;
+            world.inflict(Fault::Fill(NodeId(2), Fullness::Short(Resource::Disk)));
+            world.run_for(ms(20));
+            world.inflict(Fault::Kill(killed));
+            assert!(refusal(world, bag)?.is_some());
+            world.run_for(ms(3500));
+            assert_eq!(refusal(world, bag)?.is_some(), is_refused);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_others_go_on_without_a_node_whose_disk_is_exhausted() {
+    for node in [ONE, NodeId(2)] {
+        tell(|world| {
+            let bag = bag_of_one(world)?;
+            world.inflict(Fault::Fill(node, Fullness::Exhausted));
+            for wait in [ms(4000), ms(20_000)] {
+                world.run_for(wait);
+                assert_eq!(refusal(world, bag)?, None);
+            }
+            Ok(())
+        });
+    }
+}
