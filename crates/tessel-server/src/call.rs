@@ -1,8 +1,9 @@
 //! Short, blocking conversations with a node.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
-use std::sync::Arc;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use tessel_wire::handshake::{self, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, Format, limits};
 
 use crate::system;
+
+/// How long one of a name's addresses has to answer before the next is tried too.
+const HEAD_START: Duration = Duration::from_millis(100);
 
 /// Why a node gave no answer, or not the one hoped for.
 #[derive(Debug, thiserror::Error)]
@@ -42,10 +46,12 @@ impl From<io::Error> for CallError {
 
 /// Asks one node, once, for the newest map that it has seen.
 pub fn fetch_map(address: &str, timeout: Duration) -> Result<Arc<ClusterMap>, CallError> {
-    match Call::open(address, Hello::Map, timeout)? {
-        (_, Greeting::Map(map)) => Ok(map),
-        _ => Err(CallError::Unexpected),
-    }
+    first_to_answer(system::resolve(address)?, move |address| {
+        match Call::open(&address.to_string(), Hello::Map, timeout)? {
+            (_, Greeting::Map(map)) => Ok(map),
+            _ => Err(CallError::Unexpected),
+        }
+    })
 }
 
 pub(crate) struct Call {
@@ -111,12 +117,9 @@ impl Call {
     }
 }
 
-fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
-    let found = system::resolve(address)?;
-    let connect = |address| TcpStream::connect_timeout(address, timeout);
-    let stream = found[1..].iter().fold(connect(&found[0]), |so_far, next| {
-        so_far.or_else(|error| connect(next).map_err(|_| error))
-    })?;
+pub(crate) fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let connect = move |address| TcpStream::connect_timeout(&address, timeout);
+    let stream = first_to_answer(system::resolve(address)?, connect)?;
     // A connect to a closed port on this machine can be given that same port as its source, and so
     // connect to itself.
     if stream.local_addr()? == stream.peer_addr()? {
@@ -124,6 +127,31 @@ fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     }
     stream.set_nodelay(true)?;
     Ok(stream)
+}
+
+/// Tries all of a name's addresses, each with a head start over the next. Returns the first
+/// success, or else the first address's error.
+fn first_to_answer<T: Send + 'static, E: From<io::Error> + Send + 'static>(
+    addresses: Vec<SocketAddr>,
+    ask: impl Fn(SocketAddr) -> Result<T, E> + Copy + Send + 'static,
+) -> Result<T, E> {
+    if let [only] = addresses[..] {
+        return ask(only);
+    }
+    let ((report, reports), mut errors) = (mpsc::channel(), BTreeMap::new());
+    let mut note = |(place, result): (usize, Result<T, E>)| {
+        result.map_err(|error| errors.insert(place, error)).ok()
+    };
+    for (place, address) in addresses.into_iter().enumerate() {
+        let report = report.clone();
+        thread::Builder::new().spawn(move || _ = report.send((place, ask(address))))?;
+        if let Some(answer) = reports.recv_timeout(HEAD_START).ok().and_then(&mut note) {
+            return Ok(answer);
+        }
+    }
+    drop(report);
+    let answer = reports.iter().find_map(note);
+    answer.ok_or_else(|| errors.into_values().next().expect("a name has an address"))
 }
 
 /// Runs `work` on each item in its own thread, since each may wait long for its node.
@@ -137,4 +165,19 @@ pub fn in_parallel<T: Send, R: Send>(
             items.into_iter().map(|item| scope.spawn(move || work(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("calls do not panic")).collect()
     })
+}
+
+#[test]
+fn a_silent_address_does_not_keep_the_others_from_being_tried() {
+    let addresses = |ports: &[u16]| ports.iter().map(|&it| ([127, 0, 0, 1], it).into()).collect();
+    let ask = |address: SocketAddr| match address.port() {
+        1 => {
+            thread::sleep(Duration::from_secs(60));
+            Ok(1)
+        }
+        port @ (2 | 3) => Err(io::Error::other(port.to_string())),
+        port => Ok(port),
+    };
+    assert_eq!(first_to_answer(addresses(&[1, 2, 4]), ask).unwrap(), 4);
+    assert_eq!(first_to_answer(addresses(&[3, 2]), ask).unwrap_err().to_string(), "3");
 }

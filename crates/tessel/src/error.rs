@@ -50,7 +50,10 @@ pub enum Error {
     NameTaken(String),
     #[error("there is no variable {} with an element {}", .0.var, .0.index)]
     Missing(Key),
-    #[error("cluster {expected} cannot use what belongs to cluster {found}")]
+    #[error(
+        "this connection is to cluster {expected}, but a handle, an id or the node at its address \
+         belongs to cluster {found}; after a restore, connect again and find variables by name"
+    )]
     WrongCluster { expected: ClusterId, found: ClusterId },
     #[error("{id} is not a handle of the kind `{expected}`")]
     WrongKind { id: Id, expected: Kind },

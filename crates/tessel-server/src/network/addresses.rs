@@ -1,4 +1,5 @@
 //! Where peers are. Names are looked up on threads of their own, so the loop never waits for one.
+//! Every member's name is looked up ahead of need, one at a time, so a failover waits for none either.
 //!
 //! When a peer has a new address, this node links to no earlier one again. It does not link to the
 //! new one either until that is on its disk, so that a restart cannot make it go back
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tessel_io::Input;
 use tessel_wire::handshake::Rejection;
-use tessel_wire::{AddressClaim, ClusterMap, NodeId};
+use tessel_wire::{AddressClaim, ClusterMap, Member, NodeId};
 
 use crate::mailbox::{Mail, Mailbox};
 use crate::{NodeError, system};
@@ -38,12 +39,28 @@ pub struct Addresses {
 
 impl Addresses {
     pub fn new(map: Arc<ClusterMap>, mailbox: Arc<Mailbox>) -> Self {
-        Self { saved: map.clone(), map, lookups: FxHashMap::default(), mailbox }
+        let mut addresses =
+            Self { saved: map.clone(), map, lookups: FxHashMap::default(), mailbox };
+        addresses.look_ahead(Instant::now());
+        addresses
+    }
+
+    /// Starts to look up one name that never has been. The end of that lookup starts the next.
+    fn look_ahead(&mut self, now: Instant) {
+        let is_new = |&(&node, member): &(&NodeId, &Member)| {
+            let is_name =
+                || !member.address.is_empty() && member.address.parse::<SocketAddr>().is_err();
+            !self.lookups.contains_key(&node) && is_name() && !self.is_unsaved(node)
+        };
+        if let Some((&node, _)) = self.map.members.iter().find(is_new) {
+            self.pick(node, 0, now);
+        }
     }
 
     /// Returns the members whose addresses have changed.
     pub fn set_map(&mut self, map: Arc<ClusterMap>) -> Vec<NodeId> {
         let before = mem::replace(&mut self.map, map);
+        self.look_ahead(Instant::now());
         let claimed = self.map.news_to(&before).into_iter();
         let moved = claimed.filter(|(node, claim)| before.members[node].address != claim.address);
         moved.map(|(node, _)| node).collect()
@@ -109,5 +126,6 @@ impl Addresses {
         if !found.is_empty() {
             lookup.found = found;
         }
+        self.look_ahead(now);
     }
 }

@@ -16,6 +16,7 @@ use tokio::select;
 use tokio::time::timeout;
 
 use super::dial::{Dialled, HEAD_START};
+use super::resolver::Resolver;
 use super::socket::Connection;
 use super::{Link, Routes};
 
@@ -31,7 +32,7 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
             hint = hints.recv() => {
                 if let Ok(host) = hint && sought.len() < MAX_SEARCHES && sought.insert(host) {
                     let others = routes.all(None, &link.fallbacks());
-                    searches.push(async move { (search(current, others, host).await, host) });
+                    searches.push(async move { (search(&routes.resolver, current, others, host).await, host) });
                 }
             }
             Some((found, host)) = searches.next() => match found {
@@ -43,13 +44,20 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
 }
 
 /// Connects to one of the `others`, if it reaches `host` and the node at `current` does not.
-async fn search(current: &str, others: Vec<String>, host: HostId) -> Option<Dialled> {
+async fn search(
+    resolver: &Resolver,
+    current: &str,
+    others: Vec<String>,
+    host: HostId,
+) -> Option<Dialled> {
     let mut untried = others.into_iter().filter(|it| it != current);
     let first_to_reach = async move {
         let mut dials = FuturesUnordered::new();
         loop {
             dials.extend(untried.next().map(|address| async move {
-                dial_reaching(&address, host).await.map(|connection| (connection, Some(address)))
+                dial_reaching(resolver, &address, host)
+                    .await
+                    .map(|connection| (connection, Some(address)))
             }));
             if let Ok(ended) = timeout(HEAD_START, dials.next()).await
                 && let Ok(dialled) = ended?
@@ -59,15 +67,19 @@ async fn search(current: &str, others: Vec<String>, host: HostId) -> Option<Dial
         }
     };
     let dialled = timeout(timing::MOVE_SEARCH_TIMEOUT, first_to_reach).await.ok()??;
-    let stay = async { confirm_nothing(Connection::to(current).await?, host).await };
+    let stay = async { confirm_nothing(resolver.connect(current).await?, host).await };
     (!matches!(timeout(timing::MOVE_GRACE, stay).await, Ok(Ok(())))).then_some(dialled)
 }
 
 /// Connects to the node at `address`, if `host` answers through it.
-pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Connection> {
+pub(super) async fn dial_reaching(
+    resolver: &Resolver,
+    address: &str,
+    host: HostId,
+) -> io::Result<Connection> {
     let dial = async {
-        confirm_nothing(Connection::to(address).await?, host).await?;
-        Connection::to(address).await
+        confirm_nothing(resolver.connect(address).await?, host).await?;
+        resolver.connect(address).await
     };
     timeout(timing::MOVE_SEARCH_TIMEOUT, dial).await?
 }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::detour::dial_reaching;
 use super::random;
+use super::resolver::Resolver;
 use super::socket::Connection;
 use crate::own_node::Node;
 use crate::{Error, Result};
@@ -89,6 +90,7 @@ pub(crate) struct Routes {
     own: Weak<Node>,
     own_address: Option<String>,
     given: Vec<String>,
+    pub(super) resolver: Resolver,
 }
 
 /// A connection, and the address that led to it.
@@ -101,7 +103,7 @@ impl Routes {
 
     #[cfg(feature = "open")]
     pub(crate) fn inside(own: Weak<Node>, own_address: Option<String>) -> Self {
-        Self { own, own_address, given: Vec::new() }
+        Self { own, own_address, ..Self::default() }
     }
 
     /// The same routes, and then `fallbacks`.
@@ -116,30 +118,50 @@ impl Routes {
     pub(super) async fn dial(&self) -> Result<Dialled> {
         match self.attach().await {
             Some(dialled) => Ok(dialled),
-            None => race(&self.given, FIRST_HEAD_START, Some(Instant::now() + FIRST_TIMEOUT)).await,
+            None => {
+                race(
+                    &self.resolver,
+                    &self.given,
+                    FIRST_HEAD_START,
+                    Some(Instant::now() + FIRST_TIMEOUT),
+                )
+                .await
+            }
         }
     }
 
     /// Dials until it succeeds. The node that was `lost` is tried first, since a dead node refuses
-    /// at once. It is not tried first if it is `suspect` of accepting connections without serving
-    /// them.
+    /// at once. It is tried last if it had `stalled`, or after connections that were `failures`. After
+    /// several of those any address may go first, since several may lead to another cluster.
     pub(super) async fn redial(
         &self,
         fallbacks: &[String],
         lost: Option<String>,
-        suspect: bool,
+        stalled: bool,
+        failures: u32,
     ) -> Dialled {
         let mut addresses = self.all(lost.clone(), fallbacks);
-        addresses.sort_by_key(|address| suspect && Some(address) == lost.as_ref());
+        if failures > 2 {
+            addresses.sort_by_cached_key(|_| random());
+        }
+        if let Some(suspect) = lost.filter(|_| stalled || failures > 0) {
+            addresses.sort_by_key(|address| *address == suspect);
+            self.resolver.suspect(&suspect);
+        }
         loop {
             if let Some(dialled) = self.attach().await {
                 return dialled;
             }
-            match race(&addresses, HEAD_START, None).await {
+            match race(&self.resolver, &addresses, HEAD_START, None).await {
                 Ok(dialled) => return dialled,
                 Err(_) => sleep(backoff(u32::MAX)).await,
             }
         }
+    }
+
+    /// Looks up the names that a failover would need.
+    pub(super) fn prepare(&self, fallbacks: &[String]) {
+        self.resolver.prepare(&self.all(None, fallbacks));
     }
 
     /// Each known address once, in order of preference.
@@ -160,12 +182,16 @@ impl Routes {
 }
 
 /// Waits until the node at `address` takes workers again, and reaches the host it had `lost`.
-pub(super) async fn await_return(address: &str, lost: Option<HostId>) -> Connection {
+pub(super) async fn await_return(
+    resolver: &Resolver,
+    address: &str,
+    lost: Option<HostId>,
+) -> Connection {
     loop {
         sleep(jittered(2 * RETURN_EVERY)).await;
         let dialled = match lost {
-            Some(host) => dial_reaching(address, host).await,
-            None => dial_after(0, address).await,
+            Some(host) => dial_reaching(resolver, address, host).await,
+            None => dial_after(resolver, 0, address).await,
         };
         if let Ok(connection) = dialled {
             return connection;
@@ -174,6 +200,7 @@ pub(super) async fn await_return(address: &str, lost: Option<HostId>) -> Connect
 }
 
 async fn race(
+    resolver: &Resolver,
     addresses: &[String],
     head_start: Duration,
     give_up: Option<Instant>,
@@ -181,7 +208,7 @@ async fn race(
     let mut untried = 0..addresses.len();
     let mut errors: Vec<Option<io::Error>> = untried.clone().map(|_| None).collect();
     let dial = |which: usize, failures: u32| async move {
-        (which, failures, dial_after(failures, &addresses[which]).await)
+        (which, failures, dial_after(resolver, failures, &addresses[which]).await)
     };
     let mut dials = FuturesUnordered::new();
     loop {
@@ -204,12 +231,12 @@ async fn race(
     }
 }
 
-async fn dial_after(failures: u32, address: &str) -> io::Result<Connection> {
+async fn dial_after(resolver: &Resolver, failures: u32, address: &str) -> io::Result<Connection> {
     if failures > 0 {
         sleep(backoff(failures)).await;
     }
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the node did not answer");
-    timeout(DIAL_TIMEOUT, Connection::to(address)).await.map_err(late)?
+    timeout(DIAL_TIMEOUT, resolver.connect(address)).await.map_err(late)?
 }
 
 /// Waits for `connect`, and meanwhile keeps starting it afresh. The kernel repeats a lost handshake

@@ -14,6 +14,7 @@ mod detour;
 mod dial;
 mod keeper;
 mod makers;
+mod resolver;
 mod shm;
 mod socket;
 pub(crate) mod task;

@@ -19,7 +19,7 @@ use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
 use super::KEPT_BYTES;
 use super::shm::ShmChannel;
@@ -63,11 +63,10 @@ pub(super) struct Connection {
 
 impl Connection {
     /// Connects by TCP, and moves to the node's Unix socket if that is on this machine.
-    pub(super) async fn to(address: &str) -> io::Result<Self> {
+    pub(super) async fn to(address: SocketAddr) -> io::Result<Self> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
-        let found: Vec<_> = lookup_host(address).await?.collect();
         let (tcp, unix_name) = loop {
-            match Self::to_tcp(&found, identity).await {
+            match Self::to_tcp(address, identity).await {
                 Err(error) if error.kind() == ErrorKind::TimedOut => {}
                 greeted => break greeted?,
             }
@@ -85,10 +84,10 @@ impl Connection {
     }
 
     async fn to_tcp(
-        addresses: &[SocketAddr],
+        address: SocketAddr,
         identity: Option<&Identity>,
     ) -> io::Result<(Self, Option<String>)> {
-        let stream = super::dial::connect_afresh(|| TcpStream::connect(addresses)).await?;
+        let stream = super::dial::connect_afresh(|| TcpStream::connect(address)).await?;
         let socket = Socket::from(stream.into_std()?);
         socket.set_tcp_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
@@ -305,7 +304,7 @@ mod tests {
     async fn a_dial_that_is_accepted_and_never_greeted_is_made_afresh() {
         const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        let address = listener.local_addr().unwrap();
         let node = async {
             let mut silent = Vec::new();
             while silent.len() < 2 {
@@ -319,7 +318,7 @@ mod tests {
         };
         tokio::select! {
             () = node => {}
-            _ = Connection::to(&address) => panic!("the dial ended"),
+            _ = Connection::to(address) => panic!("the dial ended"),
             () = tokio::time::sleep(Duration::from_secs(60)) => panic!("it was not made afresh"),
         }
     }

@@ -117,7 +117,8 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
     loop {
         let (began, (connection, address)) = (Instant::now(), dialled);
         let away_from = home.as_deref().filter(|_| address != home);
-        let way_back = away_from.map(|home| Box::pin(await_return(home, lost_at_home)));
+        let way_back =
+            away_from.map(|home| Box::pin(await_return(&routes.resolver, home, lost_at_home)));
         let current = address.as_deref().filter(|_| !routes.is_inside());
         let detour = current.map(|current| await_detour(link, routes, current));
         let socket = connection.socket().clone();
@@ -139,7 +140,7 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
         link.connected(&connection, address.clone());
         let moved = select! {
             biased;
-            Err(error) = listen(link, connection) => Err(error),
+            Err(error) = listen(link, routes, connection) => Err(error),
             moved = elsewhere => moved,
         };
         drop(socket);
@@ -169,7 +170,7 @@ async fn reconnect(
     if failures > 1 {
         sleep(backoff(failures)).await;
     }
-    routes.redial(&link.fallbacks(), lost, stalled || failures > 0).await
+    routes.redial(&link.fallbacks(), lost, stalled, failures).await
 }
 
 /// Polls `work` only when `work` itself has been woken. A worker sleeps between responses, so
@@ -186,16 +187,23 @@ fn unpack(message: ToWorker) -> Result<ToWorker, tessel_wire::frame::FrameError>
 }
 
 /// Returns why the connection ended.
-async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallible> {
+async fn listen(
+    link: &Link,
+    routes: &Routes,
+    mut connection: Connection,
+) -> io::Result<Infallible> {
     loop {
         link.then_flush(|| {
             while let Some(message) = connection.take::<ToWorker>()? {
                 #[cfg(next_format)]
                 let message = unpack(message).map_err(io::Error::other)?;
-                if let Response::Unreachable(host) = message.response
-                    && message.id == RequestId::default()
-                {
-                    _ = link.unreachable.send(host);
+                match &message.response {
+                    &Response::Unreachable(host) if message.id == RequestId::default() => {
+                        _ = link.unreachable.send(host)
+                    }
+                    Response::Welcome(welcome) => routes.prepare(&welcome.fallbacks),
+                    Response::Fallbacks(fallbacks) => routes.prepare(fallbacks),
+                    _ => {}
                 }
                 link.worker.handle(message).map_err(io::Error::other)?;
             }

@@ -74,6 +74,8 @@ pub struct Session {
     is_identified: bool,
     /// When the last welcomed connection ended.
     lost: Time,
+    /// The other cluster that a connection has led to since then, and when one last did.
+    stranger: Option<(ClusterId, Time)>,
     /// How many welcomed connections have ended.
     pub connections_lost: u64,
     health: Health,
@@ -123,6 +125,7 @@ impl Session {
             link: Link::Down,
             is_identified: false,
             lost: now,
+            stranger: None,
             connections_lost: 0,
             credits: Credits::new(),
             open: BTreeMap::new(),
@@ -366,7 +369,7 @@ impl Session {
             self.health.ponged();
         }
         match (self.link, response) {
-            (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome, now)?,
             (Link::Up, Response::Enrolled(host)) => {
                 self.holds.enrolments.note_enrolled(host);
                 self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
@@ -386,9 +389,10 @@ impl Session {
         Ok(())
     }
 
-    fn greet(&mut self, welcome: Welcome) -> Result<(), Error> {
+    fn greet(&mut self, welcome: Welcome, now: Time) -> Result<(), Error> {
         let expected = self.welcome.as_ref().map_or(welcome.cluster, |first| first.cluster);
-        if welcome.cluster != expected {
+        self.stranger = (welcome.cluster != expected).then_some((welcome.cluster, now));
+        if self.stranger.is_some() {
             return Err(Error::WrongCluster { expected, found: welcome.cluster });
         }
         self.holds.welcomed(&welcome);

@@ -177,10 +177,17 @@ impl Session {
     }
 
     fn fail_unsent(&mut self, now: Time) {
+        let stranger = self.stranger.filter(|&(_, met)| now - met < timing::CONNECT_TIMEOUT);
+        let error = match stranger {
+            Some((found, _)) => Error::WrongCluster { expected: self.cluster(), found },
+            None => Error::Unreachable(None),
+        };
         for id in mem::take(&mut self.unsent) {
-            let waits = self.open[&id].outlasts_outage();
-            let unreachable = Stage::Ended(Err(Error::Unreachable(None)));
-            self.advance(id, if waits { Stage::Unsent } else { unreachable }, now);
+            // Once another cluster has taken the addresses, nothing would ever wake a parked call.
+            let open = &self.open[&id];
+            let waits = open.outlasts_outage() && !(open.is_park() && stranger.is_some());
+            let stage = if waits { Stage::Unsent } else { Stage::Ended(Err(error.clone())) };
+            self.advance(id, stage, now);
         }
     }
 }

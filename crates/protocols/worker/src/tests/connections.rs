@@ -219,6 +219,19 @@ fn another_cluster_is_sent_nothing() {
 }
 
 #[test]
+fn a_call_that_finds_only_another_cluster_is_told_so() {
+    let mut s = Script::new();
+    s.disconnect();
+    start!(s, write);
+    s.wait_ms(9_000);
+    let error = s.connect(ClusterId(2), true).unwrap_err();
+    s.disconnect();
+    assert!(!s.is_done());
+    s.wait_ms(2_000);
+    assert_eq!(s.outcome().result, Err(error.into()));
+}
+
+#[test]
 fn a_release_rides_with_the_next_message_or_goes_alone_and_recent_ones_are_repeated() {
     let (mut s, first) = committing();
     s.respond(COMMITTED);
