@@ -74,6 +74,13 @@ pub struct Acceptor {
     warned: Option<Instant>,
 }
 
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        let sockets = Entrance::ALL.into_iter().filter_map(|it| self.listener.as_ref()?.socket(it));
+        sockets.for_each(|socket| self.registry.remove(socket));
+    }
+}
+
 impl Acceptor {
     pub fn new(listener: Option<Listener>, registry: Registry) -> io::Result<Self> {
         for socket in Entrance::ALL.into_iter().filter_map(|it| listener.as_ref()?.socket(it)) {

@@ -409,5 +409,6 @@ fn send_in_small_packets(socket: &Socket, bytes: &[u8]) -> io::Result<usize> {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.acks.iter_mut().for_each(|acks| _ = acks.empty(&self.socket));
+        self.registry.remove(&self.socket);
     }
 }

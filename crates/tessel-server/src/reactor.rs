@@ -91,13 +91,18 @@ impl Owner {
     }
 }
 
-/// Says which sockets to wait for. Closing a socket takes it off the list.
+/// Says which sockets to wait for.
 #[derive(Clone)]
 pub struct Registry(Rc<mio::Registry>);
 
 impl Registry {
     pub fn add(&self, socket: &Socket, owner: Owner, interest: Interest) -> io::Result<()> {
         self.0.register(&mut SourceFd(&socket.as_raw_fd()), owner.token(), interest)
+    }
+
+    /// Call it before closing a socket, which a forked child may keep open and so on the list.
+    pub fn remove(&self, socket: &Socket) {
+        _ = self.0.deregister(&mut SourceFd(&socket.as_raw_fd()));
     }
 
     /// Makes each ring of `bell` wake the loop.
@@ -213,4 +218,15 @@ fn a_loop_is_busy_by_its_share_of_work_and_not_by_a_burst() {
     assert!(!is_busy_after(20, 50, 10));
     assert!(is_busy_after(1_000, 60, 60));
     assert!(!is_busy_after(1_000, 50, 200));
+}
+
+#[test]
+fn a_dropped_connection_has_no_more_events_though_its_socket_is_shared() {
+    let mut reactor = Reactor::new().unwrap();
+    let (ours, theirs) = Socket::pair(socket2::Domain::UNIX, socket2::Type::STREAM, None).unwrap();
+    let (_in_child, registry) = (ours.try_clone().unwrap(), reactor.registry().unwrap());
+    crate::connection::Connection::new(ours, &registry, Owner::Founder, Interest::READABLE)
+        .unwrap();
+    theirs.send(b"late").unwrap();
+    assert_eq!(reactor.wait(Some(Instant::now()), None).unwrap().count(), 0);
 }

@@ -37,7 +37,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a message waits for a link, and how long dialling continues after the last message.
 const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
-/// kernel that acknowledges, so a peer that is only busy does not trip this, unless its buffer is full.
+/// kernel that acknowledges, so a peer that is only busy does not trip this. Nor does it once its
+/// [buffer is full](super::closed_window).
 const STALL: Duration = Duration::from_millis(300);
 /// How often the kernel checks on a peer that has yet to greet. If its machine has lost power and come
 /// back, only a packet from here draws the reset.

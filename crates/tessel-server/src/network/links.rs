@@ -32,6 +32,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{AddressClaim, ClusterId, ClusterMap, Format, NodeId};
 
 use super::addresses::Addresses;
+use super::closed_window::{self, Delivery};
 use super::dial::{Dial, Dialler, Dials, Pacer, Progress};
 use super::framing::Framing;
 use crate::connection::{Broken, Connection};
@@ -84,6 +85,9 @@ struct Link {
     /// The [`Dialler::slowdown`] that the kernel was last told of.
     slowdown: u32,
     small_packets_until: Option<Instant>,
+    /// Whether the kernel may have bytes left to send, and what the last review found.
+    needs_review: bool,
+    is_window_closed: bool,
 }
 
 impl Link {
@@ -96,6 +100,8 @@ impl Link {
             confirmed,
             slowdown: 0,
             small_packets_until: None,
+            needs_review: false,
+            is_window_closed: false,
         }
     }
 }
@@ -115,6 +121,8 @@ pub struct Links {
     /// Peers to dial ahead of need, and when the next may be.
     expected: BTreeSet<NodeId>,
     dial_ahead_at: Instant,
+    /// When to look for [closed windows](closed_window).
+    review_at: Option<Instant>,
     /// The peers whose sockets are ready.
     ready: BTreeSet<NodeId>,
     unflushed: BTreeSet<NodeId>,
@@ -149,6 +157,7 @@ impl Links {
             dials_due: None,
             expected: BTreeSet::new(),
             dial_ahead_at: Instant::now(),
+            review_at: None,
             ready: BTreeSet::new(),
             unflushed: BTreeSet::new(),
             buffer: vec![0; READ_BYTES].into(),
@@ -285,6 +294,9 @@ impl Links {
 
     /// Reads once from each link that has input, and moves the dials along.
     pub fn poll(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        if self.review_at.take_if(|at| *at <= now).is_some() {
+            self.review_windows(now);
+        }
         self.dial_ahead(now);
         self.ready.extend(self.pacer.scout(&mut self.dials, &self.dialler, now));
         if self.dials_due.is_some_and(|due| due <= now) {
@@ -298,10 +310,27 @@ impl Links {
         }
     }
 
+    fn review_windows(&mut self, now: Instant) {
+        for link in self.links.values_mut().filter(|link| link.needs_review) {
+            let delivery = closed_window::delivery(link.connection.socket());
+            let is_closed = delivery == Delivery::WindowClosed;
+            // If the socket has failed, the next write says so.
+            if is_closed {
+                _ = link.connection.socket().set_tcp_user_timeout(Some(closed_window::TIMEOUT));
+            } else if link.is_window_closed {
+                _ = self.dialler.watch(&link.connection);
+            }
+            (link.needs_review, link.is_window_closed) = (delivery != Delivery::Done, is_closed);
+            if link.needs_review {
+                self.review_at = Some(now + closed_window::REVIEW_EVERY);
+            }
+        }
+    }
+
     pub fn next_timer(&self, now: Instant) -> Option<Instant> {
         let is_idle = self.ready.is_empty() && self.unflushed.is_empty();
         let ahead = (!self.expected.is_empty()).then_some(self.dial_ahead_at);
-        let timers = [self.dials_due, ahead, self.pacer.next_timer(&self.dials)];
+        let timers = [self.dials_due, ahead, self.review_at, self.pacer.next_timer(&self.dials)];
         if is_idle { timers.into_iter().flatten().min() } else { Some(now) }
     }
 
@@ -402,6 +431,8 @@ impl Links {
     pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
         for peer in mem::take(&mut self.unflushed) {
             let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.needs_review = true;
+            self.review_at.get_or_insert_with(|| now + closed_window::REVIEW_EVERY);
             let Link { connection, framing, slowdown, small_packets_until, .. } = link;
             connection.keep_packets_small(small_packets_until.is_some_and(|until| now < until));
             if mem::replace(slowdown, self.dialler.slowdown) != self.dialler.slowdown {

@@ -6,6 +6,7 @@
 
 mod addresses;
 mod bulk;
+mod closed_window;
 mod dial;
 mod framing;
 mod links;

@@ -488,6 +488,26 @@ fn a_peer_that_is_only_slow_keeps_its_link() {
 }
 
 #[test]
+fn a_peer_that_reads_nothing_for_seconds_keeps_its_link() {
+    const COUNT: u64 = 2_000_000;
+    let [mut one, mut two] = pair();
+    one.say(TWO, 0);
+    until(|| {
+        one.turn();
+        two.turn().heard() == [0]
+    });
+    (1..=COUNT).for_each(|number| one.say(TWO, number));
+    let began = Instant::now();
+    until(|| one.turn().linked() > 1 || began.elapsed() > Duration::from_secs(3));
+    assert_eq!(one.count(|input| matches!(input, Input::LinkBroken(_))), 0);
+    until(|| {
+        one.turn();
+        two.inputs.clear();
+        two.turn().heard().last() == Some(&COUNT)
+    });
+}
+
+#[test]
 fn what_a_peer_cannot_take_is_dropped_whole() {
     let [mut one, mut two] = pair();
     one.say(TWO, 0);
