@@ -8,6 +8,8 @@
 #
 # A program mounts the secret tessel-worker, names it in $TESSEL_TLS, and connects to
 # tessel-0.tessel:7400,tessel-1.tessel:7400,tessel-2.tessel:7400. docs/operating.md says how to grow.
+# Give its pod the volume `zero` and $TESSEL_MACHINE_ID as below, so that a node on its machine can tell
+# when it has died. Where a policy forbids `hostPath`, leave both out of every pod, and use `tessel gone`.
 
 apiVersion: v1
 kind: Service
@@ -80,6 +82,13 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            - name: TESSEL_MACHINE_ID
+              valueFrom:
+                fieldRef: { fieldPath: spec.nodeName }
+            # A node that believes it has eight cores or more spends CPU to save time.
+            - name: TESSEL_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
             - { name: TESSEL_ADVERTISE, value: "$(POD).tessel:7400" }
             - { name: TESSEL_PEERS, value: "tessel-0.tessel:7400,tessel-1.tessel:7400,tessel-2.tessel:7400" }
             - { name: TESSEL_TLS, value: /etc/tessel/tls }
@@ -108,7 +117,10 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/tessel }
             - { name: tls, mountPath: /etc/tessel/tls, readOnly: true }
+            - { name: zero, mountPath: /dev/zero }
       volumes:
+        - name: zero
+          hostPath: { path: /dev/zero, type: CharDevice }
         - name: tls
           secret: { secretName: tessel-node, defaultMode: 288 } # 0440
   volumeClaimTemplates:

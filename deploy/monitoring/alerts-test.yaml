@@ -214,6 +214,40 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
 
+  - name: TesselRoomLow fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_spare_bytes{job="tessel",instance="a",resource="disk"}', values: 5x90 }
+      - { series: 'tessel_reserve_bytes{job="tessel",instance="a",resource="disk"}', values: 10x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselRoomLow"}', value: 1 }]
+  - name: TesselRoomLow is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_spare_bytes{job="tessel",instance="a",resource="disk"}', values: 11x90 }
+      - { series: 'tessel_reserve_bytes{job="tessel",instance="a",resource="disk"}', values: 10x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselGrowthRefused fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_spare_bytes{job="tessel",instance="a",resource="disk"}', values: 0x90 }
+      - { series: 'tessel_reserve_bytes{job="tessel",instance="a",resource="disk"}', values: 10x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselGrowthRefused"}', value: 1 }]
+  - name: TesselGrowthRefused is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_spare_bytes{job="tessel",instance="a",resource="disk"}', values: 50x90 }
+      - { series: 'tessel_reserve_bytes{job="tessel",instance="a",resource="disk"}', values: 10x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
   - name: TesselCertificateExpiring fires
     interval: 1m
     input_series:

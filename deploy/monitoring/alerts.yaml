@@ -107,7 +107,22 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'The disk of {{ $labels.instance }} is nearly full'
-          description: 'A node needs room to write its snapshots afresh, and stops if a write fails.'
+          description: 'A node needs room to write its snapshots afresh, and its replicas stand still on a full disk.'
+
+      - alert: TesselRoomLow
+        expr: 0 < tessel_spare_bytes < tessel_reserve_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The {{ $labels.resource }} of {{ $labels.instance }} is filling up'
+          description: 'Transactions that would store more will soon be refused. See `tessel status`.'
+
+      - alert: TesselGrowthRefused
+        expr: tessel_spare_bytes == 0
+        labels: { severity: critical }
+        annotations:
+          summary: 'The {{ $labels.resource }} of {{ $labels.instance }} is nearly full'
+          description: 'Transactions that would store more fail as `Full`. Drain a backlog, or give the node more.'
 
       - alert: TesselCertificateExpiring
         expr: tessel_certificate_expiry_timestamp_seconds - time() < 30 * 86400

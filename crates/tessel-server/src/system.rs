@@ -22,7 +22,10 @@ pub fn raise_file_limit() {
 
 /// Whether a node may spend CPU to save time. On a small machine that would come out of its workers'.
 pub(crate) fn has_cores_to_spare() -> bool {
-    std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8)
+    // A container that has only been promised a share of its machine still sees every core.
+    let share = std::env::var("TESSEL_CORES").ok().and_then(|cores| cores.parse().ok());
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.min(share.unwrap_or(cores)) >= 8
 }
 
 /// Confines this thread to `core`.

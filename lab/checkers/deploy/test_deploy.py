@@ -122,6 +122,7 @@ def start_stateful_set(machines):
     hosts, envs = [f"{pod}.{spec['serviceName']}" for pod in pods], []
     for place, pod in enumerate(pods):
         expanded = {key: it.replace("$(POD)", pod) for key, it in variables.items()}
+        expanded["TESSEL_MACHINE_ID"] += f"machine-{place}"
         envs.append(machines.container(expanded, hosts, place))
         machines.start(["tessel", *node["args"]], envs[-1])
     _, init, variables = container_of("init.yaml")
@@ -168,6 +169,11 @@ def test_the_systemd_unit_passes_systemd_analyze(tmp_path):
     (tmp_path / "tessel.service").write_text(unit.replace("/usr/local/bin/tessel", str(TESSEL)))
     # systemd-analyze only warns about an unknown key, and does not fail.
     assert "tessel.service" not in run("systemd-analyze", "verify", tmp_path / "tessel.service")
+
+
+def test_systemd_never_gives_up_starting_a_node():
+    unit, _ = (DEPLOY / "systemd/tessel.service").read_text().split("[Service]")
+    assert "StartLimitIntervalSec=0" in unit.splitlines()
 
 
 def test_the_systemd_unit_and_its_settings_make_a_cluster(machines):
