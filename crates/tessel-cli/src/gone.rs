@@ -1,25 +1,32 @@
-//! `tessel gone`: an operator declares that a machine's workers will never be back.
+//! `tessel gone`: an operator declares that some machines' workers will never be back.
 //!
 //! A silent worker may still be alive, so the variables that it may hold stay on disk until
 //! something proves it gone. If no node will ever run on its machine again, only this command can.
 
+use std::collections::BTreeMap;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
+use tessel_wire::reclaim::Progress;
 
 use crate::client::Client;
-use crate::output::{counted, note, say};
+use crate::output::{counted, note, one_line, say};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// The orders for thousands of machines keep a node busy, so the pause before they are repeated is
+/// this many times as long as they took.
+const REST_FACTOR: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct Gone {
-    /// The machine, as `tessel status` names it
-    machine: String,
-    /// Confirm the order. If one of the machine's workers does come back, variables that it holds
+    /// The machines, as `tessel status` names them. A name that ends in `*` stands for all that begin
+    /// so and have unheard workers now
+    #[arg(required = true, value_name = "MACHINE")]
+    machines: Vec<String>,
+    /// Confirm the order. If one of the machines' workers does come back, variables that it holds
     /// may have been deleted, and the calls that it was committing may end in doubt
     #[arg(long)]
     for_good: bool,
@@ -27,57 +34,106 @@ pub struct Gone {
     client: Client,
 }
 
+/// How many unheard workers each machine has.
+pub fn unheard_by_machine(progress: &Progress) -> BTreeMap<String, u64> {
+    let mut machines = BTreeMap::new();
+    for holder in &progress.unheard {
+        *machines.entry(holder.process.machine.clone()).or_default() += 1;
+    }
+    machines
+}
+
 impl Gone {
     pub fn run(self) -> Result<()> {
-        let (machine, mut survey) = (&self.machine, self.client.survey()?);
-        let count = self
-            .unheard(&survey)
+        let (given, survey) = (self.machines.join(" or "), self.client.survey()?);
+        let progress = (survey.reclaiming_everywhere())
             .context("some host has not looked for garbage yet; see `tessel status`")?;
-        let may_be_unlisted = survey.reclaiming_everywhere().is_some_and(|it| it.is_cut_short());
+        let mut chosen = self.choose(&progress);
         ensure!(
-            count > 0 || may_be_unlisted,
-            "no worker of {machine} is unheard; see `tessel status`"
+            !chosen.is_empty() || progress.is_cut_short(),
+            "no worker of {given} is unheard; see `tessel status`"
         );
-        let workers = counted(count, "unheard worker");
         ensure!(
             self.for_good,
-            "nothing was changed: whatever only the {workers} of {machine} can reach would be \
-             deleted, so bring the machine back if you can, or else repeat this with --for-good"
+            "nothing was changed: whatever only the {} can reach would be deleted, so bring them \
+             back if you can, or else repeat this with --for-good",
+            describe(&chosen)
         );
-        note("Waiting for the next collections...");
-        // The order is not logged until a collection acts on it, so repeat it until every host's
-        // has.
-        if count == 0 {
-            self.condemn(&survey)?;
+        if chosen.is_empty() {
+            self.condemn(&survey, &self.machines)?;
             bail!(
-                "too many workers are unheard to tell whether any is {machine}'s; the order was \
-                 given, but it cannot be confirmed"
+                "too many workers are unheard to tell whether any is of {given}; the order was \
+                 given for those exact names, but it cannot be confirmed"
             );
         }
-        while self.unheard(&survey) != Some(0) {
-            self.condemn(&survey)?;
-            sleep(LOOK_EVERY);
-            survey = self.client.survey()?;
-        }
+        note("Waiting for the next collections...");
+        self.give_up(&mut chosen, survey)?;
+        let (machines, workers) = (Vec::from_iter(chosen.keys()), chosen.values().sum::<u64>());
         Ok(match self.client.json {
-            true => say(json!({ "machine": machine, "workers": count })),
+            true => {
+                say(json!({ "machine": machines[0], "machines": machines, "workers": workers }))
+            }
             false => say(format_args!(
-                "Gave up {workers} of {machine}. What only they held will be deleted."
+                "Gave up {}. What only they held will be deleted.",
+                describe(&chosen)
             )),
         }?)
     }
 
-    fn unheard(&self, survey: &Survey) -> Option<u64> {
-        let unheard = survey.reclaiming_everywhere()?.unheard;
-        Some(unheard.iter().filter(|holder| holder.process.machine == self.machine).count() as u64)
+    fn choose(&self, progress: &Progress) -> BTreeMap<String, u64> {
+        let mut machines = unheard_by_machine(progress);
+        machines.retain(|machine, _| self.machines.iter().any(|given| stands_for(given, machine)));
+        machines
     }
 
-    fn condemn(&self, survey: &Survey) -> Result<()> {
+    /// An order is not logged until a collection acts on it, so this repeats it until every host's
+    /// has. If the list of unheard workers was cut short, those that then come to light are added.
+    fn give_up(&self, chosen: &mut BTreeMap<String, u64>, mut survey: Survey) -> Result<()> {
+        let (mut left, mut was_cut_short) = (chosen.clone(), false);
+        let mut repeat_at = Instant::now();
+        loop {
+            if let Some(progress) = survey.reclaiming_everywhere() {
+                left = self.choose(&progress);
+                if !std::mem::replace(&mut was_cut_short, progress.is_cut_short()) {
+                    left.retain(|machine, _| chosen.contains_key(machine));
+                }
+                left.iter().for_each(|(it, &count)| _ = chosen.entry(it.clone()).or_insert(count));
+            }
+            if left.is_empty() {
+                return Ok(());
+            }
+            let began = Instant::now();
+            if repeat_at <= began {
+                self.condemn(&survey, left.keys())?;
+                repeat_at = began + began.elapsed() * REST_FACTOR;
+            }
+            sleep(LOOK_EVERY);
+            survey = self.client.survey()?;
+        }
+    }
+
+    fn condemn<'a>(
+        &self,
+        survey: &Survey,
+        machines: impl IntoIterator<Item = &'a String>,
+    ) -> Result<()> {
         let leader = survey.leader(tessel_wire::HostId::DIRECTORY);
         let node = leader.context("the directory is not served; see `tessel status`")?;
         let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
         (Probe { address, cluster, node, timeout: self.client.timeout })
-            .condemn(&self.machine)
+            .condemn(machines.into_iter().cloned())
             .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))
+    }
+}
+
+fn stands_for(given: &str, machine: &str) -> bool {
+    given.strip_suffix('*').map_or(given == machine, |start| machine.starts_with(start))
+}
+
+fn describe(machines: &BTreeMap<String, u64>) -> String {
+    let workers = counted(machines.values().sum(), "unheard worker");
+    match Vec::from_iter(machines.keys())[..] {
+        [only] => format!("{workers} of {}", one_line(only)),
+        ref all => format!("{workers} of {}", counted(all.len() as u64, "machine")),
     }
 }

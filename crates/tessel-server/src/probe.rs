@@ -106,10 +106,12 @@ impl Probe<'_> {
         Ok(all)
     }
 
-    /// Declares `machine` gone, so that every host's next collection stops waiting for its silent
+    /// Declares `machines` gone, so that every host's next collection stops waiting for their silent
     /// workers.
-    pub fn condemn(self, machine: &str) -> Result<(), String> {
-        self.ask(Request::Condemn(machine.into())).map(drop).map_err(in_plain_words)
+    pub fn condemn(self, machines: impl Iterator<Item = String>) -> Result<(), String> {
+        let mut line = self.open().map_err(in_plain_words)?;
+        let mut orders = machines.map(Request::Condemn);
+        orders.try_for_each(|order| line.ask(order).map(drop)).map_err(in_plain_words)
     }
 
     /// Connects, for more than one question.

@@ -34,7 +34,7 @@ const ROUTINE_GATEWAYS: usize = 16;
 const PARTIES_PER_PERIOD: usize = 128;
 /// The most *condemned* machines that a collector remembers. A machine is condemned when an
 /// operator has run `tessel gone` on it, and the next period ends its unheard workers' sessions.
-const MAX_CONDEMNED: usize = 1024;
+const MAX_CONDEMNED: usize = tessel_wire::limits::UNHEARD_LISTED;
 /// How many suspects one mutation clears.
 const CLEARED_AT_ONCE: usize = 2048;
 

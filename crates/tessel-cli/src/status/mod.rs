@@ -9,8 +9,8 @@ mod machines;
 mod names;
 mod problems;
 pub mod under_way;
+mod unheard;
 
-use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::Result;
@@ -80,27 +80,8 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
         .chain(&under_way)
         .chain(&risks)
         .chain(&Vec::from_iter(headroom::warnings(survey)))
-        .chain(&unheard(survey))
+        .chain(&unheard::describe(&survey.reclaiming().unwrap_or_default()))
         .try_for_each(|line| say(format_args!("\n{line}")))
-}
-
-/// Describes the workers that have not been heard from. A paused worker is not a fault of the
-/// cluster, so these are not listed as problems.
-fn unheard(survey: &Survey) -> Vec<String> {
-    let mut machines = BTreeMap::<_, u64>::new();
-    let progress = survey.reclaiming().unwrap_or_default();
-    for holder in &progress.unheard {
-        *machines.entry(crate::output::one_line(&holder.process.machine)).or_default() += 1;
-    }
-    let line = |(machine, count)| {
-        format!(
-            "At the last collection, {machine} had {}. What they may hold is kept, on disk, until they \
-             are back or proven gone. If the machine is gone for good, see `tessel gone {machine}`.",
-            counted(count, "unheard worker")
-        )
-    };
-    let more = progress.is_cut_short().then(|| "More workers than these may be unheard.".into());
-    machines.into_iter().map(line).chain(more).collect()
 }
 
 fn node_row(survey: &Survey, node: NodeId) -> String {

@@ -257,8 +257,10 @@ fn an_operator_can_give_up_a_silent_machine() {
     eventually("status advises it", || rig.tessel(&["status"]).ok().find("tessel gone"));
     rig.tessel(&["gone", &machine]).fails_with("--for-good");
     rig.tessel(&["gone", "elsewhere", "--for-good"]).fails_with("no worker of elsewhere");
+    rig.tessel(&["gone", "elsewhere*", "--for-good"]).fails_with("no worker of elsewhere*");
+    rig.tessel(&["gone", &format!("{}*", &machine[..1])]).fails_with("1 unheard worker of");
     assert_eq!(why(&rig, id)["state"], "dormant");
-    rig.tessel(&["gone", &machine, "--for-good"]).ok();
+    rig.tessel(&["gone", "elsewhere", &machine, "--for-good"]).ok();
     becomes(&rig, id, Gone);
     assert_eq!(why(&rig, id)["state"], "gone");
 }
