@@ -88,7 +88,7 @@ the machine had become quieter.
 A backlog also weakens torture's check, since it compares weights only while the queue has under 32 items, and changes
 of the setting wait behind the readers. The promise check changed its setting far more often.
 
-**The late wakes** are [not explained](bugs/README.md#not-explained).
+**The late wakes** were [traced and fixed later](bugs/old-timestamp-hides-a-durable-change.md).
 
 ## Spoilt runs
 

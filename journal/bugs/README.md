@@ -227,6 +227,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 
 ### Wakeups
 
+- [An old timestamp hid a durable change from a new watch](old-timestamp-hides-a-durable-change.md).
 - [A wakeup waited for its call's enrolment](park-waits-for-its-enrolment.md).
 - [A parked call was never woken after an override](no-wake-after-an-override.md).
 - [A worker came back late after a silent outage](dial-in-a-silent-outage.md).
@@ -543,5 +544,4 @@ What was seen on 80 machines or on 1,000 nodes cannot be tried on one machine, a
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](../pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again, nor did three at `d87681b3`, at about 90. The first has since been seen to fail under load because [its workers were starved](benchmark-starved-its-workers.md), which is fixed. |
 | With 520,000 a second offered to 8 nodes and 2,400 workers on one machine, 632 wakes were late at `e0d36fe` (P4). Only one of those workers had lacked a core. | **Open.** They were not traced, but [one cause](late-wakes-under-overload.md) is now known. At 260,000 none was. |
-| In [one run of torture](../promises-of-0.3.md#torture) (seed 4552), two wakes took 1.8 s on slow links, at a load average of about 60 (P4). | **Open.** Both workers were on node 3, and woke as a transaction of 8 MiB finished crossing to the host's replicas. The same commit woke workers on two other nodes in 0.1 and 0.6 s, and no lead moved. The news may have waited behind that transaction on the link to node 3. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. At `d87681b3`, 29 short runs with TLS, of 3 to 7 nodes and 24 to 216 workers, all passed at a load average of about 130. So did ten at `7c23c766`, on two cores. |

@@ -357,14 +357,17 @@ impl Leader {
 
     /// The durable versions of the keys that an undecided transaction writes, if the record of its
     /// decision would be slow to become durable.
-    fn versions_before_slow_decision(&self, id: TxId, step: &Step) -> Vec<(Key, Timestamp)> {
+    fn versions_before_slow_decision(
+        &mut self,
+        id: TxId,
+        step: &Step,
+    ) -> Vec<(Key, [Timestamp; 2])> {
         let Some(Outcome::Prepared(proposal)) = step.state().outcome(id) else { return Vec::new() };
         if !self.scheduler.large.would_delay(proposal) || !rules::DecisionsGoAhead.kept() {
             return Vec::new();
         }
         let keys = proposal.part.writes.iter().map(Write::cell);
-        let versions = keys.map(|key| (key, step.state().version(key)));
-        versions.filter(|&(_, version)| self.participant.is_durable(version)).collect()
+        keys.filter_map(|key| self.watches.before_decision(key, step, &self.participant)).collect()
     }
 
     fn submit(&mut self, asker: Asker, work: Work, step: &mut Step) {

@@ -31,7 +31,7 @@ pub use purged_keys::PurgedKeys;
 pub use references::References;
 use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
-pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
+pub use speculative::{Changed, FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use tessel_shapes::{Items, Table, Variable};
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};

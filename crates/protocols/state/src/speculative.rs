@@ -22,6 +22,14 @@ pub const FULL_BATCH_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
 
+/// What a mutation has given a new version.
+pub enum Changed<'a> {
+    /// A cell, with what it was before, or else an item.
+    Key(Key, Option<&'a Cell>),
+    /// Every key of a new variable.
+    Created(VarId),
+}
+
 /// A state, with the mutations in it that are not yet durable.
 #[derive(Clone, Debug, Default)]
 pub struct SpeculativeState {
@@ -90,14 +98,22 @@ impl SpeculativeState {
         self.durable
     }
 
-    /// The changes to `key` that are not yet durable, oldest first: the position of each, and the
-    /// cell that it replaced.
-    pub fn replaced_cells(&self, key: Key) -> impl Iterator<Item = (Position, &Cell)> {
-        let durable = (self.durable.0 - self.settled.0) as usize;
-        let undo = self.undo.range(durable..).zip(self.durable.0 + 1..);
-        undo.filter_map(move |(undo, at)| match undo {
-            Undo::Mutation(Mutation::Cell(it, old)) if *it == key => Some((Position(at), old)),
-            _ => None,
+    /// What the mutations after `position` have changed, if they are not yet durable. They are oldest
+    /// first, each with its position.
+    pub fn changes_after(
+        &self,
+        position: Position,
+    ) -> impl Iterator<Item = (Position, Changed<'_>)> {
+        let after = position.max(self.durable).0;
+        let undo = self.undo.range((after - self.settled.0) as usize..).zip(after + 1..);
+        undo.filter_map(|(undo, at)| {
+            let changed = match undo {
+                Undo::Mutation(Mutation::Cell(key, old)) => Changed::Key(*key, Some(old)),
+                Undo::Mutation(Mutation::Item(key, _)) => Changed::Key(*key, None),
+                Undo::Create(var, _) => Changed::Created(*var),
+                _ => return None,
+            };
+            Some((Position(at), changed))
         })
     }
 

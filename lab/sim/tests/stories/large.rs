@@ -19,7 +19,7 @@ fn tell_at(mbit_per_second: u64, story: impl Fn(&mut World) -> Verdict) {
 
 /// Writes the `nth` eight variables beside `first`, with values of the largest size and one that
 /// brings the transaction to just under its limit.
-fn largest(first: Key, nth: u64) -> Vec<Step> {
+pub fn largest(first: Key, nth: u64) -> Vec<Step> {
     let size = |place| limits::VALUE_BYTES - if place == 8 { 1000 } else { 0 };
     (1..=8).map(|place| Fill(first.var.at(8 * nth + place), size(place))).collect()
 }

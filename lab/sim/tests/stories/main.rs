@@ -11,6 +11,7 @@ mod faults;
 mod filling;
 mod hot_data;
 mod large;
+mod late_decisions;
 mod locks;
 mod machines;
 mod outages;

@@ -15,6 +15,7 @@
 
 mod inheritance;
 mod offers;
+mod recent;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,6 +31,7 @@ use tessel_wire::{Format, Key, NodeId, RequestId, Timestamp, limits};
 use self::inheritance::Inheritance;
 pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
 use self::offers::Offers;
+use self::recent::RecentChanges;
 use super::Step;
 use super::participant::{Intents, Outbox, Participant, Prepared, last_emptied};
 use super::request::Asker;
@@ -70,6 +72,7 @@ pub struct Watches {
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
     inheritance: Inheritance,
+    recent: RecentChanges,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -183,26 +186,18 @@ impl Watches {
                 self.for_disk.insert(place, (position, node, step.now, (unnamed(change), None)));
             };
             let is_table = step.state().table(change.key.var).is_some();
-            let mut written_at = None;
-            for (replaced_at, cell) in step.speculative.replaced_cells(change.key).take(2) {
-                let now = participant.is_durable(cell.version).then(|| step.speculative.durable());
+            let (earlier, written_at) = self.recent.history(change.key, step.speculative);
+            for (position, old) in earlier.take(2) {
                 // The version of an empty value in a table may be only that of the last purge.
-                if let Some(position) = written_at.or(now)
-                    && !(is_table && cell.content.weight() == 0)
-                {
-                    announce(
-                        position,
-                        Change {
-                            version: cell.version,
-                            is_purged: false,
-                            inherited: self.inheritance.of(change.key, cell.version, step.state()),
-                            ..change
-                        },
-                    );
-                }
-                written_at = Some(replaced_at);
+                let Some(old) = old.filter(|old| !(is_table && old.is_empty)) else { continue };
+                let inherited = self.inheritance.of(change.key, old.timestamp, step.state());
+                announce(
+                    position,
+                    Change { version: old.timestamp, is_purged: false, inherited, ..change },
+                );
             }
-            announce(last, change);
+            let was_written = !change.is_purged && change.version != Timestamp::NEVER;
+            announce(if was_written { written_at } else { last }, change);
         }
     }
 
@@ -266,24 +261,63 @@ impl Watches {
         }
     }
 
+    /// What [`Self::foretell`] needs to know of a key before a decision is applied: its version, and
+    /// its durable version.
+    pub fn before_decision(
+        &mut self,
+        key: Key,
+        step: &Step,
+        participant: &Participant,
+    ) -> Option<(Key, [Timestamp; 2])> {
+        let current = step.state().version(key);
+        if participant.is_durable(current) {
+            return Some((key, [current; 2]));
+        }
+        let (mut earlier, written_at) = self.recent.history(key, step.speculative);
+        let mut next = || match earlier.next() {
+            Some((at, old)) => Some((at, old?.timestamp)),
+            None => Some((written_at, current)),
+        };
+        let ((at, durable), (_, successor)) = (next()?, next()?);
+        // The version that is foretold must be none that a call can have read.
+        (at <= step.speculative.durable() && successor != durable.next())
+            .then_some((key, [current, durable]))
+    }
+
     /// Tells watchers that a commit has changed some keys, without waiting for its decision to be
-    /// durable here. `before` has each key's durable version from before the commit.
+    /// durable here.
     ///
     /// The commit will happen whatever becomes of this leader, since every vote for it is durable.
     /// But the next leader may give it another version. So the news carries the lowest version that
     /// the commit could have, which is one above the old version.
-    pub fn foretell(&mut self, before: Vec<(Key, Timestamp)>, began: Option<Time>, step: &Step) {
+    pub fn foretell(
+        &mut self,
+        before: Vec<(Key, [Timestamp; 2])>,
+        began: Option<Time>,
+        step: &Step,
+    ) {
         let mut news = BTreeMap::<NodeId, Vec<Fired>>::new();
-        for (key, old) in before {
+        let mut changed_before = FxHashMap::default();
+        for (key, [replaced, old]) in before {
             // To report the key's current version would tell gateways that it is durable.
-            if step.state().version(key) > old.next() {
+            if step.state().version(key) > replaced.max(old.next()) {
                 let unnamed = self.current(key, Asker::unprompted(NodeId::default()), step);
                 let change = Change { version: old.next(), ..unnamed };
                 for asker in self.watchers.get(&key).into_iter().flatten() {
                     news.entry(asker.node).or_default().push((change, began));
                 }
-                self.foretold.insert(key, change);
+                if self.foretold.insert(key, change).is_none() && replaced != old {
+                    changed_before.insert(key, change);
+                }
                 self.foretold_until.push_back((step.speculative.head(), key, change.version));
+            }
+        }
+        if !changed_before.is_empty() {
+            // An earlier change has ended these watches, and its news still waits for the log.
+            for (_, node, _, (fired, _)) in &self.for_disk {
+                if let Some(&change) = changed_before.get(&fired.key) {
+                    news.entry(*node).or_default().push((change, began));
+                }
             }
         }
         news.into_iter().for_each(|(node, changes)| self.post(node, changes, step.now));
@@ -378,6 +412,7 @@ impl Watches {
 
     /// Sends the news that has become durable, or is to be sent again.
     pub fn send_news(&mut self, durable: Position, now: Time, outbox: &mut Outbox) {
+        self.recent.settle(durable);
         while let Some((_, key, version)) = self.foretold_until.pop_front_if(|it| it.0 <= durable) {
             if self.foretold.get(&key).is_some_and(|change| change.version == version) {
                 self.foretold.remove(&key);
