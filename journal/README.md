@@ -43,6 +43,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | around them | about | status |
 | --- | --- | --- |
 | [log](log.md) | a quick flush, telling a torn write from damage, and blocks that are never rewritten | current |
+| [full nodes](full-nodes.md) | refusing growth before a disk or memory fills, and how much to keep back | current |
 | [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding | partly: timed repeats were replaced by [overload](overload.md) |
 | [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned | current |
 | [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
