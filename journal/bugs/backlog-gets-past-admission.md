@@ -80,15 +80,18 @@ host stays away, that commit fails about 6 s into the outage and not 5 s, since 
 before the fix. So one worker's backlog of them still gets past admission at a node that has not yet heard of any of their hosts.
 Those of other workers, and any request for more than four such hosts, are [put off](resolves-at-unknown-hosts.md).
 
-**Still open.** A query that is not a call's first plain read never waits for admission, and nor does the commit that follows it.
-That includes every request for an item, and the query with which a call waits after its commit was handed back. A gateway keeps
-2,048 such queries for a connection, and sends them all when their host is back. With a flood that looks in a bag first, a light
-call took 2.6 s, against 0.07 s with no outage. The gateway could have the worker send them again, and queue them. But a request
-for a lock uses none of the budget, so admission would not pace it, and if it did use some, a hot key would hold up every other call.
+**Requests for items.** A query that was not a call's first plain read never waited for admission, and nor does the commit that
+follows it. A gateway kept 2,048 such queries for a connection, and sent them all when their host was back. With a flood that looks
+in a bag first, a light call took 2.6 s, against 0.07 s with no outage. Such a query now waits in admission if its host is down,
+its call has no locks, and it is a first attempt. That alone made things worse, at 4.5 s: a local host answers within the turn, so
+the budget was free again before any commit had come. So the query's share stays taken until its connection's next request that
+cannot wait, or for 50 ms.
+
+**Still open.** Reruns, calls that hold locks, and the query with which a call waits after its commit was handed back.
 
 **The tests.** In `lab/sim/tests/overload.rs`: the four whose names begin with `a_floods_backlog_delays_no_one`, and
-`a_backlog_of_commits_that_store_references_delays_no_one`. `known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one` is
-expected to fail. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back`,
+`a_backlog_of_commits_that_store_references_delays_no_one`. `a_backlog_of_calls_that_are_under_way_delays_no_one` has
+requests for items. The unit tests are `requests_to_resolve_outlast_an_outage_and_then_take_turns_as_soon_as_any_host_is_back`,
 `queued_requests_to_resolve_are_bounded_and_leave_with_their_worker` and
 `a_commit_that_was_lost_with_its_connection_reruns_without_locks_but_only_twice`, with the two whose names begin with `a_held_commit`, and
 `a_large_commit_gives_up_its_locks_before_it_waits_for_a_lost_host`. The rules are `ResolvesAwaitAdmission` and `HeldCommitsAwaitAdmission`.

@@ -254,6 +254,23 @@ fn overload_ends_when_the_load_does() -> Verdict {
 }
 
 #[test]
+fn a_burst_of_four_times_the_capacity_is_worked_off_at_nine_tenths_of_it() -> Verdict {
+    for costs in [SLOW_NETWORK, SLOW_CORES] {
+        let mut warehouse = Warehouse::new(costs)?;
+        let capacity = warehouse.capacity();
+        warehouse.offer(4 * capacity, 2);
+        for _ in 0..3 {
+            let light = warehouse.world.call(WORKERS, [Append(VarId::root(HostId(1)).at(0))]);
+            let (commits, took) =
+                (warehouse.offer_for(capacity / 4, SECOND), warehouse.took(light));
+            assert!(commits >= capacity * 9 / 10, "a capacity of {capacity} fell to {commits}");
+            assert!(took < SECOND, "a light worker waited {took:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_light_worker_is_served_and_woken_promptly_beside_a_flood() -> Verdict {
     let (own, flag) = (VarId::root(HostId(1)).at(0), VarId::root(HostId(9)).at(0));
     for costs in [SLOW_NETWORK, SLOW_CORES] {
@@ -477,10 +494,9 @@ fn held_commits_await_admission() {
     );
 }
 
-/// A request for an item never waits for admission, and nor does the commit that follows it.
+/// A request for an item waits for admission only in an outage, and the commit that follows it never does.
 #[test]
-#[should_panic(expected = "behind the backlog")]
-fn known_issue_a_backlog_of_calls_that_are_under_way_delays_no_one() {
+fn a_backlog_of_calls_that_are_under_way_delays_no_one() {
     let mut bag = None;
     let look = |world: &mut World, _| {
         let create = || world.create(0, [Create(HostId(1), Shape::Bag)]).unwrap()[0];

@@ -12,6 +12,8 @@
 //!   woken calls. Nor does a request for an item, since consumers work off a backlog. These
 //!   requests still count against the budget unless they ask for locks, and so does recovery. The
 //!   exception is a large commit, which may wait even in a rerun, unless it stores references.
+//!   Another is a first attempt's read or request for an item while its host is down, if the call has
+//!   no locks. Thousands of those would otherwise start together as the outage ends.
 //! - A request that waits here has had no effect, so dropping it is the same as never sending it.
 //! - A request to resolve a commit waits too, since a worker that reconnects may have thousands. It
 //!   needs only the budget and a leader for one of its hosts, whose answer may settle it. No other call
@@ -41,7 +43,7 @@ use self::credits::{Accounts, Use};
 use self::fairness::{Gate, Place, Queues};
 pub use self::large::LARGE_BYTES;
 use self::large::{Large, LargeCommits, as_large};
-use self::requests::{has_no_refs, hosts_of, is_new, keys_to_lock};
+use self::requests::{has_no_refs, hosts_of, is_first_attempts_read, is_new, keys_to_lock};
 use self::stuck::StuckRequests;
 #[cfg(feature = "sabotage")]
 pub use self::stuck::with_stuck_limit;
@@ -92,6 +94,8 @@ struct Started {
     bytes: usize,
     /// How much of the budget it uses.
     cost: usize,
+    /// Whether it has waited out an outage for a call that is under way, whose commit will not wait.
+    is_resumed: bool,
     /// Its hosts, each with the node whose window it is counted in.
     hosts: SmallVec<[(HostId, Option<NodeId>); 4]>,
     large: Option<Large>,
@@ -115,6 +119,9 @@ pub struct Admission {
     /// The keys for which a request for locks has recently ended, and when. Their wait queues are
     /// moving.
     moved_at: FxHashMap<Key, Time>,
+    /// The budget that each connection's resumed requests used. It stays taken until their calls' next
+    /// requests come, or until the next sweep, since a read may be answered at once.
+    kept: FxHashMap<ConnId, usize>,
     swept_at: Time,
 }
 
@@ -135,8 +142,18 @@ impl Admission {
                 parts.iter().all(|(_, part)| has_no_refs(part))
             }
             Request::Resolve { .. } => true,
-            _ => !has_locks && is_new(&request),
+            _ if has_locks => false,
+            _ if is_new(&request) => true,
+            _ => {
+                transport.is_searching()
+                    && is_first_attempts_read(&request)
+                    && hosts_of(&request).any(|host| !transport.is_sound(host, now))
+            }
         };
+        if let Some(kept @ 1..) = self.kept.get_mut(&caller.conn).filter(|_| !may_wait) {
+            *kept -= 1;
+            self.congestion.budget.remove(1, now);
+        }
         let new = Waiting { caller, request, bytes, large, last_chance_from: None };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.by_gate.is_empty() && self.congestion.has_budget();
@@ -146,7 +163,7 @@ impl Admission {
                 self.enqueue(gate, arrival, new);
                 None
             }
-            None => Some(self.start(new, transport, now)),
+            None => Some(self.start(new, false, transport, now)),
         }
     }
 
@@ -167,7 +184,7 @@ impl Admission {
                 None => {
                     self.accounts.on_admitted(waiting.caller.conn);
                     self.queues.on_admitted(gate);
-                    return Some((waiting.caller, self.start(waiting, transport, now)));
+                    return Some((waiting.caller, self.start(waiting, true, transport, now)));
                 }
             }
         }
@@ -181,6 +198,9 @@ impl Admission {
         match state {
             State::Waiting(gate, place) => drop(self.queues.dequeue(gate, place)),
             State::Started(mut started) => {
+                if started.is_resumed {
+                    *self.kept.entry(caller.conn).or_default() += std::mem::take(&mut started.cost);
+                }
                 self.uncount(&mut started, |_| false, now);
                 started.queued_at.iter().for_each(|&node| self.congestion.node(node).reruns -= 1);
                 if usage != Use::Stuck {
@@ -232,6 +252,7 @@ impl Admission {
             return;
         }
         self.swept_at = now;
+        self.kept.drain().for_each(|(_, kept)| self.congestion.budget.remove(kept, now));
         self.rejoin_resolves(transport, now);
         self.congestion.scale(self.accounts.active(), transport);
         self.find_waiters(timeout, transport, now);
@@ -294,16 +315,24 @@ impl Admission {
         self.record(caller, State::Waiting(gate, place), usage);
     }
 
-    fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
+    /// A request that `has_waited` counts even if it asks for locks, so that it holds back the next.
+    fn start(
+        &mut self,
+        waiting: Waiting,
+        has_waited: bool,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Request {
         // A request to resolve a commit keeps its other hosts busy even if one is unreachable. It does
         // not wait for their windows, and so must not fill them.
         let is_resolve = waiting.is_resolve();
         let Waiting { caller, request, bytes, large, .. } = waiting;
+        let is_resumed = has_waited && is_first_attempts_read(&request) && !is_new(&request);
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             _ if is_resolve => Use::Active,
             true => Use::Stuck,
-            false if !locks.is_empty() => Use::Blocked,
+            false if !locks.is_empty() && !is_resumed => Use::Blocked,
             false => Use::Active,
         };
         let is_counted = usage == Use::Active;
@@ -322,7 +351,8 @@ impl Admission {
         let queued_at = hosts.iter().filter(|_| is_rerun).filter_map(|it| transport.leader(it.0));
         let queued_at: SmallVec<_> = queued_at.collect();
         queued_at.iter().for_each(|&node| self.congestion.node(node).reruns += 1);
-        let started = Started { at: now, is_query, bytes, cost, hosts, large, locks, queued_at };
+        let started =
+            Started { at: now, is_query, bytes, cost, is_resumed, hosts, large, locks, queued_at };
         self.record(caller, State::Started(started), usage);
         request
     }

@@ -44,6 +44,12 @@ pub fn is_new(request: &Request) -> bool {
     }
 }
 
+/// Whether a request only reads or asks for items, for a call's first attempt.
+pub fn is_first_attempts_read(request: &Request) -> bool {
+    matches!(request, Request::Query { attempt: 1, queries, .. }
+        if queries.iter().all(|(_, query)| matches!(query, Query::Read { .. })))
+}
+
 /// Whether a part stores no references. Only such a commit may wait here. Otherwise its worker's
 /// later message that it has dropped those references could overtake the commit.
 pub fn has_no_refs(part: &Part) -> bool {
