@@ -398,6 +398,8 @@ impl Leader {
 
     /// Answers a query or a commit, or gives it back to the scheduler to wait.
     fn attempt(&mut self, pending: Pending, step: &mut Step) {
+        let view = self.participant.view(step);
+        let Some(pending) = self.scheduler.within_turn(pending, view) else { return };
         let Pending { asker, arrived, .. } = pending;
         let result = match &pending.work {
             work if !participant::wake_dormant_for(work, step) => {

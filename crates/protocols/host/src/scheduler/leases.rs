@@ -68,6 +68,10 @@ impl Leases {
         queued.rev().take(8).copied().collect()
     }
 
+    pub fn has_lock(&self, priority: Priority, key: Key, access: Access) -> bool {
+        self.leases.get(&priority).is_some_and(|lease| lease.locks.contains(&(key, access)))
+    }
+
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {
         let lease = self.leases.entry(priority).or_default();
         (lease.since, lease.reminded_at) = (now, None);

@@ -48,6 +48,8 @@ impl ByAge {
 
 #[derive(Clone, Debug, Default)]
 struct KeyEntry {
+    /// Every access that has been held or queued for. Where all only read, nothing else is looked at.
+    accesses: Access,
     holders: ByAge,
     /// The requests in [`Wait::Queued`].
     queue: ByAge,
@@ -86,7 +88,8 @@ impl Locks {
     /// An older consumer [waits a moment](super::items::Patience) for the holder of a queue's front
     /// to commit. So that holder's pops pass the wait queue, or each would be waiting for the other.
     pub fn has_older(&self, key: Key, access: Access, priority: Priority) -> bool {
-        let Some(KeyEntry { holders, queue, .. }) = self.keys.get(&key) else { return false };
+        let entry = self.keys.get(&key).filter(|entry| entry.accesses.conflicts_with(access));
+        let Some(KeyEntry { holders, queue, .. }) = entry else { return false };
         let has_front = access.contains(Access::POP)
             && holders.0.contains(&(Access::POP, priority, Asker::default()))
             && rules::FrontHolderGoesFirst.kept();
@@ -118,9 +121,10 @@ impl Locks {
 
     /// Grants a lock that no older priority is in the way of.
     pub fn grant(&mut self, key: Key, access: Access, priority: Priority) -> Grant {
-        let holders = &mut self.keys.entry(key).or_default().holders;
+        let KeyEntry { accesses, holders, .. } = self.keys.entry(key).or_default();
         debug_assert!(!holders.has_older(access, priority), "no two locks conflict");
-        let wounded = holders.wound_younger(access, priority);
+        let wounded = accesses.conflicts_with(access) && holders.wound_younger(access, priority);
+        *accesses |= access;
         Grant { wounded, is_new: holders.0.insert((access, priority, Asker::default())) }
     }
 
@@ -134,7 +138,10 @@ impl Locks {
     pub fn add_waiter(&mut self, wait: Wait, priority: Priority, asker: Asker) {
         let entry = self.keys.entry(wait.key()).or_default();
         match wait {
-            Wait::Queued(_, access) => entry.queue.0.insert((access, priority, asker)),
+            Wait::Queued(_, access) => {
+                entry.accesses |= access;
+                entry.queue.0.insert((access, priority, asker))
+            }
             Wait::Blocked(_) => entry.blocked.insert(asker),
         };
     }
@@ -177,7 +184,7 @@ impl Locks {
             return Tidied::NoWaiters;
         }
         let Entry::Occupied(entry) = self.keys.entry(key) else { return Tidied::NoWaiters };
-        let KeyEntry { holders, queue, blocked } = entry.get();
+        let KeyEntry { holders, queue, blocked, .. } = entry.get();
         if !queue.0.is_empty() || !blocked.is_empty() {
             Tidied::HasWaiters
         } else if !holders.0.is_empty() || keep() {

@@ -26,6 +26,7 @@ mod queue;
 pub mod random;
 mod read;
 mod stuck;
+mod wide;
 
 use std::collections::BTreeSet;
 
@@ -40,6 +41,7 @@ use self::leases::Leases;
 use self::locks::Locks;
 use self::queue::Waiters;
 pub use self::queue::{Pass, Pending};
+use self::wide::WideWork;
 use super::participant::{DurableVote, Prepared, View};
 use super::request::{Asker, Wait};
 
@@ -52,6 +54,7 @@ pub struct Scheduler {
     barriers: Barriers,
     reservations: Reservations,
     pub large: LargeCommits,
+    wide: WideWork,
     /// The keys whose waiters may now be able to proceed.
     notified: Vec<Key>,
     /// When to notify some more keys, and those keys. They are a set because one notification can
@@ -83,7 +86,7 @@ impl Scheduler {
         if grant.wounded {
             self.notify(key);
         }
-        if grant.is_new {
+        if grant.is_new || self.wide.is_releasing(priority) {
             self.leases.add_lock(priority, key, access, view.now);
         }
         if view.intents.conflict_with(key, access) { wait } else { Ok(()) }
@@ -100,7 +103,11 @@ impl Scheduler {
     /// Releases all of a transaction's locks, and drops its queued requests.
     pub fn release(&mut self, priority: Priority) {
         let Some(lease) = self.leases.remove(priority) else { return };
-        lease.locks.into_iter().for_each(|(key, access)| self.unlock(priority, key, access));
+        if lease.locks.len() > wide::SLICE_KEYS {
+            self.wide.release_later(priority, lease.locks);
+        } else {
+            lease.locks.into_iter().for_each(|(key, access)| self.unlock(priority, key, access));
+        }
         lease.queued.into_iter().for_each(|asker| self.cancel(asker));
     }
 
@@ -180,5 +187,6 @@ impl Scheduler {
         (self.barriers.next_timer().min(notify_at))
             .min(self.leases.next_timer())
             .min(self.waiters.next_timer())
+            .min(self.wide.next_timer())
     }
 }

@@ -71,6 +71,10 @@ impl Waiters {
         }
     }
 
+    pub fn has(&self, asker: Asker) -> bool {
+        self.by_asker.contains_key(&asker)
+    }
+
     fn is_at(&self, asker: Asker, wait: Wait) -> bool {
         self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
     }
@@ -143,10 +147,8 @@ impl Scheduler {
             }
         }
         if let Some(wait) = wait {
-            self.locks.add_waiter(wait, priority, asker);
             let deadline = deadline_of(&work, arrived, now).filter(|&deadline| now < deadline);
-            self.waiters.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
-            self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
+            self.add_waiter(asker, Waiter { work, arrived, wait, deadline });
         }
         let Some(waited) = waited else { return };
         self.waiters.has_waited_long |=
@@ -232,6 +234,7 @@ impl Scheduler {
     /// it sends it again, and the request's priority restores its position.
     pub fn expire(&mut self, detector: &mut Detector, view: View) {
         let now = view.now;
+        self.release_slice(now);
         if let Some((_, keys)) = self.notified_later.take_if(|(at, _)| *at <= now) {
             self.notified.extend(keys);
         }
@@ -289,7 +292,20 @@ impl Scheduler {
         }
     }
 
-    fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
+    /// Has a request that was not attempted after all wait where it was, until `deadline`.
+    pub(super) fn put_back(&mut self, pending: Pending, deadline: Time) {
+        let Pending { asker, work, arrived, waited } = pending;
+        let wait = waited.expect("only a request that has waited is put back");
+        self.add_waiter(asker, Waiter { work, arrived, wait, deadline: Some(deadline) });
+    }
+
+    fn add_waiter(&mut self, asker: Asker, waiter: Waiter) {
+        self.locks.add_waiter(waiter.wait, priority_of(&waiter.work), asker);
+        self.waiters.deadlines.extend(waiter.deadline.map(|deadline| (deadline, asker)));
+        self.waiters.by_asker.insert(asker, waiter);
+    }
+
+    pub(super) fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
         let Waiter { work, arrived, wait, deadline } = self.waiters.by_asker.remove(&asker)?;
         self.locks.remove_waiter(wait, priority_of(&work), asker);
         if let Some(deadline) = deadline {

@@ -20,23 +20,27 @@ pub struct ReadAttempt<'a> {
     pub(super) scheduler: &'a mut Scheduler,
     priority: Priority,
     patience: Patience,
+    /// The asks whose locks were taken [in earlier turns](super::wide).
+    locked: &'a [Ask],
 }
 
 impl Scheduler {
     /// Returns the policy to read with, unless the query must wait before it reads anything.
-    pub fn start_read(
-        &mut self,
+    pub fn start_read<'a>(
+        &'a mut self,
         reader: Asker,
         priority: Priority,
-        query: &Query,
+        query: &'a Query,
         arrived: Time,
         now: Time,
-    ) -> Result<ReadAttempt<'_>, Wait> {
+    ) -> Result<ReadAttempt<'a>, Wait> {
         if let Some(wait) = self.stand_back(priority, query, now) {
             self.reopen_barrier(reader);
             return Err(wait);
         }
-        Ok(ReadAttempt { scheduler: self, priority, patience: Patience::of(query, arrived, now) })
+        let (patience, locked) =
+            (Patience::of(query, arrived, now), self.wide.locked(reader, query.asks()));
+        Ok(ReadAttempt { scheduler: self, priority, patience, locked })
     }
 
     /// Whether a query that has met `wait` waits there, rather than being refused. If it is blocked
@@ -100,6 +104,12 @@ impl ReadPolicy for ReadAttempt<'_> {
         // up every change.
         if access == Access::READ
             && matches!((&ask.want, ask.lock), (Want::Within(_), Lock::Shared))
+        {
+            return Ok(());
+        }
+        if self.locked.as_ptr_range().contains(&std::ptr::from_ref(ask))
+            && requested_lock(ask, access)
+                .is_some_and(|it| !view.intents.conflict_with(ask.key, it))
         {
             return Ok(());
         }
