@@ -164,6 +164,10 @@ impl Behaviour for Table {
         Box::new(once(create).chain(purged).chain(self.written.clone().into_iter().map(cell)))
     }
 
+    fn is_stored(&self, index: u64) -> bool {
+        !self.is_unwritten(index)
+    }
+
     fn weight(&self) -> usize {
         self.written.len() * self.written.get_max().map_or(0, |(_, last)| last.weight())
     }

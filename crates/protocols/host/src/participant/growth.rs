@@ -43,7 +43,10 @@ fn grows(part: &Part, state: &State) -> bool {
             Write::Take(key) => freed += item_size(key, state),
             Write::Set(key, ref value) => _ = cells.insert(key, value.weight()),
             Write::Add(key, delta @ 1..) => _ = cells.insert(key, size_of_val(&delta)),
-            Write::Add(..) => {}
+            // The size of a result that another host has yet to give is unknown.
+            Write::PutResult(..) => added += LEAST_BYTES,
+            Write::SetResult(key, _) => _ = cells.insert(key, LEAST_BYTES),
+            Write::Add(..) | Write::TakeFirst(_) | Write::Update(_) => {}
         }
     }
     for (key, weight) in cells {
