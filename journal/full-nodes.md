@@ -32,6 +32,8 @@ Each host judges its own part. So a consumer that moves an item to another host 
 
 The first formula counted the log's bytes since the last snapshot. On paper it flapped, because traffic that stores nothing
 fills the log too. The one in `tessel-store/src/space.rs` uses the log's limit, and caps that at a sixteenth of the room.
+At first a snapshot that was being written counted twice, as used and as reserved, so a node near its limit refused puts
+during each one. Its room now comes out of the reserve. The table below is from before that change.
 Takes log too little to cause a snapshot, so a short node asks for snapshots, for at most a quarter of its time.
 
 A snapshot that does not fit is dropped and not retried, since a later one may be smaller. Other writes wait for room. A

@@ -39,11 +39,36 @@ pub struct DiskGauge {
     /// When the round of snapshots that is under way was asked for.
     asked: Option<Instant>,
     next_round: Instant,
+    borrowed: Borrowed,
+}
+
+/// Tracks how much of the reserve a snapshot is using, so that writing one causes no shortage.
+#[derive(Default)]
+struct Borrowed {
+    /// The size of the snapshots and the free room, as last measured before this snapshot.
+    before: (u64, u64),
+}
+
+impl Borrowed {
+    fn bytes(&mut self, is_saving: bool, snapshot_bytes: u64, free_bytes: u64) -> u64 {
+        // One snapshot may follow another at once, and what the first has added is not borrowed.
+        if !is_saving || self.before.0 != snapshot_bytes {
+            self.before = (snapshot_bytes, free_bytes);
+        }
+        self.before.1.saturating_sub(free_bytes)
+    }
 }
 
 impl DiskGauge {
     pub(crate) fn new(path: PathBuf, ledger: SharedLedger, limit: Limit) -> Self {
-        Self { path, ledger, limit, asked: None, next_round: Instant::now() }
+        Self {
+            path,
+            ledger,
+            limit,
+            asked: None,
+            next_round: Instant::now(),
+            borrowed: Borrowed::default(),
+        }
     }
 
     /// The size of the snapshots and the log.
@@ -53,7 +78,7 @@ impl DiskGauge {
     }
 
     /// Measures the disk, and fits the log's limit to it and to `memory_bytes`.
-    pub fn measure(&self, memory_bytes: u64) -> Option<Headroom> {
+    pub fn measure(&mut self, memory_bytes: u64) -> Option<Headroom> {
         let free_bytes = free_bytes(&self.path)?;
         let room = free_bytes.saturating_add(self.stored_bytes()).min(memory_bytes);
         let mut ledger = self.ledger.lock();
@@ -61,7 +86,9 @@ impl DiskGauge {
         ledger.ceiling_bytes = (room / LOG_SHARE).max(1).next_multiple_of(1 << 20);
         // The log goes on growing while snapshots are written.
         let log = ledger.closed_bytes().max(2 * self.limit.bytes(&ledger));
-        let reserve_bytes = ledger.largest_snapshot_bytes() + 2 * log + MARGIN_BYTES;
+        let borrowed = self.borrowed.bytes(ledger.is_saving(), ledger.snapshot_bytes(), free_bytes);
+        let snapshot = ledger.largest_snapshot_bytes().saturating_sub(borrowed);
+        let reserve_bytes = snapshot + 2 * log + MARGIN_BYTES;
         Some(Headroom { resource: Resource::Disk, free_bytes, reserve_bytes })
     }
 
@@ -78,4 +105,12 @@ impl DiskGauge {
         self.asked = Some(now);
         ledger.changed_hosts().into_iter().collect()
     }
+}
+
+#[test]
+fn only_the_room_of_an_unfinished_snapshot_counts_as_borrowed() {
+    let mut borrowed = Borrowed::default();
+    let looks = [(false, 30, 100), (true, 30, 70), (true, 40, 90), (true, 40, 85), (false, 40, 80)];
+    let found = looks.map(|(is_saving, stored, free)| borrowed.bytes(is_saving, stored, free));
+    assert_eq!(found, [0, 30, 0, 5, 0]);
 }
