@@ -13,8 +13,19 @@ request for its hosts once it has served 16,384 keys, so wide requests that arri
 own. That costs a pass of the event loop for each, and changed no format. At load 130 the nine programs
 still made about 1 wake in 100 late, with or without this.
 
-**What is still open.** One request is still one turn, as are the retries of those that waited for the same key. On
-starved cores that is enough to move a lead. A leader would have to validate in slices, holding intents on what it
+**Locks.** A profile of the longest turns showed mostly the lock table: about 60 ms to take 100,000 locks, 80 ms to release
+200,000, and 70 ms to check them at the commit, often all in one turn. Releasing in slices, and retrying one wide request in a
+turn, made no difference that could be measured in a debug build. So a wide read now also takes its locks 8,192 at a time
+(`host/src/scheduler/wide.rs`), and a key that has only readers is checked without visiting them. These are three alternating runs
+of 20 s, in release builds on eight cores of a busy machine. The parts were not measured apart in those builds.
+
+| | slowest small read, ms | sixth slowest, ms | late wakes | leads lost |
+| --- | --- | --- | --- | --- |
+| before | 824, 1,010, 198 | 241, 282, 157 | 0, 8, 0 | 4, 9, 0 |
+| after | 428, 158, 172 | 94, 93, 77 | 0, 0, 0 | 2, 0, 0 |
+
+**What is still open.** One commit is still validated, logged and applied in one turn, and one read is answered in one. One
+turn in those runs took 267 ms and moved a lead. A leader would have to validate in slices, holding intents on what it
 has checked so far. That changes the commit kernel, and was not tried.
 
 Two rules that would instead excuse a busy leader were rejected. A leader could warn its followers before a long
@@ -22,4 +33,4 @@ turn, but a pause just then would slow its failover. A second thread could vouch
 but it would need connections of its own, and wakeups would be as late as before.
 
 **The tests.** `wide_requests_that_arrive_together_are_served_in_turns_of_their_own` in
-`lab/sim/tests/stories/large.rs`, and `known_issue_a_wide_commit_is_validated_over_several_turns` in `host/tests.rs`.
+`lab/sim/tests/stories/large.rs`, `host/src/tests/wide.rs`, and `known_issue_a_wide_commit_is_validated_over_several_turns` in `host/tests.rs`.
