@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tessel::Tessel;
 use tessel_server::{Node, fetch_map, machine_identity};
-use tessel_wire::{ClusterMap, NodeId};
+use tessel_wire::{ClusterMap, Member, NodeId};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const TRY_EVERY: Duration = Duration::from_secs(1);
@@ -29,13 +29,11 @@ pub fn record_in_background(node: Arc<Node>, address: String, given: Option<Stri
 
 fn record(node: &Node, me: NodeId, address: &str, given: Option<&str>) -> Result<()> {
     let identity = machine_identity();
-    if new_name(&*fetch_map(address, TIMEOUT)?, me, given, &identity).is_none() {
+    if !rename(&mut ClusterMap::clone(&*fetch_map(address, TIMEOUT)?), me, given, &identity) {
         return Ok(());
     }
     let rename = |map: &mut ClusterMap| {
-        if let Some(name) = new_name(map, me, given, &identity) {
-            map.members.entry(me).and_modify(|member| member.machine = name.into());
-        }
+        rename(map, me, given, &identity);
         Ok(())
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -50,50 +48,65 @@ fn record(node: &Node, me: NodeId, address: &str, given: Option<&str>) -> Result
     Ok(())
 }
 
-/// The name that `map` should have for the machine of `me`, if it has another.
+/// Gives `me` the name of the machine that it is on, and returns whether it had another.
 ///
-/// A new `identity` does not part a node from its neighbours, unless another member is known to be
-/// there. It may only be the new name of their machine, or of a container on it.
-fn new_name<'a>(
-    map: &ClusterMap,
-    me: NodeId,
-    given: Option<&'a str>,
-    identity: &'a str,
-) -> Option<&'a str> {
-    let (old, new) = (&map.members.get(&me)?.machine, given.unwrap_or(identity));
-    let has_another =
-        |name: &str| map.others_from(0, me).any(|it| map.members[&it].machine == name);
-    (new != old && (given.is_some() || has_another(new) || !has_another(old))).then_some(new)
+/// A new `identity` may only be the new name of the same machine, or of a container on it. So the members
+/// that had the same name, and are still reached at the same host, take it too.
+fn rename(map: &mut ClusterMap, me: NodeId, given: Option<&str>, identity: &str) -> bool {
+    let new = given.unwrap_or(identity);
+    let Some(old) = map.members.get(&me).filter(|it| it.machine != new).cloned() else {
+        return false;
+    };
+    for (&node, member) in &mut map.members {
+        let is_beside = member.machine == old.machine && host_of(member) == host_of(&old);
+        if node == me || (given.is_none() && is_beside) {
+            member.machine = new.into();
+        }
+    }
+    true
+}
+
+/// The member's address, without its port.
+fn host_of(member: &Member) -> Option<&str> {
+    member.address.rsplit_once(':').map(|(host, _)| host)
 }
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{ClusterId, Member};
+    use tessel_wire::ClusterId;
 
     use super::*;
 
-    /// The new name of the first node that is on machine `a`, in a cluster with a node for each letter.
-    fn renamed(letters: &str, given: Option<&'static str>, identity: &'static str) -> String {
-        let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
-        let map = tessel_placement::found(ClusterId(1), letters.chars().map(member).collect());
-        let me = *map.members.iter().find(|(_, it)| it.machine == "a").unwrap().0;
-        new_name(&map, me, given, identity).unwrap_or("unchanged").into()
+    /// The machines' names in a cluster with a node for each letter, after some `starts`. Each has a node's
+    /// number, the host in its address, and its machine's identity.
+    fn names(letters: &str, given: Option<&str>, starts: &[(u32, &str, &str)]) -> String {
+        let member = |it: char| Member {
+            machine: it.into(),
+            address: format!("{it}:1"),
+            ..Member::default()
+        };
+        let mut map = tessel_placement::found(ClusterId(1), letters.chars().map(member).collect());
+        for &(node, host, identity) in starts {
+            map.members.get_mut(&NodeId(node)).unwrap().address = format!("{host}:2");
+            rename(&mut map, NodeId(node), given, identity);
+        }
+        map.members.into_values().map(|member| member.machine).collect()
     }
 
     #[test]
-    fn a_node_takes_the_name_of_its_new_machine_unless_that_may_be_its_neighbours_too() {
-        assert_eq!(renamed("abc", None, "a"), "unchanged");
-        assert_eq!(renamed("abc", Some("a"), "b"), "unchanged");
-        assert_eq!(renamed("abc", None, "d"), "d");
-        assert_eq!(renamed("aab", None, "b"), "b");
-        assert_eq!(renamed("aab", None, "d"), "unchanged");
-        assert_eq!(renamed("aab", Some("d"), "a"), "d");
+    fn a_node_takes_the_name_of_its_new_machine_and_so_do_neighbours_that_are_still_beside_it() {
+        assert_eq!(names("abc", None, &[(1, "a", "a")]), "abc");
+        assert_eq!(names("abc", Some("a"), &[(1, "a", "b")]), "abc");
+        assert_eq!(names("abc", None, &[(1, "d", "d")]), "dbc");
+        assert_eq!(names("aab", None, &[(1, "b", "b")]), "bab");
+        assert_eq!(names("aab", None, &[(1, "a", "d")]), "ddb");
+        assert_eq!(names("aab", Some("d"), &[(1, "a", "a")]), "dab");
     }
 
-    /// Both nodes of `a` move to `d`. If the node of `c` follows them, it seems to be alone there.
     #[test]
-    #[should_panic(expected = "one machine has two names")]
-    fn known_issue_nodes_that_move_together_take_the_name_of_a_machine_with_no_member_yet() {
-        assert_eq!(renamed("aabc", None, "d"), "d", "one machine has two names");
+    fn nodes_that_move_to_a_machine_with_no_member_all_take_its_name() {
+        let starts = [(1, "d", "d"), (2, "d", "d"), (4, "d", "d")];
+        assert_eq!(names("aabc", None, &starts), "ddbd");
+        assert_eq!(names("aabc", None, &starts[1..]), "adbd");
     }
 }

@@ -16,6 +16,10 @@
 //! A machine that shows no hardware id, such as an unprivileged container, cannot tell its own reboot
 //! from a clone of its disk. So its folder counts as moved after every reboot.
 //!
+//! A copy may take over from a replacement, so that needs proof too: its lock was born at another time.
+//! Another inode is none, since some file systems number their files afresh at each mount. A folder
+//! that is proven neither way counts as **moved**, which grants it neither privilege.
+//!
 //! An unchanged address proves nothing, since a replacement takes that over.
 
 use std::path::Path;
@@ -103,10 +107,13 @@ impl LastStart {
             true => last.lock.device == here.lock.device || is_vacant,
             false => boots.contains(&last.boot),
         };
-        match last.lock.file == here.lock.file {
-            true if is_in_place => Origin::InPlace,
-            true => Origin::Moved,
-            false => Origin::Copied,
+        let births = [last.lock.file.1, here.lock.file.1];
+        if last.lock.file == here.lock.file && is_in_place {
+            Origin::InPlace
+        } else if births[0] != births[1] && !births.contains(&0) {
+            Origin::Copied
+        } else {
+            Origin::Moved
         }
     }
 }
@@ -116,7 +123,7 @@ mod tests {
     use super::*;
 
     fn site(machine: &str, boot: u64, file: u64, device: u64) -> Site {
-        Site { machine: machine.into(), boot, lock: LockIdentity { file: (file, 0), device } }
+        Site { machine: machine.into(), boot, lock: LockIdentity { file: (file, file), device } }
     }
 
     /// The last start was on machine `a`, under boot 1, with file 1 on device 1.
@@ -161,10 +168,13 @@ mod tests {
 
     /// The file system has numbered its files afresh. As a copy, the folder would retire its replacement.
     #[test]
-    #[should_panic(expected = "a reboot passed for a copy")]
-    fn known_issue_a_reboot_is_told_from_a_copy_where_inodes_do_not_last() {
-        let origin = origin(true, &site("a", 2, 2, 1), &[2, 1]);
-        assert_ne!(origin, Origin::Copied, "a reboot passed for a copy");
+    fn a_reboot_or_a_remount_is_no_copy_where_inodes_do_not_last() {
+        for (boot, born) in [(1, 0), (1, 7), (2, 0), (2, 7)] {
+            let (mut last, mut here) = (site("a", 1, 1, 1), site("a", boot, 2, 1));
+            (last.lock.file.1, here.lock.file.1) = (born, born);
+            let last = LastStart { site: last, occupant: None };
+            assert_eq!(last.origin_at(&here, &[2, 1], true), Origin::Moved);
+        }
     }
 
     /// It may be a clone, on a second machine with the same name.
