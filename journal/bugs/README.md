@@ -32,8 +32,9 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Two processes counted as one node](two-processes-as-one-node.md).
 - [An override let two majorities serve](override-makes-two-majorities.md).
 - [Old machines evicted their replacements](old-machines-evict-replacements.md).
+- [A clone, a reboot and a move were each believed on too little evidence](folder-believed-without-proof.md).
 - [A paused original answered for its copy](original-answers-for-its-copy.md).
-- [A paused original handed back a stop note that was out of date](spent-stop-note.md). Its fix costs a restart beside a dead node, which is **open**.
+- [A paused original handed back a stop note that was out of date](spent-stop-note.md).
 - [A copy of a host's only replica served beside its original](copy-of-an-only-replica.md).
 - [A once-lone replica could lead alone with an old disk](lone-replica-misses-an-order.md).
 - [An old folder at a new address was locked out](old-folder-at-a-new-address.md).

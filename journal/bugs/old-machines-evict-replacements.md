@@ -43,10 +43,8 @@ to before its node's last replacement or move is refused, until the file `supers
   taken no part, so it acts as one empty folder does.
 - A snapshot that is mounted on its own machine, while the node is down, passes for the disk attached again. It is an old disk, restored by hand.
 
-**What is still open.** A clone that first heard no more peers than its original later does may rank no higher. And where inode numbers do not last,
-an old machine's folder passes for a copy. Each acts as one old disk, so a commit is lost only if two of a host's nodes do it at once. No stride can order
-two folders with the same bytes that have heard the same. Claims that name their parent could, since a peer would refuse a second child. That is a new
-format for claims, and it would refuse a backup that is restored twice.
+**What this left open.** A clone could tie with its original, and a reboot could pass for a copy.
+[A later fix](folder-believed-without-proof.md) ended both, and took out the stride that grew with the peers heard.
 
 **The tests.** `lab/sim/tests/replacements.rs` and `tessel-cli/tests/processes/replacements.rs`. Without `ReplacedFoldersAreRetired`, 13 of 400 seeds with
 `--twins` failed, 9 of them with a wrong answer.

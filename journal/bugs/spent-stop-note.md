@@ -25,3 +25,5 @@ loads and audits, and now give the override.
 
 **One test changed more.** The one of a copy from an earlier clean stop gives no override, and restarts the dead node instead. It now takes its
 copy with all three nodes alive, and no longer begins with a clean restart beside the dead node.
+
+**Since then.** [Logging the dead member out](../dead-nodes.md) has brought that restart back, and those tests again give no override.

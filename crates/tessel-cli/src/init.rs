@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::json;
 use tessel_launch::Survey;
-use tessel_wire::ClusterMap;
+use tessel_wire::{ClusterMap, Replication};
 
 use crate::client::seconds;
 use crate::output::{counted, note, say};
@@ -19,6 +19,9 @@ pub struct Init {
     /// Every node of the new cluster, each running `tessel node` on an empty folder
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
+    /// How many replicas each host has: 3, or 5 to survive two failures at once
+    #[arg(long, value_name = "COUNT", default_value = "3")]
+    replicas: Replication,
     /// How long to wait for nodes that are still starting, and then for them to reach each other
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     timeout: Duration,
@@ -29,7 +32,7 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let map = tessel_server::found_cluster(&self.nodes, self.timeout)?;
+        let map = tessel_server::found_cluster_with(&self.nodes, self.replicas, self.timeout)?;
         wait_until_whole(&map, &self.nodes, self.timeout);
         if map.hosts.values().any(|replicas| replicas.len() == 1) {
             note("With fewer than three nodes each host has one replica, whose disk must survive.");

@@ -21,6 +21,7 @@ mod overrule;
 mod path;
 mod place;
 mod refound;
+mod replicas;
 mod settings;
 mod siblings;
 mod status;
@@ -87,6 +88,8 @@ enum Command {
     Remove(membership::Remove),
     /// Remove a node, and make another the home of its variables
     Replace(membership::Replace),
+    /// Show or change how many replicas each host has
+    Replicas(replicas::Replicas),
     /// Make restarted replicas stop waiting for a node that is gone for good
     Override(overrule::Override),
     /// Make a new folder for a node that lost its own before its host had any data
@@ -137,6 +140,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Undrain(undrain) => undrain.run(),
         Command::Remove(remove) => remove.run(),
         Command::Replace(replace) => replace.run(),
+        Command::Replicas(replicas) => replicas.run(),
         Command::Override(order) => order.run(),
         Command::Refound(refound) => refound.run(),
         Command::Upgrade(upgrade) => upgrade.run(),

@@ -176,7 +176,9 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     let permanent = map.members.iter().filter(|(other, it)| it.permanent && stays(**other)).count();
     let needed = map.replicas_on(node).map(|host| {
         let is_guest = |&&replica: &&NodeId| stays(replica) && !map.members[&replica].permanent;
-        map.wanted(host).len() - map.wanted(host).iter().filter(is_guest).count()
+        // The directory goes back to three replicas by itself.
+        let count = map.wanted(host).len().min(map.replication().count());
+        count.saturating_sub(map.wanted(host).iter().filter(is_guest).count())
     });
     match needed.max().filter(|&needed| needed > permanent) {
         None => Ok(()),
@@ -187,11 +189,14 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     }
 }
 
-/// Fails if another replica of one of the node's hosts is on a node that was declared gone. That
+/// Fails if one of the node's hosts can spare no more replicas than were declared gone already. That
 /// cannot be undone, and the host would never have a majority again. A survey cannot rule this out,
 /// because two commands may both take theirs before either changes the map.
 fn check_not_second(map: &ClusterMap, node: NodeId) -> Result<(), String> {
-    let gone = |host| Some((host, map.holders(host).find(|&other| map.has_dismissed(other))?));
+    let gone = |host| {
+        let spare = (map.hosts[&host].len().min(map.wanted(host).len()) / 2).saturating_sub(1);
+        Some((host, map.holders(host).filter(|&other| map.has_dismissed(other)).nth(spare)?))
+    };
     match map.replicas_on(node).find_map(gone).filter(|_| !map.has_dismissed(node)) {
         None => Ok(()),
         Some((host, other)) => Err(format!(
@@ -230,7 +235,7 @@ impl Subject {
         };
         let mut map = self.client.amend_map(edit)?;
         if !self.no_wait {
-            map = self.watch(map);
+            map = watch(&self.client, map);
         }
         let outcome = match map.standings.get(&node) {
             Some(&standing) => under_way::describe_node(&map, node, standing),
@@ -253,25 +258,25 @@ impl Subject {
         }
         Ok(())
     }
+}
 
-    /// Returns the map once no replica or leader will move any more, unless a node returns or joins.
-    fn watch(&self, mut map: ClusterMap) -> ClusterMap {
-        let (mut said, mut progress) = (Vec::new(), Progress { last_seen: Instant::now() });
-        loop {
-            thread::sleep(LOOK_EVERY);
-            // The node that we were pointed at may be the one that is leaving.
-            let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
-            let addresses: Vec<_> = staying.map(|(_, it)| it.address.clone()).take(3).collect();
-            let survey = Survey::take(&addresses, self.client.probe_timeout());
-            let Ok(survey) = survey.or_else(|_| self.client.survey()) else { continue };
-            if survey.map.epoch >= map.epoch {
-                map = ClusterMap::clone(&survey.map);
-                let news = under_way::find(&survey);
-                news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
-                said = news;
-                if progress.has_ended(&survey, Instant::now()) {
-                    return map;
-                }
+/// Returns the map once no replica or leader will move any more, unless a node returns or joins.
+pub fn watch(client: &Client, mut map: ClusterMap) -> ClusterMap {
+    let (mut said, mut progress) = (Vec::new(), Progress { last_seen: Instant::now() });
+    loop {
+        thread::sleep(LOOK_EVERY);
+        // The node that we were pointed at may be the one that is leaving.
+        let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
+        let addresses: Vec<_> = staying.map(|(_, it)| it.address.clone()).take(3).collect();
+        let survey = Survey::take(&addresses, client.probe_timeout());
+        let Ok(survey) = survey.or_else(|_| client.survey()) else { continue };
+        if survey.map.epoch >= map.epoch {
+            map = ClusterMap::clone(&survey.map);
+            let news = under_way::find(&survey);
+            news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
+            said = news;
+            if progress.has_ended(&survey, Instant::now()) {
+                return map;
             }
         }
     }

@@ -5,13 +5,14 @@
 //! can know that, so this command explains the risk and acts only when told that it is accepted.
 //!
 //! A node that was started on another folder also refuses the order while its earlier process may be
-//! running. This command names that process, and passes on the operator's word that it has stopped.
+//! running. This command names that process, and passes on the operator's word that it has stopped. In a host
+//! whose third member is logged out, that word is all that such a node waits for.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
@@ -25,9 +26,9 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct Override {
     /// The node that will not come back: its number or, if it is not a member, its address in
-    /// --peers
+    /// --peers. Leave it out if a node waits only for the word that its earlier process has stopped
     #[arg(long, value_name = "NODE")]
-    gone: String,
+    gone: Option<String>,
     /// Only this host's replicas [default: all that wait for the node]
     #[arg(long)]
     host: Option<u32>,
@@ -45,7 +46,8 @@ pub struct Override {
 
 impl Override {
     pub fn run(self) -> Result<()> {
-        let (survey, gone) = (self.client.survey()?, &self.gone);
+        let survey = self.client.survey()?;
+        let Some(gone) = &self.gone else { return self.vouch(&survey) };
         let member = gone.parse().ok().map(NodeId);
         if let Some(node) = member {
             ensure!(survey.map.members.contains_key(&node), "the cluster has no node {gone}");
@@ -54,11 +56,14 @@ impl Override {
                 "node {gone} is running, so it is not gone; check that the other nodes can reach it"
             );
         }
-        let waiting = self.waiting_replicas(&survey, member);
+        let waiting = self.waiting_replicas(&survey, |_, replica| waits_for(replica, gone));
+        if waiting.is_empty() && !self.rivalled(&survey).is_empty() {
+            return self.vouch(&survey);
+        }
         ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
         let nodes: BTreeSet<_> = waiting.iter().map(|&(node, _)| node).collect();
         let predecessors = self.predecessors(&survey, &nodes)?;
-        self.check_consent(&survey, &nodes, &predecessors)?;
+        self.check_consent(&survey, gone, &nodes, &predecessors)?;
         for &node in &nodes {
             if predecessors.iter().any(|(of, _)| *of == node) {
                 self.give_word(self.probe(&survey, node))?;
@@ -101,6 +106,39 @@ impl Override {
         Ok(())
     }
 
+    /// Passes the operator's word to the nodes that wait for nothing else. No data is at risk if it is true.
+    fn vouch(&self, survey: &Survey) -> Result<()> {
+        let nodes = self.rivalled(survey);
+        ensure!(
+            !nodes.is_empty(),
+            "no node is waiting for its earlier process; name the node that they wait for with --gone"
+        );
+        let predecessors = self.predecessors(survey, &nodes)?;
+        if let Some(risk) = self.unstopped(&predecessors, "a peer that loses its disk") {
+            bail!("nothing was changed: {risk}");
+        }
+        for node in nodes {
+            self.give_word(self.probe(survey, node))?;
+            ensure!(
+                self.predecessors(survey, &[node].into())?.is_empty(),
+                "node {node} cannot take your word for a host until another of its replicas has \
+                 answered; see `tessel status`, and try again"
+            );
+            if self.client.json {
+                say(json!({ "node": node }))?;
+            } else {
+                say(format_args!("Node {node} no longer waits for its earlier process."))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The nodes that wait for proof that an earlier process of their own has stopped.
+    fn rivalled(&self, survey: &Survey) -> BTreeSet<NodeId> {
+        let waits = |node: NodeId, replica: &ReplicaStatus| waits_for(replica, &node.to_string());
+        self.waiting_replicas(survey, waits).into_iter().map(|(node, _)| node).collect()
+    }
+
     fn probe<'a>(&self, survey: &'a Survey, node: NodeId) -> Probe<'a> {
         let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
         Probe { address, cluster, node, timeout: self.client.timeout }
@@ -135,27 +173,34 @@ impl Override {
         Ok(all)
     }
 
+    /// What the `predecessors` could do with an `accomplice`, unless the operator has said that all have stopped.
+    fn unstopped(
+        &self,
+        predecessors: &[(NodeId, Predecessor)],
+        accomplice: &str,
+    ) -> Option<String> {
+        predecessors.iter().find(|(_, process)| !self.stopped.contains(&process.id))?;
+        let processes: Vec<_> = predecessors.iter().map(|(node, it)| describe(*node, it)).collect();
+        let ids: Vec<_> = predecessors.iter().map(|(_, it)| it.id.to_string()).collect();
+        Some(format!(
+            "an earlier process may still be running, and with {accomplice} it would be a second \
+             majority that loses confirmed writes: {}. Being silent, frozen or cut off is not \
+             enough, so kill it or power its machine off, make sure that no other process runs \
+             as that node, and only then repeat this with --stopped {}",
+            processes.join("; "),
+            ids.join(",")
+        ))
+    }
+
     /// Fails unless the operator has accepted each risk, and says which are left.
     fn check_consent(
         &self,
         survey: &Survey,
+        gone: &str,
         nodes: &BTreeSet<NodeId>,
         predecessors: &[(NodeId, Predecessor)],
     ) -> Result<()> {
-        let (gone, mut risks) = (&self.gone, Vec::new());
-        if predecessors.iter().any(|(_, process)| !self.stopped.contains(&process.id)) {
-            let processes: Vec<_> =
-                predecessors.iter().map(|(node, it)| describe(*node, it)).collect();
-            let ids: Vec<_> = predecessors.iter().map(|(_, it)| it.id.to_string()).collect();
-            risks.push(format!(
-                "an earlier process may still be running, and with node {gone} it would be a second \
-                 majority that loses confirmed writes: {}. Being silent, frozen or cut off is not \
-                 enough, so kill it or power its machine off, make sure that no other process runs \
-                 as that node, and only then repeat this with --stopped {}",
-                processes.join("; "),
-                ids.join(",")
-            ));
-        }
+        let mut risks = Vec::from_iter(self.unstopped(predecessors, &format!("node {gone}")));
         if !self.accept_data_loss {
             risks.push(format!(
                 "if the disk of {} is old or was emptied, transactions that only node {gone} still \
@@ -175,19 +220,28 @@ impl Override {
         Ok(())
     }
 
-    fn waiting_replicas(&self, survey: &Survey, member: Option<NodeId>) -> Vec<(NodeId, HostId)> {
-        let waits = |hosted: &ReplicaStatus| match (member, &hosted.role, &hosted.hindrance) {
-            (None, ..) => hosted.unheard_seeds.contains(&self.gone),
-            (Some(gone), Role::Waiting(on), _)
-            | (Some(gone), _, Some(Hindrance::Witnesses(on))) => on.contains(&gone),
-            _ => false,
-        };
+    fn waiting_replicas(
+        &self,
+        survey: &Survey,
+        waits: impl Fn(NodeId, &ReplicaStatus) -> bool,
+    ) -> Vec<(NodeId, HostId)> {
         let hosts =
             survey.map.hosts.keys().filter(|host| self.host.is_none_or(|only| only == host.0));
         (hosts.flat_map(|&host| survey.replicas(host)))
-            .filter(|(_, hosted)| waits(&hosted.replica))
+            .filter(|(node, hosted)| waits(*node, &hosted.replica))
             .map(|(node, hosted)| (node, hosted.host))
             .collect()
+    }
+}
+
+/// `gone` is a node's number, or else the address of a seed.
+fn waits_for(replica: &ReplicaStatus, gone: &String) -> bool {
+    match (gone.parse().ok().map(NodeId), &replica.role, &replica.hindrance) {
+        (None, ..) => replica.unheard_seeds.contains(gone),
+        (Some(gone), Role::Waiting(on), _) | (Some(gone), _, Some(Hindrance::Witnesses(on))) => {
+            on.contains(&gone)
+        }
+        _ => false,
     }
 }
 

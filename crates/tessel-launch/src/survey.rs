@@ -98,6 +98,19 @@ impl Survey {
         backers.map(|(node, _)| node).collect()
     }
 
+    /// The two voters of `host`, if its most advanced replica has only two.
+    pub fn pair(&self, host: HostId) -> Option<&[NodeId]> {
+        let replicas = self.replicas(host).map(|(_, hosted)| &hosted.replica);
+        let newest = replicas.max_by_key(|replica| replica.last_index)?;
+        Some(&newest.voters[..]).filter(|voters| voters.len() == 2)
+    }
+
+    /// Whether the replica of `host` on `node` has rejoined, and has not been logged out.
+    pub fn takes_part(&self, host: HostId, node: NodeId) -> bool {
+        self.replica(host, node).is_some_and(|hosted| takes_part(&hosted.replica.role))
+            && self.pair(host).is_none_or(|pair| pair.contains(&node))
+    }
+
     fn has_majority(&self, host: HostId, leader: &CopyStatus) -> bool {
         self.backers(host, leader).len() > leader.replica.voters.len() / 2
     }
@@ -117,10 +130,10 @@ impl Survey {
 
     /// Whether every replica of every host takes part, so that a host with three can lose any one.
     pub fn is_whole(&self) -> bool {
-        self.map.hosts.iter().all(|(&host, nodes)| {
-            let mut replicas = nodes.iter().map(|&node| self.replica(host, node));
-            replicas.all(|hosted| hosted.is_some_and(|it| takes_part(&it.replica.role)))
-        })
+        self.map
+            .hosts
+            .iter()
+            .all(|(&host, nodes)| nodes.iter().all(|&it| self.takes_part(host, it)))
     }
 
     /// Whether the nodes that answered have fully recovered: every host has a leader and is not
@@ -131,10 +144,7 @@ impl Survey {
 
     pub(crate) fn has_settled(&self, host: HostId) -> bool {
         let Some(replicas) = self.map.hosts.get(&host) else { return false };
-        let is_back = |&node: &NodeId| {
-            self.report(node).is_none()
-                || self.replica(host, node).is_some_and(|hosted| takes_part(&hosted.replica.role))
-        };
+        let is_back = |&node: &NodeId| self.report(node).is_none() || self.takes_part(host, node);
         let is_right = |leader| leader == replicas[0] || self.report(replicas[0]).is_none();
         !self.map.moves.contains_key(&host)
             && replicas.iter().all(is_back)

@@ -87,6 +87,7 @@ fn hardware(sys: &Path) -> Option<u64> {
 #[derive(Clone)]
 pub struct Machine {
     me: Process,
+    hardware: Option<u64>,
     /// The boots of this machine that the node's folder has run under.
     boots: Vec<u64>,
 }
@@ -104,7 +105,7 @@ impl Machine {
         record_boot: impl FnOnce(u64, u64) -> Result<Vec<u64>, E>,
     ) -> Result<Self, E> {
         let boots = hardware.map(|hardware| record_boot(hardware, me.boot)).transpose()?;
-        Ok(Self { boots: boots.unwrap_or_default(), me })
+        Ok(Self { boots: boots.unwrap_or_default(), hardware, me })
     }
 
     /// Its [name](machine_identity).
@@ -115,6 +116,16 @@ impl Machine {
     /// A number that is different after each reboot.
     pub fn boot(&self) -> u64 {
         self.me.boot
+    }
+
+    /// A digest of its hardware, if it shows an id.
+    pub fn hardware(&self) -> Option<u64> {
+        self.hardware
+    }
+
+    /// A number that is the same only for processes that see each other's [`LivenessLock`]s.
+    pub fn lock_scope(&self) -> Option<u64> {
+        LivenessLock::file_identity().filter(|_| self.me.boot != 0).map(|file| file ^ self.me.boot)
     }
 
     /// The boots of this hardware that the node's folder has run under, or none if it shows no id.
@@ -190,8 +201,10 @@ mod tests {
 
     #[test]
     fn a_session_is_gone_once_its_lock_is_seen_to_be_free() {
-        let (machine, session) =
-            (Machine { me: this_process(), boots: vec![] }, SessionId(fastrand::u64(..)));
+        let (machine, session) = (
+            Machine { me: this_process(), hardware: None, boots: vec![] },
+            SessionId(fastrand::u64(..)),
+        );
         let (process, lock) = worker_process(session);
         assert!(!machine.has_lost(&holder(session, process.clone())));
         drop(lock);
@@ -250,7 +263,7 @@ mod tests {
     #[test]
     fn of_a_worker_with_no_lock_only_an_exit_or_a_reused_pid_is_proof() {
         let me = this_process();
-        let machine = &Machine { me: me.clone(), boots: vec![] };
+        let machine = &Machine { me: me.clone(), hardware: None, boots: vec![] };
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let started = Stat::of(child.id()).unwrap().started;
         let other = Process { pid: child.id(), started, ..me.clone() };

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use tessel_placement as placement;
 use tessel_wire::handshake::{Charter, Founding, Greeting, Hello};
-use tessel_wire::{ClusterId, ClusterMap, Format, Member};
+use tessel_wire::{ClusterId, ClusterMap, Format, Member, Replication};
 
 use crate::call::{Call, in_parallel};
 use crate::{CallError, system};
@@ -35,6 +35,9 @@ pub enum FoundError {
     /// An address was given twice, or two nodes advertise the same one.
     #[error("two of the nodes have the address {0}; give each one that the others can reach")]
     SameAddress(String),
+    /// The nodes cannot give each host five replicas, for this reason. Nothing was changed.
+    #[error("nothing was founded: {0}")]
+    NoRoomForFive(String),
     /// A node is already in a cluster. Nothing was changed.
     #[error(
         "the node at {address} is already in cluster {cluster}; a cluster is founded only once"
@@ -77,6 +80,15 @@ pub fn found_cluster(
     addresses: &[String],
     timeout: Duration,
 ) -> Result<Arc<ClusterMap>, FoundError> {
+    found_cluster_with(addresses, Replication::default(), timeout)
+}
+
+/// As [`found_cluster`], with this many replicas of each host.
+pub fn found_cluster_with(
+    addresses: &[String],
+    replication: Replication,
+    timeout: Duration,
+) -> Result<Arc<ClusterMap>, FoundError> {
     check_distinct(addresses)?;
     system::raise_file_limit();
     let deadline = Instant::now() + timeout;
@@ -92,7 +104,7 @@ pub fn found_cluster(
     let unfinished = unfinished(&founded, &members)?;
     failure.map_or(Ok(()), Err)?;
     let format = common_format(candidates.iter().map(|(_, call, _)| call));
-    let map = unfinished.map_or_else(|| draw_up(members, format), Ok)?;
+    let map = unfinished.map_or_else(|| draw_up(members, format, replication), Ok)?;
 
     let verdicts = in_parallel(candidates, |(address, call, member)| {
         let (&node, _) = (map.members.iter())
@@ -158,13 +170,23 @@ pub(crate) fn common_format<'a>(calls: impl Iterator<Item = &'a Call>) -> Format
     calls.map(|call| call.format).fold(Format::NEWEST, Format::min)
 }
 
-pub(crate) fn draw_up(members: Vec<Member>, format: Format) -> Result<Arc<ClusterMap>, FoundError> {
+pub(crate) fn draw_up(
+    members: Vec<Member>,
+    format: Format,
+    replication: Replication,
+) -> Result<Arc<ClusterMap>, FoundError> {
     if members.is_empty() {
         return Err(FoundError::NoNodes);
     }
     check_distinct(members.iter().map(|member| &member.address))?;
-    let map = placement::found(ClusterId(system::random()), members);
-    Ok(Arc::new(ClusterMap { formats: format.into(), ..map }))
+    let cluster = ClusterId(system::random());
+    let mut blank = ClusterMap { cluster, formats: format.into(), ..ClusterMap::default() };
+    blank.set_replication(replication);
+    let map = placement::found_as(blank, members);
+    if replication == Replication::Five {
+        map.check_room_for_five().map_err(FoundError::NoRoomForFive)?;
+    }
+    Ok(Arc::new(map))
 }
 
 pub(crate) fn check_distinct<'a>(

@@ -22,12 +22,12 @@ const ASKED: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The greatest claim of the node `me` that its folder's `map` or any of a few other nodes has. The
-/// folder may be old, and the node may have moved or been replaced since. Also returns how many answered.
+/// folder may be old, and the node may have moved or been replaced since.
 pub fn latest_claim(
     map: &ClusterMap,
     me: NodeId,
     seeds: &[String],
-) -> Result<(AddressClaim, usize), NodeError> {
+) -> Result<AddressClaim, NodeError> {
     let members = map.others_from(0, me).take(ASKED).map(|node| &map.members[&node].address);
     let asked: BTreeSet<_> = seeds.iter().take(ASKED).chain(members).collect();
     let answers = in_parallel(asked, |other| Some((other, fetch_map(other, TIMEOUT).ok()?)));
@@ -41,7 +41,7 @@ pub fn latest_claim(
         return Err(NodeError::OtherCluster { ours: map.cluster, seed, theirs });
     }
     let claims = ours.iter().filter_map(|(_, it)| it.claim(me));
-    Ok((claims.chain(map.claim(me)).max().unwrap_or_default(), ours.len()))
+    Ok(claims.chain(map.claim(me)).max().unwrap_or_default())
 }
 
 /// Fails if `node`, which is to start at `address`, still answers at one of its `earlier` addresses.

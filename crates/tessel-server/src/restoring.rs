@@ -45,7 +45,8 @@ impl Restoring {
                 Err(error) => return Err(FoundError::Unavailable(address, error)),
             }
         }
-        let map = draw_up(members, common_format(calls.iter().map(|(_, call)| call)))?;
+        let format = common_format(calls.iter().map(|(_, call)| call));
+        let map = draw_up(members, format, Default::default())?;
         Ok(Self { map, calls: (1..).map(NodeId).zip(calls).collect() })
     }
 

@@ -14,13 +14,14 @@
 //!   majority of its replicas among the siblings of `--nodes`, whose folders are copied together.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use tessel_node::{Origin, add_predecessors};
+use tessel_node::{Origin, Seat, add_predecessors, confirmed_claim};
 use tessel_process::{LivenessLock, worker_process};
-use tessel_store::{Folder, Mark, Replacing};
+use tessel_store::{Folder, Identity, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{AddressClaim, NodeId, Predecessor, PredecessorId, SessionId};
+use tessel_wire::{AddressClaim, ClusterMap, NodeId, Predecessor, PredecessorId, Run, SessionId};
 
 use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};
@@ -31,6 +32,8 @@ pub struct Tenure {
     path: PathBuf,
     _alive: Option<LivenessLock>,
     _present: Option<LivenessLock>,
+    /// The lock that one process at a time on this machine can have for this node, on whichever folder.
+    seat: Option<LivenessLock>,
 }
 
 impl Tenure {
@@ -41,7 +44,7 @@ impl Tenure {
         seeds: &[String],
         has_siblings: bool,
     ) -> Result<(), NodeError> {
-        let (identity, map) = folder.membership().expect("only a member can have a rival");
+        let (identity, mut map) = folder.membership().expect("only a member can have a rival");
         let (node, path) = (identity.node, folder.path().to_owned());
         let (origin, rival) = match Mark::Replacing.read(&path)? {
             None => (None, AddressClaim::default()),
@@ -57,23 +60,36 @@ impl Tenure {
         }
         let found = last.as_ref().map_or(Ok(Origin::InPlace), |it| it.origin(folder, &machine))?;
         let (is_marked, origin) = (origin.is_some(), origin.unwrap_or(found));
-        let own = map.claim(node).unwrap_or_default();
+        if let Some(confirmed) = confirmed_claim(&map, node, &folder.runs()?) {
+            Arc::make_mut(&mut map).accept(node, confirmed);
+            folder.enrol(identity, &map, &[])?;
+        }
+        let (own, saved) = (map.claim(node).unwrap_or_default(), folder.predecessors()?);
+        let mut predecessors = saved.clone().unwrap_or_default();
         let (mut latest, mut claim) = (own.clone(), None);
         if origin.must_claim(&map, node, address) {
-            let heard;
-            (latest, heard) = relocation::latest_claim(&map, node, seeds)?;
+            latest = relocation::latest_claim(&map, node, seeds)?;
             latest.generation = latest.generation.max(rival.generation);
             let (clock, nonce) = (SystemTime::now().into(), system::random());
-            let next = origin.next_claim(address, &own, &latest, heard, clock, nonce);
+            let next = origin.next_claim(address, &own, &latest, &mut predecessors, clock, nonce);
             claim = Some(next.ok_or_else(|| retire(&path, node, address, &latest))?);
             relocation::check_vacated([&own, &latest], address, map.cluster, node)?;
         }
 
         // Each step is saved before the next, so a crash only makes the next start repeat some.
+        // Release 0.2 leaves no record of where a folder was once it has stopped, so it may be a copy.
+        let is_untraced = last.is_none() && folder.runs()?.contains_key(&node);
         let original = last.filter(|_| found != Origin::InPlace);
         let original = original.map(|it| describe(folder, node, it, &own.address)).transpose()?;
-        let other = (is_marked || latest > own).then(|| unseen(latest.address));
-        record(folder, original.into_iter().chain(other))?;
+        let other = (is_marked || latest > own).then(|| (unseen(latest.address), None));
+        // A file that cannot be read may have named anyone.
+        let unread = (saved.is_none() || is_untraced).then(|| (unseen(own.address), None));
+        // No one can have reached a program that did not listen.
+        let new = [unread, original, other].into_iter().flatten();
+        add_predecessors(&mut predecessors, new.filter(|it| !it.0.address.is_empty()), &map, node);
+        if saved.as_ref() != Some(&predecessors) {
+            folder.save_predecessors(&predecessors)?;
+        }
         if let Some(claim) = claim {
             tracing::info!(?origin, address, "this node takes over from its earlier processes");
             let mut map = (*map).clone();
@@ -96,7 +112,16 @@ impl Tenure {
         let occupant = Occupant { holder, address: address.into(), lock: folder.lock_identity()? };
         Mark::Running.write(folder.path(), &occupant)?;
         let _present = LivenessLock::take(presence(occupant.lock)).ok();
-        Ok(Self { path: folder.path().into(), _alive, _present })
+        let number =
+            |(me, map): (Identity, Arc<ClusterMap>)| map.cluster.0 ^ u64::from(me.node.0) << 32;
+        let seat = folder.membership().map(number).and_then(LivenessLock::take_alone);
+        Ok(Self { path: folder.path().into(), _alive, _present, seat })
+    }
+
+    /// Where this process is, as far as that can be proven.
+    pub fn seat(&self, machine: &Machine) -> Seat {
+        let boot = machine.hardware().zip(Some(machine.boot()).filter(|&boot| boot != 0));
+        Seat { lock: self.seat.as_ref().and(machine.lock_scope()), boot }
     }
 
     /// Records that the node, which is at `address`, has been superseded by a process with the claim
@@ -146,38 +171,24 @@ fn check_lone_replicas(
     Err(NodeError::MayBeRunning { node, host, address: last.address.clone(), mark })
 }
 
-/// The process on the folder that this one was copied or moved from.
+/// The process on the folder that this one was copied or moved from, and its run if that stopped cleanly.
 fn describe(
     folder: &Folder,
     node: NodeId,
     last: LastStart,
     address: &str,
-) -> Result<Predecessor, NodeError> {
+) -> Result<(Predecessor, Option<Run>), NodeError> {
     let pid = last.occupant.map(|occupant| occupant.holder.process.pid);
-    let run = folder.runs()?.remove(&node).filter(|_| pid.is_some());
-    let started_us = run.map(|run| run.generation);
-    Ok(Predecessor { machine: Some(last.site.machine), pid, started_us, ..unseen(address.into()) })
+    let (run, machine) = (folder.runs()?.remove(&node), Some(last.site.machine));
+    let started_us = run.filter(|_| pid.is_some()).map(|run| run.generation);
+    let process = Predecessor { machine, pid, started_us, ..unseen(address.into()) };
+    Ok((process, run.filter(|_| pid.is_none())))
 }
 
 /// A process on a folder of which this one knows only the address.
 fn unseen(address: String) -> Predecessor {
     let id = PredecessorId(system::random() as u32);
     Predecessor { id, address, machine: None, pid: None, started_us: None }
-}
-
-fn record(folder: &Folder, new: impl Iterator<Item = Predecessor>) -> Result<(), NodeError> {
-    let (identity, map) = folder.membership().expect("only a member has predecessors");
-    let saved = folder.predecessors()?;
-    // A file that cannot be read may have named anyone.
-    let address = || map.claim(identity.node).unwrap_or_default().address;
-    let new = saved.is_none().then(|| unseen(address())).into_iter().chain(new);
-    let mut all = saved.clone().unwrap_or_default();
-    // No one can have reached a program that did not listen.
-    add_predecessors(&mut all, new.filter(|it| !it.address.is_empty()), &map, identity.node);
-    if saved.as_ref() != Some(&all) {
-        folder.save_predecessors(&all)?;
-    }
-    Ok(())
 }
 
 fn retire(folder: &Path, node: NodeId, address: &str, rival: &AddressClaim) -> NodeError {
@@ -200,7 +211,6 @@ fn replaced(folder: &Path, node: NodeId, address: &str, rival: &AddressClaim) ->
 /// A snapshot's lock has the inode of the original's, which is still locked on another device.
 #[test]
 fn a_mounted_snapshot_of_a_running_nodes_disk_is_a_copy() {
-    use tessel_store::Identity;
     use tessel_wire::{ClusterId, Member};
 
     let dir = tempfile::tempdir().unwrap();

@@ -58,7 +58,7 @@ pub use format::{Format, Formats};
 pub use ids::*;
 pub use job::*;
 pub use map::*;
-pub use predecessor::{Predecessor, PredecessorId, Predecessors};
+pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Trail};
 pub use replication::Replication;
 pub use role::Role;
 pub use seal::Secret;

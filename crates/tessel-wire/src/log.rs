@@ -131,6 +131,11 @@ impl Configuration {
         self.nodes().any(|named| named == node)
     }
 
+    /// Whether it names two voters, and no one else.
+    pub fn is_pair(&self) -> bool {
+        self.voters.len() == 2 && self.learners.is_empty()
+    }
+
     pub fn is_exactly(&self, voters: &[NodeId]) -> bool {
         self.voters == voters && self.learners.is_empty()
     }

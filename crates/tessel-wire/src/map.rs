@@ -55,7 +55,8 @@ pub struct Run {
     /// about to be shut out, so it must not displace the run at the new address.
     pub claim: u64,
     pub generation: u64,
-    /// Drawn at random, since two copies of a folder may reach the same generation.
+    /// Partly random, since two copies of a folder may reach the same generation. The rest says where the
+    /// run is (`node/seat.rs`).
     pub nonce: u64,
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::Resource;
 use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
-use crate::{ClusterMap, HostId, NodeId, Runs, TxId, reclaim, replica};
+use crate::{ClusterMap, HostId, NodeId, Run, RunState, Runs, TxId, reclaim, replica};
 
 /// A message is never delivered twice. It may be lost, or overtaken by much later ones, only if its
 /// link breaks. Both nodes learn of a break by the time that they next hear each other.
@@ -35,6 +35,12 @@ pub enum PeerMessage {
     Envelope(Box<Envelope>),
     /// What the sender is short of, if anything. A shortage is repeated while it lasts. Since format 0.3.
     Shortage(Option<Resource>),
+    /// What is true of this run of the sender's node. Since format 0.3.
+    RunState(Run, RunState),
+    /// Asks whether the sender's earlier runs are over. Gets `Vouch` if they are. Since format 0.3.
+    AskToVouch,
+    /// No run of the receiver's node that the sender knows of can count beside this one. Since format 0.3.
+    Vouch(Run),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

@@ -1,13 +1,13 @@
 //! The earlier processes of a node that may still be running. All of this is of format 0.3.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::HostId;
+use crate::{HostId, NodeId, Run};
 
 /// What an operator calls a [`Predecessor`], in saying that it has stopped. It is drawn at random,
 /// so that a word on one process can never be taken for a word on another.
@@ -51,4 +51,28 @@ pub struct Predecessors {
     /// The hosts in which none of them can count again. Either every other replica has answered a
     /// later process, or some replica has and an operator has said that they have stopped.
     pub fenced: BTreeSet<HostId>,
+    /// A run on an earlier folder that stopped cleanly, at a time when no run before it could count.
+    pub ended: Option<Run>,
+    /// The generation of the folder's claim, for as long as that is tentative.
+    pub tentative: Option<u64>,
+    /// What this node could vouch for, when the other node of a pair comes back on another folder.
+    pub trails: BTreeMap<NodeId, Trail>,
+}
+
+/// Consecutive runs of another node, as one node has heard of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// The oldest comes first, and the greatest that is known comes last.
+    pub runs: Vec<Run>,
+    /// What the first of them has said of itself, if anything.
+    pub first: Option<RunState>,
+}
+
+/// What can become true of a run, and then stays so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RunState {
+    /// No earlier run of its node can count in any of its hosts.
+    Unrivalled,
+    /// It was unrivalled, and has stopped cleanly.
+    Ended,
 }

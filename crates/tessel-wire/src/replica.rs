@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Configuration, Entry, Point};
-use crate::{Estimate, NodeId, Runs, Term};
+use crate::{Estimate, NodeId, Replication, Runs, Term};
 
 /// One run of a replica, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,11 +16,17 @@ pub struct Incarnation(#[serde(with = "crate::codec::fixed")] pub u64);
 
 /// A host's replicas, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedReplicas", into = "EncodedReplicas")]
 pub struct KnownReplicas {
     /// The newest configuration known to be committed.
     pub since: Point,
     /// The nodes that this configuration or any later one names.
     pub nodes: BTreeSet<NodeId>,
+    /// Whether one of those configurations is a pair, whose third member is logged out. Since
+    /// format 0.3.
+    pub has_pair: bool,
+    /// Whether each of those configurations has at least five voters. Since format 0.3.
+    pub has_five: bool,
 }
 
 impl KnownReplicas {
@@ -30,13 +36,44 @@ impl KnownReplicas {
             *self = other;
         } else if other.since == self.since {
             self.nodes.extend(other.nodes);
+            self.has_pair |= other.has_pair;
+            self.has_five &= other.has_five;
         }
     }
 }
 
 impl From<&Configuration> for KnownReplicas {
     fn from(committed: &Configuration) -> Self {
-        Self { since: committed.at, nodes: committed.nodes().collect() }
+        Self {
+            since: committed.at,
+            nodes: committed.nodes().collect(),
+            has_pair: false,
+            has_five: committed.voters.len() >= Replication::Five.count(),
+        }
+    }
+}
+
+/// [`KnownReplicas`] in the layout of format 0.2. Each flag is a number that no node has. Neither is
+/// set in a cluster of that format, which has no such configurations.
+#[derive(Serialize, Deserialize)]
+struct EncodedReplicas {
+    since: Point,
+    nodes: BTreeSet<NodeId>,
+}
+
+const HAS_PAIR: NodeId = NodeId(u32::MAX);
+const HAS_FIVE: NodeId = NodeId(0);
+
+impl From<KnownReplicas> for EncodedReplicas {
+    fn from(KnownReplicas { since, mut nodes, has_pair, has_five }: KnownReplicas) -> Self {
+        nodes.extend(has_pair.then_some(HAS_PAIR).into_iter().chain(has_five.then_some(HAS_FIVE)));
+        Self { since, nodes }
+    }
+}
+
+impl From<EncodedReplicas> for KnownReplicas {
+    fn from(EncodedReplicas { since, mut nodes }: EncodedReplicas) -> Self {
+        Self { since, has_pair: nodes.remove(&HAS_PAIR), has_five: nodes.remove(&HAS_FIVE), nodes }
     }
 }
 

@@ -1,7 +1,10 @@
 //! How many replicas the hosts of a cluster should have.
 
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
 use crate::log::Point;
-use crate::{ClusterMap, HostId, Member};
+use crate::{ClusterMap, Format, HostId, Member, NodeId};
 
 /// The cluster's setting for the number of replicas of each host. Since format 0.3.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,6 +17,18 @@ pub enum Replication {
 impl Replication {
     pub const fn count(self) -> usize {
         self as usize
+    }
+}
+
+impl FromStr for Replication {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "3" => Ok(Self::Three),
+            "5" => Ok(Self::Five),
+            _ => Err("expected 3 or 5"),
+        }
     }
 }
 
@@ -38,33 +53,75 @@ impl ClusterMap {
         }
     }
 
-    /// How many replicas `host` should have, given enough nodes for three. It is five only if
-    /// five members could hold one. Absent members count, so that an outage shrinks no host.
-    pub fn wanted_count(&self, _host: HostId) -> usize {
-        let five = Replication::Five.count();
-        let is_five =
-            self.replication() == Replication::Five && self.keepers().nth(five - 1).is_some();
-        if is_five { five } else { Replication::Three.count() }
+    /// Says why the hosts of this cluster cannot have five replicas, if they cannot.
+    pub fn check_room_for_five(&self) -> Result<(), String> {
+        if self.formats.in_use < Format::V0_3 {
+            return Err(
+                "five replicas need release 0.3 on every node, and in an upgraded cluster \
+                        `tessel upgrade finalise`"
+                    .into(),
+            );
+        }
+        match self.staying().count() {
+            nodes @ ..5 => Err(format!("five replicas need five permanent nodes, not {nodes}")),
+            _ => Ok(()),
+        }
     }
 
-    /// The members that may be given replicas whenever they are up.
-    fn keepers(&self) -> impl Iterator<Item = &Member> {
-        let staying = self.members.iter().filter(|(node, _)| !self.standings.contains_key(node));
-        staying.map(|(_, member)| member).filter(|member| member.permanent)
+    /// How many replicas `host` should have, given enough nodes for three. The directory has five wherever
+    /// five machines are in service, since every repair needs it. An absent member counts for the hosts that
+    /// it has, so that an outage shrinks none.
+    pub fn wanted_count(&self, host: HostId) -> usize {
+        let five = Replication::Five.count();
+        let counts = |node| !self.absent.contains(&node) || self.holders(host).any(|it| it == node);
+        let keepers = || self.staying().filter(|(node, _)| counts(**node));
+        let is_set = self.replication() == Replication::Five && keepers().nth(five - 1).is_some();
+        let has_five_machines = || {
+            let mut machines = BTreeSet::new();
+            let mut in_service = keepers().filter(|(node, _)| !self.standings.contains_key(node));
+            in_service.any(|(_, member)| machines.insert(&member.machine) && machines.len() == five)
+        };
+        let is_vital = host == HostId::DIRECTORY && self.formats.in_use >= Format::V0_3;
+        if is_set || (is_vital && has_five_machines()) { five } else { Replication::Three.count() }
+    }
+
+    fn staying(&self) -> impl Iterator<Item = (&NodeId, &Member)> {
+        self.members.iter().filter(|(node, member)| member.permanent && !self.is_leaving(**node))
     }
 }
 
-#[test]
-fn five_replicas_are_wanted_only_where_five_members_can_hold_them() {
-    use crate::{NodeId, Standing, frame};
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Standing, frame};
 
-    let member = Member { permanent: true, ..Member::default() };
-    let members = (1..=5).map(|n| (NodeId(n), member.clone())).collect();
-    let mut map = ClusterMap { members, absent: [NodeId(2)].into(), ..ClusterMap::default() };
-    assert_eq!(map.wanted_count(HostId(1)), 3);
-    map.set_replication(Replication::Five);
-    let mut map: ClusterMap = frame::decode(&frame::encode(&map)).unwrap();
-    assert_eq!(map.wanted_count(HostId(1)), 5);
-    map.standings.insert(NodeId(2), Standing::Drained);
-    assert_eq!(map.wanted_count(HostId(1)), 3);
+    /// A cluster with a node for each letter, which is its machine's name. Node 2 is absent.
+    fn cluster(letters: &str) -> ClusterMap {
+        let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
+        let members = (1..).map(NodeId).zip(letters.chars().map(member)).collect();
+        ClusterMap { members, absent: [NodeId(2)].into(), ..ClusterMap::default() }
+    }
+
+    #[test]
+    fn five_replicas_are_wanted_only_while_five_members_stay() {
+        let mut map = cluster("aaaaa");
+        assert_eq!(map.wanted_count(HostId(1)), 3);
+        map.set_replication(Replication::Five);
+        let mut map: ClusterMap = frame::decode(&frame::encode(&map)).unwrap();
+        map.standings.insert(NodeId(1), Standing::Drained);
+        assert_eq!((map.wanted_count(HostId(1)), map.check_room_for_five()), (5, Ok(())));
+        map.standings.insert(NodeId(1), Standing::Gone);
+        assert_eq!(map.wanted_count(HostId(1)), 3);
+        assert!(map.check_room_for_five().is_err_and(|why| why.ends_with("not 4")));
+    }
+
+    #[test]
+    fn the_directory_has_five_replicas_on_five_machines_once_the_upgrade_is_finalised() {
+        assert_eq!(cluster("aabbccdd").wanted_count(HostId::DIRECTORY), 3);
+        let mut map = cluster("abcde");
+        assert_eq!([HostId::DIRECTORY, HostId(1)].map(|host| map.wanted_count(host)), [5, 3]);
+        map.formats.in_use = Format::V0_2;
+        assert_eq!(map.wanted_count(HostId::DIRECTORY), 3);
+        assert!(map.check_room_for_five().is_err_and(|why| why.contains("finalise")));
+    }
 }

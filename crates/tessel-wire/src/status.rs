@@ -112,7 +112,8 @@ pub enum Hindrance {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// It has restarted, and may take no part until these replicas have answered it.
+    /// It has restarted, and may take no part until these replicas have answered it. Its own node is
+    /// among them while it needs proof that an earlier process of that node has stopped.
     Waiting(Vec<NodeId>),
     CatchingUp,
     #[default]

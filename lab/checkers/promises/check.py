@@ -24,6 +24,7 @@ import traceback
 from collections import namedtuple
 from pathlib import Path
 
+import dead_nodes
 import detours
 import faults
 import filling
@@ -44,9 +45,10 @@ RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
 SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS | stops.SCENARIOS
-SCENARIOS |= filling.SCENARIOS
+SCENARIOS |= filling.SCENARIOS | dead_nodes.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
 SPECIAL = SCENARIOS["absence"] + SCENARIOS["stops"] + SCENARIOS["growth"]
+SPECIAL += SCENARIOS["pairs"] + SCENARIOS["five"]
 SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
 
@@ -639,6 +641,8 @@ def parse_options():
         parser.error("--grown needs three or more nodes of the check's own")
     if {"growth", "lone_folder"} & set(options.scenarios) and not options.grown:
         parser.error("`growth` and `lone_folder` need --grown")
+    if "five" in options.scenarios and options.nodes < 5:
+        parser.error("`five` needs --nodes 5 or more")
     if unknown := set(options.scenarios) - set(DECKS):
         parser.error(f"there is no such scenario or fault: {unknown}")
     if unknown := set(options.languages) - set(languages.LANGUAGES):

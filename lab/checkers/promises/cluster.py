@@ -171,7 +171,7 @@ class Cluster:
     def is_settled(self):
         status = self.ask("status")
         is_still = status.get("healthy") and not any(it["moving_to"] for it in status["hosts"])
-        return is_still and all(len(it["copies"]) == 3 for it in status["hosts"][: len(self.nodes)])
+        return is_still and all(len(it["copies"]) >= 3 for it in status["hosts"][: len(self.nodes)])
 
     def addresses(self):
         return [node.address for node in self.nodes + self.visitors]

@@ -124,18 +124,14 @@ def replicas(f):
 
 
 def restart_beside_dead(f):
-    """A node that kept its disk must come back by an override, although a third is dead."""
+    """A node that stopped cleanly must come back by itself, although a third is dead."""
     f.severe, (dead, node, _) = True, replicas(f)
-
-    def is_served():
-        f.cluster.command("override", "--gone", dead.number, "--accept-data-loss")
-        return f.cluster.ask("status").get("served")
-
     with f.killed([dead]):
         linger(f)
         f.terminate(node)
         f.start([node])
-        f.run.expect("O10", f.comes_true(is_served, 30), "no override worked beside a dead node")
+        is_served = f.cluster.wait_until("served", 30).get("served")
+        f.run.expect("O4", is_served, "a node did not come back beside a dead one")
         linger(f)
 
 

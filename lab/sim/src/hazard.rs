@@ -78,6 +78,14 @@ pub enum Hazard {
     MachineLoss,
     /// A node runs short of disk or memory, or its disk fills completely and may stand still.
     Filling,
+    /// One of five replicas restarts or is replaced, and cannot reach another for long enough to skip it.
+    RestartBesideSilent,
+    /// Every machine loses power, and one stays away for long enough to be skipped.
+    BlackoutButOne,
+    /// The number of replicas is changed, often just as a node restarts.
+    Resize,
+    /// A member is logged out, and the other two restart, lose power or are replaced.
+    Pair,
 }
 
 impl Hazard {
@@ -209,6 +217,10 @@ impl Strike<'_> {
             Hazard::MachineOutage if self.dice.chance(0.5) => self.cut_off_machine(lasts),
             Hazard::MachineOutage => self.power_off(&self.world.nodes_beside(node), us(0)),
             Hazard::MachineLoss => self.lose_machine(),
+            Hazard::RestartBesideSilent => self.restart_beside_silent(),
+            Hazard::BlackoutButOne => self.blackout_but_one(),
+            Hazard::Resize => self.resize(),
+            Hazard::Pair => self.pair(),
             Hazard::CleanRestart => {
                 self.lasts += ms(400);
                 self.spell(Fault::Retire(node), Fault::Restart(node, Comeback::Intact));
@@ -256,7 +268,7 @@ impl Strike<'_> {
         }
     }
 
-    fn power_off(&mut self, nodes: &[NodeId], wait: Duration) {
+    pub(crate) fn power_off(&mut self, nodes: &[NodeId], wait: Duration) {
         for &node in nodes {
             let back = wait + self.dice.span(self.lasts / 4, self.lasts);
             self.world.inflict_after(wait, Fault::PowerOff(node));
@@ -345,7 +357,7 @@ impl Strike<'_> {
         }
     }
 
-    fn any_disk(&mut self) -> Comeback {
+    pub(crate) fn any_disk(&mut self) -> Comeback {
         self.dice.pick(&[Comeback::Intact, Comeback::Old, Comeback::Empty])
     }
 
@@ -468,11 +480,15 @@ impl Strike<'_> {
         }
     }
 
-    /// The replicas of this node's own host: its usual leader, and then its followers in either
+    /// The replicas of this node's own host: its usual leader, and then two followers in either
     /// order.
-    fn cast(&mut self) -> Option<[NodeId; 3]> {
+    pub(crate) fn cast(&mut self) -> Option<[NodeId; 3]> {
         let host = placement::home_host(self.node);
-        let mut replicas: [NodeId; 3] = self.world.map().hosts[&host][..].try_into().ok()?;
+        let mut all = self.world.map().hosts[&host].clone();
+        while all.len() > 3 {
+            all.remove(1 + self.dice.below(all.len() - 1));
+        }
+        let mut replicas: [NodeId; 3] = all.try_into().ok()?;
         if self.dice.chance(0.5) {
             replicas.swap(1, 2);
         }

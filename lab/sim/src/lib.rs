@@ -6,6 +6,7 @@
 
 pub mod check;
 mod copies;
+mod dead_nodes;
 pub mod deferred;
 mod dice;
 mod ending;
@@ -79,6 +80,10 @@ pub struct Options {
     pub full: bool,
     /// Whether nodes share machines, which go down or are destroyed as a whole.
     pub machines: bool,
+    /// Whether hosts have five replicas, or change between three and five.
+    pub five: bool,
+    /// Whether half of the faults log a member out, and then hit the other two.
+    pub pairs: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -116,6 +121,8 @@ pub fn run(seed: u64, options: Options) -> Report {
     if options.full {
         plan.hazards.extend(vec![hazard::Hazard::Filling; plan.hazards.len().max(1)]);
     }
+    let plan = if options.pairs { plan.with_pairs(&mut dice) } else { plan };
+    let plan = if options.five { plan.with_five_replicas(&mut dice) } else { plan };
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);

@@ -72,6 +72,12 @@ struct Arguments {
     /// Put several nodes on one machine, and have whole machines go down or be destroyed
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
     machines: bool,
+    /// Give hosts five replicas, or change between three and five, and restart nodes beside a silent one
+    #[arg(long, conflicts_with = "hours")]
+    five: bool,
+    /// Make half of the faults log a silent member out, and then hit the other two
+    #[arg(long, conflicts_with = "hours")]
+    pairs: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -104,6 +110,8 @@ fn main() -> ExitCode {
         kinds: arguments.kinds,
         full: arguments.full,
         machines: arguments.machines,
+        five: arguments.five,
+        pairs: arguments.pairs,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tessel_base::Pace;
 use tessel_reclaim::Retention;
+use tessel_wire::{Format, Replication};
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
@@ -49,6 +50,8 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let hardware = Hardware {
             nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
+            format: Format::NEWEST,
+            replication: Replication::Three,
             workers: dice.within(2..=5) as usize,
             latency: dice.span(us(100), ms(3)),
             flush: dice.span(us(100), ms(4)),
@@ -162,6 +165,28 @@ impl Plan {
         self.hazards = (0..dice.below(4)).map(|_| dice.pick(Hazard::ALL)).collect();
         self.hazards.extend([Hazard::MachineOutage, Hazard::MachineLoss]);
         Self { lull: dice.span(ms(200), ms(1600)), length: self.length + ms(1000), ..self }
+    }
+
+    /// Gives hosts five replicas, or has them change between three and five, and makes half of the faults
+    /// restarts beside a node that stays silent for long enough to be skipped.
+    pub fn with_five_replicas(mut self, dice: &mut Dice) -> Self {
+        use Hazard::*;
+        self.hardware.nodes = self.hardware.nodes.max(dice.pick(&[5, 5, 5, 6, 7]));
+        let resizes = dice.chance(0.5);
+        if !resizes || dice.chance(0.6) {
+            self.hardware.replication = Replication::Five;
+        }
+        let more = [RestartBesideSilent, RestartBesideSilent, BlackoutButOne, Resize, Resize];
+        let (more, count) = (&more[..if resizes { 5 } else { 3 }], self.hazards.len().max(3));
+        self.hazards.extend((0..count).map(|_| dice.pick(more)));
+        Self { lull: dice.span(ms(1500), ms(9000)), length: self.length + ms(12_000), ..self }
+    }
+
+    /// Makes half of the faults log a member out of a host of three, and then hit the two that are left.
+    pub fn with_pairs(mut self, dice: &mut Dice) -> Self {
+        self.hardware.nodes = self.hardware.nodes.max(3);
+        self.hazards.extend(vec![Hazard::Pair; self.hazards.len().max(1)]);
+        Self { lull: dice.span(ms(500), ms(5000)), length: self.length + ms(5000), ..self }
     }
 
     /// Makes faults last long enough for gateways to take hosts for lost.

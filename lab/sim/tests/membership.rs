@@ -39,7 +39,7 @@ fn order(world: &mut World, order: Order) -> Verdict {
 
 #[test]
 fn a_lost_machine_is_done_without_within_a_minute() {
-    tell(5, |world| {
+    tell(6, |world| {
         world.complete(1, [Append(A), Append(B)])?;
         world.inflict(Fault::PowerOff(ONE));
         world.run_for(MINUTE * 2 / 3);
@@ -223,8 +223,8 @@ fn a_lone_replica_grows_only_once_its_witnesses_know() {
 
 #[test]
 fn a_node_declared_gone_is_not_listened_to() {
-    story_needs(rules::DismissedAreIgnored, 5, |world| {
-        let (gone, worker) = (NodeId(4), world.start_worker(NodeId(4)));
+    story_needs(rules::DismissedAreIgnored, 7, |world| {
+        let (gone, worker) = (NodeId(6), world.start_worker(NodeId(6)));
         world.keep_in_place(worker);
         world.complete(worker, [Append(A)])?;
         world
@@ -240,9 +240,9 @@ fn a_node_declared_gone_is_not_listened_to() {
 
 #[test]
 fn a_controller_on_the_small_side_moves_nothing() {
-    story_needs(rules::MinorityMovesNothing, 6, |world| {
+    story_needs(rules::MinorityMovesNothing, 9, |world| {
         let nodes = world.nodes();
-        let (few, most) = nodes.split_at(2);
+        let (few, most) = nodes.split_at(3);
         world.inflict(Fault::Cut(few.into(), most.into()));
         world.inflict(Fault::Cut(most.into(), few.into()));
         world.run_for(MINUTE);

@@ -196,6 +196,41 @@ fn nor_do_they_if_the_third_node_has_forgotten_both_replacements() {
     }
 }
 
+/// Each clone first starts where it hears no peer, and so does each original as it boots.
+#[test]
+fn clones_that_started_unheard_are_not_evicted_by_their_originals() {
+    story_needs(rules::MovedDisksConfirmClaims, |world| {
+        for node in [ONE, TWO] {
+            happen(
+                world,
+                [Fault::Cut(vec![node], vec![ONE, TWO, THREE]), Fault::CloneDisk(node)],
+                300,
+            );
+            happen(world, [Fault::Heal], 2000);
+            assert!(world.has_twin(node) && world.is_healthy());
+        }
+        world.inflict(Fault::Isolate(THREE));
+        let writer = world.start_worker(ONE);
+        world.complete(writer, [Set(A)])?;
+        world.inflict(Fault::Isolate(ONE));
+        boot_old_machines(world);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_moved_disk_comes_back_from_a_crash_at_any_step_of_confirming_its_claim() {
+    for lifetime_ms in 1..=12 {
+        holds(|world| {
+            happen(world, restart(ONE, Comeback::Moved), lifetime_ms);
+            world.take_trace();
+            happen(world, [Fault::PowerOff(ONE), Fault::Restart(ONE, Comeback::Intact)], 1000);
+            assert!(world.is_healthy() && !world.take_trace().contains("SUPERSEDED"));
+            Ok(())
+        });
+    }
+}
+
 /// The first replacement's clock is a year ahead, and only node 2 hears of it before it dies.
 #[test]
 fn a_replacement_that_dies_half_way_is_replaced_in_turn() {

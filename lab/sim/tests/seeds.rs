@@ -130,6 +130,19 @@ fn so_do_they_when_two_processes_run_as_one_node_on_such_machines() {
 }
 
 #[test]
+fn so_do_they_when_a_member_is_logged_out_and_the_other_two_fail() {
+    let paths = ["member logged out", "word given to a pair", "replaced folder booted"];
+    check_seeds(Options { pairs: true, twins: true, ..Options::default() }, &paths);
+}
+
+/// Each of these seeds is about five times as long as the others.
+#[test]
+fn so_do_they_with_five_replicas() {
+    let paths = ["replica discarded", "node replaced while it lived"];
+    check_many_seeds(SEEDS / 5, Options { five: true, twins: true, ..Options::default() }, &paths);
+}
+
+#[test]
 fn so_do_they_when_single_links_break() {
     check_seeds(Options { links: true, ..Options::default() }, &["commit relayed"]);
 }

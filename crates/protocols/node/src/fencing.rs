@@ -47,6 +47,9 @@
 //!
 //! So each briefing passes A2 on to the next voter, and every later voter refuses A1.
 //!
+//! `replica/skipping.rs` extends this to a replica that skips one node of five, and `replica/pairing.rs`
+//! to a host whose third member is logged out.
+//!
 //! # Which run is the greater
 //!
 //! The rules above hold whichever it is. But a run that wins with an old disk has the effect of a lost
@@ -168,6 +171,11 @@ impl Fence {
         self.known.entry(me).and_modify(|own| own.claim = claim);
     }
 
+    /// The greatest run that is known of `node`.
+    pub(super) fn run_of(&self, node: NodeId) -> Option<Run> {
+        self.known.get(&node).copied()
+    }
+
     fn runs_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Runs {
         nodes.into_iter().filter_map(|node| Some((node, *self.known.get(&node)?))).collect()
     }
@@ -233,6 +241,7 @@ impl Node {
                 continue;
             }
             if known < Some(run) {
+                self.extend_trail(node, run);
                 self.fence.known.insert(node, run);
                 self.fence.met_at.remove(&node);
                 self.replicas.values_mut().for_each(|hosted| hosted.replica.note_later_run(node));
@@ -262,7 +271,13 @@ impl Node {
         let generation = rival.generation.saturating_add(1).max(own.generation);
         self.fence.known.entry(self.id).and_modify(|own| own.generation = generation);
         self.fence.is_acknowledged = false;
-        for hosted in self.replicas.values_mut() {
+        self.ask_afresh(now);
+    }
+
+    /// Has the replicas that have not joined others ask again, since this run has become a greater one.
+    pub(super) fn ask_afresh(&mut self, now: Time) {
+        let replicas = self.replicas.values_mut();
+        for hosted in replicas.filter(|it| !(it.replica.has_joined() && it.replica.has_peers())) {
             self.seed = self.seed.wrapping_add(1);
             hosted.replica.ask_afresh(self.seed, now);
         }
@@ -302,7 +317,18 @@ impl Node {
         }
     }
 
+    /// Saves this run with a greater `claim`, unless another save is under way. No one hears of that
+    /// claim until it is saved, or a restart would take it for a replacement's.
+    pub(super) fn save_claim(&mut self, claim: u64) {
+        if self.fence.saving.is_none() {
+            let mut runs = self.fence.known.clone();
+            runs.insert(self.id, Run { claim, ..self.run() });
+            self.outbox.save_runs(self.fence.saving.insert(runs).clone());
+        }
+    }
+
     pub(super) fn handle_runs_saved(&mut self, saved: Runs, now: Time) {
+        self.use_confirmed_claim(&saved, now);
         (self.fence.saved, self.fence.saving) = (saved, None);
         let held = [&mut self.fence.held, &mut self.fence.held_for_next_save].map(std::mem::take);
         for ((from, host, _), message) in held.into_iter().flatten() {

@@ -15,7 +15,9 @@ mod membership;
 mod outbox;
 mod overrides;
 mod retirement;
+mod rivals;
 pub mod rules;
+mod seat;
 mod shortages;
 mod timing;
 
@@ -48,10 +50,12 @@ use self::delays::DelayMeter;
 use self::detours::Detours;
 pub use self::fencing::Fence;
 use self::inquiries::{Inquiries, Inquiry};
-pub use self::lineage::Origin;
+pub use self::lineage::{Origin, confirmed_claim};
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
+use self::rivals::Rivals;
+pub use self::seat::Seat;
 use self::shortages::Shortages;
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
@@ -68,6 +72,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     fence: Fence,
+    rivals: Rivals,
     detector: Detector,
     detours: Detours,
     delay_meter: DelayMeter,
@@ -133,6 +138,7 @@ impl Node {
             seed,
             seeds,
             fence,
+            rivals: Rivals::default(),
             detector: Detector::new(id),
             detours: Detours::default(),
             delay_meter: DelayMeter::default(),
@@ -276,8 +282,9 @@ impl Node {
             }
         }
         self.follow_directory(now);
-        // A replica that has joined was answered by every other, or else its host was fenced already.
+        // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
+        self.confirm_claim_if_accepted();
         self.gateway.set_partitioned(self.is_partitioned(), now);
         self.outbox.flush(&mut self.detector, now, effects, first);
         self.take_detours(effects, first, now);
@@ -458,6 +465,9 @@ impl Node {
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
+            PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
+            PeerMessage::AskToVouch => self.handle_ask_to_vouch(from),
+            PeerMessage::Vouch(run) => self.handle_vouch(from, run),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {
@@ -483,9 +493,15 @@ impl Node {
         {
             self.redirect(from);
         }
+        let (has_ended, is_answer) =
+            (self.has_ended(), matches!(message, replica::Message::Answer { .. }));
         match self.replicas.get_mut(&host) {
+            _ if has_ended => {}
             Some(hosted) => hosted.replica.handle_message(from, message, now),
             None => self.answer_for_no_replica(from, host, &message),
+        }
+        if is_answer {
+            self.compare_rivals(from, host);
         }
     }
 

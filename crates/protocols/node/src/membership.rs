@@ -204,6 +204,11 @@ impl Node {
         if let Some(rival) = map.claim(self.id).filter(|claim| before.is_news(self.id, claim)) {
             return self.give_way(rival);
         }
+        self.use_map(map, now);
+    }
+
+    pub(super) fn use_map(&mut self, map: Arc<ClusterMap>, now: Time) {
+        let before = self.map().clone();
         self.outbox.save(map.clone());
         // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_first(self.requests.len(), now);
@@ -303,6 +308,7 @@ impl Node {
         let assignment = Assignment::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
         replica.set_saved_epoch(self.saved_epoch);
+        replica.set_credentials(self.credentials(host));
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.is_retiring() {
             replica.retire();
@@ -312,7 +318,7 @@ impl Node {
 
     fn arrivals(&self) -> Vec<(HostId, Configuration)> {
         let arrival =
-            |(&host, hosted): (_, &HostedReplica)| Some((host, hosted.replica.arrival()?.clone()));
+            |(&host, hosted): (_, &HostedReplica)| Some((host, hosted.replica.arrival()?));
         self.replicas.iter().filter_map(arrival).collect()
     }
 

@@ -1,13 +1,23 @@
-//! An operator's order that a restarted replica stop waiting for a node, and what holds it up.
+//! What lets a restarted replica do without a third node: an operator's override, and the proof that its
+//! run is unrivalled.
 //!
-//! A node that is skipped is never told of this run, so it would still follow an earlier one. The
-//! node therefore keeps, on its disk, its **predecessors**: the earlier processes that the driver
-//! could not prove to have ended. A replica skips no one while any of them could count in its host.
-//! `fencing.rs` has the proof.
+//! A node that is skipped, or logged out, is never told of this run, so nothing would keep an earlier one
+//! from counting. The node therefore keeps, on its disk, its **predecessors**: the earlier processes that
+//! the driver could not prove to have ended. A run is **unrivalled** in a host if it has none, or if the
+//! host is fenced against them. An override and a pair (`replica/pairing.rs`) both need that. `fencing.rs`
+//! has the proof for overrides. A host is fenced in one of three ways:
+//!
+//! - A replica on this folder has joined it.
+//! - Another replica has answered, and an operator says that the predecessors have stopped.
+//! - The other replica of a pair has proof that they are over (`rivals.rs`).
+//!
+//! None of this trusts the disk to be new. The predecessors are saved before the folder's claim is, and
+//! only grow fewer under one claim. So a disk that goes back has more of them, or has a claim that its
+//! peers refuse.
 
 use tessel_base::Time;
 
-use tessel_replica::Replica;
+use tessel_replica::{Credentials, Replica};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, HostId, NodeId, Predecessor, PredecessorId, Predecessors, Run};
 
@@ -16,18 +26,22 @@ use crate::{Node, rules};
 /// How many predecessors are named. The oldest are dropped first.
 const MAX_PREDECESSORS: usize = 8;
 
-/// Adds to the predecessors of the node `me`, whose folder has `map`. The driver must save them
-/// before the folder records that it has been started here.
+/// Adds to the predecessors of the node `me`, whose folder has `map`. Each comes with its last run, if the
+/// folder shows that this stopped cleanly. The driver must save them before the folder records that it has
+/// been started here.
 pub fn add_predecessors(
     predecessors: &mut Predecessors,
-    new: impl IntoIterator<Item = Predecessor>,
+    new: impl IntoIterator<Item = (Predecessor, Option<Run>)>,
     map: &ClusterMap,
     me: NodeId,
 ) {
-    let Predecessors { processes, fenced } = predecessors;
-    for process in new {
+    let Predecessors { processes, fenced, ended, .. } = predecessors;
+    for (process, stopped) in new {
         if !fenced.is_empty() && map.replicas_on(me).all(|host| fenced.contains(&host)) {
             processes.clear();
+        }
+        if processes.is_empty() {
+            *ended = stopped;
         }
         fenced.clear();
         processes.push(process);
@@ -38,19 +52,28 @@ pub fn add_predecessors(
 impl Node {
     /// The predecessors that keep some replica here from skipping a node.
     pub fn predecessors(&self) -> &[Predecessor] {
-        let is_held_up = self.replicas.keys().any(|&host| !self.is_only_run(host));
+        let is_held_up = self.replicas.keys().any(|&host| !self.is_unrivalled(host));
         if is_held_up { &self.fence.predecessors.processes } else { &[] }
     }
 
-    /// Whether it is certain that no earlier run of this node can count in `host`. Any rule that lets
-    /// a replica take part without an answer from every other must ask this first.
-    fn is_only_run(&self, host: HostId) -> bool {
-        let Predecessors { processes, fenced } = &self.fence.predecessors;
+    /// Whether it is certain that no earlier run of this node can count in `host`.
+    fn is_unrivalled(&self, host: HostId) -> bool {
+        let Predecessors { processes, fenced, .. } = &self.fence.predecessors;
         processes.is_empty() || fenced.contains(&host) || !rules::OverrideNeedsEndedRuns.kept()
     }
 
+    pub(crate) fn credentials(&self, host: HostId) -> Credentials {
+        Credentials { is_unrivalled: self.is_unrivalled(host), is_confirmed: !self.is_tentative() }
+    }
+
+    /// Call this whenever the credentials may have changed.
+    pub(crate) fn renew_credentials(&mut self) {
+        let all = Vec::from_iter(self.replicas.keys().map(|&host| self.credentials(host)));
+        self.replicas.values_mut().zip(all).for_each(|(it, new)| it.replica.set_credentials(new));
+    }
+
     pub(crate) fn override_wait(&mut self, host: HostId, gone: NodeId, now: Time) -> Response {
-        if self.replicas.contains_key(&host) && !self.is_only_run(host) {
+        if self.replicas.contains_key(&host) && !self.is_unrivalled(host) {
             return self.refuse_override();
         }
         self.reclaimer.note_override(host, &self.gateway);
@@ -88,7 +111,7 @@ impl Node {
 
     /// Records that no predecessor can count again in the hosts whose replicas pass `test`.
     pub(crate) fn fence_hosts(&mut self, test: impl Fn(&Replica) -> bool) {
-        let Predecessors { processes, fenced } = &mut self.fence.predecessors;
+        let Predecessors { processes, fenced, .. } = &mut self.fence.predecessors;
         if processes.is_empty() {
             return;
         }
@@ -96,6 +119,7 @@ impl Node {
         fenced.extend(replicas.filter(|(_, hosted)| test(&hosted.replica)).map(|(host, _)| host));
         if fenced.len() > count {
             self.outbox.save_predecessors(self.fence.predecessors.clone());
+            self.renew_credentials();
         }
     }
 

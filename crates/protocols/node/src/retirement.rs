@@ -1,12 +1,14 @@
-//! Stopping a node so that no one notices, in four stages. Each ends when its work is done, or
+//! Stopping a node so that no one notices, in five stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
-//! 1. The replicas hand their leads over.
+//! 1. The replicas hand their leads over. A host with a dead member logs that out, so that this node
+//!    can come back without it.
 //! 2. The hosts log the goodbyes of the gateway's workers. The gateway still serves its other
 //!    workers, since a host may be away. A program's own node starts here.
 //! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
 //!    node.
 //! 4. The gateway ends its workers' connections, and deposits their holds with other nodes.
+//! 5. The replicas stop listening, and the node tells its peers that this run has ended.
 
 use tessel_base::Time;
 
@@ -21,6 +23,7 @@ pub enum Retirement {
     Parting(Time),
     Closing(Time),
     Depositing(Time),
+    Ending(Time),
     Over,
 }
 
@@ -37,10 +40,13 @@ impl Node {
 
     /// Whether it is leaving its workers' new commits unanswered.
     pub(super) fn is_closed(&self) -> bool {
-        matches!(
-            self.retirement,
-            Retirement::Closing(_) | Retirement::Depositing(_) | Retirement::Over
-        )
+        matches!(self.retirement, Retirement::Closing(_) | Retirement::Depositing(_))
+            || self.has_ended()
+    }
+
+    /// Whether its replicas have stopped listening for good.
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.retirement, Retirement::Ending(_) | Retirement::Over)
     }
 
     pub(super) fn retire(&mut self, now: Time) {
@@ -65,6 +71,10 @@ impl Node {
                     self.reclaimer.deposit(&mut self.gateway, now);
                     Retirement::Depositing(now + timing::CLOSE_LIMIT)
                 }
+                Retirement::Depositing(_) => match self.announce_end() {
+                    true => Retirement::Ending(now + timing::LAST_WORD_DELAY),
+                    false => Retirement::Over,
+                },
                 _ => Retirement::Over,
             };
         }
@@ -76,10 +86,13 @@ impl Node {
         let has_told = || self.reclaimer.has_told_goodbyes(&self.gateway);
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
-            Retirement::HandingOver(limit) => (!replicas.any(|it| it.has_lead_to_give()), limit),
+            Retirement::HandingOver(limit) => {
+                (!replicas.any(|it| it.has_lead_to_give() || it.awaits_pairing()), limit)
+            }
             Retirement::Parting(limit) => (has_told(), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet() && has_told(), limit),
             Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),
+            Retirement::Ending(limit) => (false, limit),
         };
         if is_done { Time(0) } else { limit }
     }

@@ -19,9 +19,14 @@ const FALLBACKS: usize = 4;
 
 /// The map of a new cluster. Its members are numbered from 1, in the order given.
 pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
+    found_as(ClusterMap { cluster, ..ClusterMap::default() }, members)
+}
+
+/// As [`found`], with the id, the formats and the settings of a map that is otherwise `blank`.
+pub fn found_as(blank: ClusterMap, members: Vec<Member>) -> ClusterMap {
     let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
     let name_hosts: Vec<_> = members.keys().map(|&node| home_host(node)).collect();
-    let mut map = ClusterMap { cluster, epoch: 1, members, name_hosts, ..ClusterMap::default() };
+    let mut map = ClusterMap { epoch: 1, members, name_hosts, ..blank };
     for host in map.name_hosts.clone() {
         place(&mut map, host, NodeId(host.0), &[]);
     }
@@ -73,15 +78,16 @@ pub fn fallbacks(map: &ClusterMap, node: NodeId) -> Vec<String> {
     apart.into_iter().chain(rest).take(FALLBACKS).map(|member| member.address.clone()).collect()
 }
 
-/// Gives `host` three replicas, or only one if there are too few nodes. Two replicas would tolerate
-/// no failure.
+/// Gives `host` the replicas that it should have, or fewer if there are too few nodes. The number is odd,
+/// since one more would tolerate no more failures.
 fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     let mut load = BTreeMap::<NodeId, usize>::new();
     for &follower in map.hosts.values().flat_map(|replicas| &replicas[1..]) {
         *load.entry(follower).or_default() += 1;
     }
     let mut replicas = vec![home];
-    for _ in 0..FOLLOWERS {
+    let followers = map.wanted_count(host) - 1;
+    for _ in 0..followers {
         let best = (map.members.iter())
             .filter(|(node, member)| {
                 member.permanent && map.is_active(**node) && !replicas.contains(node)
@@ -91,14 +97,14 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
                 // Break ties in favour of the next nodes in order, wrapping around.
                 (
                     crowding(map, **node, &replicas),
-                    load.get(node).map_or(0, |n| n / FOLLOWERS),
+                    load.get(node).map_or(0, |n| n / followers),
                     node.0.wrapping_sub(home.0),
                 )
             });
         replicas.extend(best.map(|(&node, _)| node));
     }
-    if replicas.len() <= FOLLOWERS {
-        replicas.truncate(1);
+    if replicas.len().is_multiple_of(2) {
+        replicas.pop();
     }
     map.hosts.insert(host, replicas);
 }

@@ -87,7 +87,7 @@ impl<'a> Planner<'a> {
 
     /// Better nodes for the replicas of `host`, if there are any.
     fn mend(&mut self, host: HostId) -> Option<(HostId, Vec<NodeId>)> {
-        let (map, before) = (self.map, self.map.wanted(host));
+        let (map, before, count) = (self.map, self.map.wanted(host), self.map.wanted_count(host));
         // A host with no active home, such as the directory, belongs where it last settled. So a
         // move away from that node is called off if the node is back in service before it ends.
         let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
@@ -98,24 +98,28 @@ impl<'a> Planner<'a> {
         let settled = &map.hosts[&host];
         let may_share = |node: &NodeId| settled.contains(node) || settled.len() < REPLICAS;
         let is_sound = |node: NodeId| {
-            let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < REPLICAS;
+            let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < count;
             map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(may_share))
         };
         others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
         let (sound, unwanted) = others.split_at(others.partition_point(|it| is_sound(**it)));
         replicas.extend(sound.iter().copied());
-        if replicas.len() > REPLICAS {
+        while replicas.len() > count {
             let surplus = (1..replicas.len()).max_by_key(|&at| {
                 (crowding(map, replicas[at], &replicas), self.load.get(&replicas[at]))
             });
             replicas.remove(surplus?);
         }
-        while replicas.len() < REPLICAS
-            && let Some(node) = self.best_beside(&replicas)
+        while replicas.len() < count
+            && let Some(node) = if self.machines < count {
+                self.least_crowded(&replicas)
+            } else {
+                self.best_beside(&replicas)
+            }
         {
             replicas.push(node);
         }
-        if replicas.len() < REPLICAS {
+        if replicas.len() < count {
             self.make_do(host, &mut replicas, unwanted);
             replicas.truncate(before.len());
             self.grow_anyway(host, &mut replicas);

@@ -14,15 +14,17 @@
 //! - Each configuration differs from the last by at most one voter, and is proposed only once the
 //!   last is applied.
 //! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
+//! - Hosts grow to five and shrink to three by the same steps. `pairing` has the steps that need no order.
 //! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
 
 use tessel_base::Time;
 use tessel_wire::log::{Configuration, Mutation, Point};
 use tessel_wire::replica::KnownReplicas;
-use tessel_wire::{ClusterMap, Format, HostId, NodeId};
+use tessel_wire::{ClusterMap, Format, HostId, NodeId, Replication, Standing};
 
 use super::Replica;
 use super::leader_state::LeaderState;
+use super::log::Log;
 use super::second_machine::Machines;
 use super::witness::{Seeds, Witnesses};
 use crate::rules;
@@ -35,6 +37,8 @@ pub struct Assignment {
     pub epoch: u64,
     /// The format that entries and messages must keep to.
     pub format: Format,
+    /// Whether every node's build knows of pairs. Each has saved such a map before any pair is logged.
+    pub knows_pairs: bool,
     /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
     /// Where they should be, the home first.
@@ -42,6 +46,10 @@ pub struct Assignment {
     /// Every node that an unfinished order has named, and that has not been dismissed. Any of them
     /// may have a vote.
     pub visited: Vec<NodeId>,
+    /// The nodes with a replica that were declared gone.
+    pub gone: Vec<NodeId>,
+    /// Whether enough nodes may have replicas for five of them to have been voters.
+    pub may_have_five: bool,
     /// The number of the order to move them there, if a move has been ordered.
     pub order: Option<u64>,
     /// The nodes that would know if a replica on this node were no longer its host's only one.
@@ -57,6 +65,7 @@ impl Assignment {
         Self {
             epoch: map.epoch,
             format: map.formats.in_use,
+            knows_pairs: map.formats.required >= Format::V0_3,
             settled: Configuration {
                 at,
                 voters: map.hosts[&host].clone(),
@@ -67,6 +76,10 @@ impl Assignment {
                 true => map.holders(host).filter(|&node| !map.has_dismissed(node)).collect(),
                 false => map.wanted(host).to_vec(),
             },
+            gone: (map.holders(host))
+                .filter(|node| map.standings.get(node) == Some(&Standing::Gone))
+                .collect(),
+            may_have_five: map.holders(host).count() >= Replication::Five.count(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
             machines: Machines::of(map),
@@ -80,6 +93,17 @@ impl Assignment {
         if self.settled.voters.len() == 1 {
             known_replicas.nodes.extend(&self.visited);
         }
+        known_replicas
+    }
+
+    /// Where the replicas may be, according to the map and to a replica's `log`.
+    pub(super) fn known_with(&self, log: &Log) -> KnownReplicas {
+        let mut known_replicas = log.known_replicas();
+        // A host's only replica moves by way of two voters, and no one has been logged out of those.
+        known_replicas.has_pair &=
+            self.replicas.len() > 2 || log.configuration().order > self.epoch;
+        known_replicas.has_pair &= self.knows_pairs;
+        known_replicas.merge((&self.settled).into());
         known_replicas
     }
 }
@@ -101,12 +125,20 @@ impl Replica {
     }
 
     /// The configuration that carried out the map's order, once it is committed and saved.
-    pub fn arrival(&self) -> Option<&Configuration> {
-        let configuration = self.consensus.log().settled_configuration();
-        (Some(configuration.order) == self.assignment.order
-            && configuration.is_exactly(&self.assignment.replicas)
-            && self.knows_saved(configuration.at.index))
-        .then_some(configuration)
+    pub fn arrival(&self) -> Option<Configuration> {
+        let (configuration, assignment) =
+            (self.consensus.log().settled_configuration(), &self.assignment);
+        if Some(configuration.order) != assignment.order
+            || !self.knows_saved(configuration.at.index)
+        {
+            return None;
+        }
+        if self.is_reordered_pair(configuration) {
+            // The map goes on naming all three, and so must keep to an entry that named them.
+            let (order, voters) = (configuration.order, assignment.replicas.clone());
+            return Some(Configuration { order, voters, ..assignment.settled.clone() });
+        }
+        configuration.is_exactly(&assignment.replicas).then(|| configuration.clone())
     }
 
     /// Whether the log follows an order that is newer than this node's map. Such a map may leave
@@ -140,7 +172,9 @@ impl Replica {
 
     /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
     pub(super) fn propose_configuration(&mut self, now: Time) {
-        let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
+        if self.leader_state.is_none() || self.is_ahead_of_map() {
+            return;
+        }
         let is_free = self.configuration().at.index <= self.consensus.applied();
         // A leader that waits for a second machine serves no one, but it may bring one in.
         let is_in_charge = |it: &LeaderState| it.is_open && !it.leader_transfer.is_draining();
@@ -151,7 +185,8 @@ impl Replica {
             return;
         }
         self.brief_replicas();
-        let Some(mut configuration) = self.next_configuration(order) else { return };
+        let next = self.next_pair().or_else(|| self.next_configuration());
+        let Some(mut configuration) = next else { return };
         while self.append_batch(now) {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
         let place =
@@ -175,21 +210,30 @@ impl Replica {
         }
     }
 
-    fn next_configuration(&self, order: u64) -> Option<Configuration> {
+    fn next_configuration(&self) -> Option<Configuration> {
+        // A member that was logged out comes back under the last order.
+        let is_short = self.configuration().voters.len() == 2 && self.assignment.replicas.len() > 2;
+        let order = self.assignment.order.or(is_short.then(|| self.configuration().order))?;
         let (mut next, wanted) = (self.configuration().clone(), &self.assignment.replicas);
         if next.order != order {
             next.order = order;
+            if self.is_reordered_pair(&next) {
+                return Some(next);
+            }
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
             // Add only learners that have answered. Every restarted replica would wait for one that
             // never does.
             let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
+        if next.is_pair() && wanted.len() > 2 {
+            return self.pair_with_learner();
+        }
         let followers = &self.leader_state.as_ref()?.followers;
         let is_caught_up =
             |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_caught_up());
-        let leavers = next.voters.iter().filter(|&it| *it != self.me && !wanted.contains(it));
-        let leaver = leavers.copied().min_by_key(is_caught_up);
+        let is_leaver = |node: &NodeId| *node != self.me && !wanted.contains(node);
+        let leaver = next.voters.iter().copied().filter(is_leaver).min_by_key(is_caught_up);
         let is_spare = |leaver: &NodeId| {
             next.voters.len() > wanted.len()
                 || (next.voters.len() > 2 && followers[leaver].is_lost())
@@ -197,14 +241,21 @@ impl Replica {
         let are_briefed = followers.keys().all(|&node| self.peers.is_briefed(node))
             || !rules::NewcomersAreBriefed.kept();
         let are_ready = are_briefed && next.learners.iter().all(is_caught_up);
+        let had_five = next.voters.len() >= Replication::Five.count();
         if let Some(leaver) = leaver.filter(is_spare) {
             next.voters.retain(|&voter| voter != leaver);
+            // Of five, two may be lost. The second is not waited for, since it goes next.
+            let is_lost = |node: &&NodeId| had_five && is_leaver(node) && followers[node].is_lost();
+            let second = next.voters.iter().find(is_lost);
+            let mut others = next.voters.iter().filter(|&it| *it != self.me && Some(it) != second);
+            let are_well = others.all(|it| is_caught_up(it) && !self.may_be_untold(*it));
+            (are_well || !rules::OneStepAtATime.kept()).then_some(next)
         } else if next.voters.len() <= wanted.len() && are_ready {
             next.voters.push(next.learners.pop()?);
+            (next.voters.iter().all(is_caught_up) || !rules::OneStepAtATime.kept()).then_some(next)
         } else {
-            return None;
+            None
         }
-        (next.voters.iter().all(is_caught_up) || !rules::OneStepAtATime.kept()).then_some(next)
     }
 
     /// Makes Raft and the leader state use the last configuration in the log.
@@ -215,6 +266,10 @@ impl Replica {
         let configuration = self.configuration().clone();
         self.applied_configuration = Some(configuration.at);
         self.peers.forget_briefings();
+        self.unlink_logged_out();
+        if configuration.is_pair() && self.has_joined() {
+            self.call_roll();
+        }
         self.consensus.set_configuration(&configuration);
         self.review_spread();
         if let Some(leader_state) = &mut self.leader_state {

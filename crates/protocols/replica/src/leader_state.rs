@@ -21,7 +21,6 @@ use tessel_wire::{NodeId, Term};
 
 use super::Replica;
 use super::consensus::Sending;
-use super::election::ELECTION_TIMEOUT_TICKS;
 use super::fanout::{Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
 use super::leader_transfer::LeaderTransfer;
 use super::slowness::Comparison;
@@ -115,7 +114,7 @@ impl Follower {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.silent_ticks >= 2 * ELECTION_TIMEOUT_TICKS
+        self.silent_ticks >= timing::LOST_TICKS
     }
 }
 
@@ -394,7 +393,7 @@ impl Replica {
         let Some(follower) = self.follower(node) else { return };
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
         (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
-        follower.comparison = Comparison::default();
+        (follower.comparison, follower.checked_round) = (Comparison::default(), 0);
         self.consensus.forget(node);
     }
 

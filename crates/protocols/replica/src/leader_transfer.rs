@@ -61,6 +61,7 @@ impl Replica {
     /// declines to take it.
     pub fn retire(&mut self) {
         self.retiring = true;
+        self.call_roll();
     }
 
     /// Whether this replica leads, and another replica could.

@@ -4,6 +4,7 @@
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
+//! - `skipping` and `pairing` let it do that beside a dead node, among five replicas and among three;
 //! - `witness` does what `rejoin` does for a replica that was its host's only replica;
 //! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
 //!   home;
@@ -34,11 +35,13 @@ mod lag;
 mod leader_state;
 mod leader_transfer;
 mod log;
+mod pairing;
 mod patience;
 mod peers;
 mod rejoin;
 pub mod rules;
 mod second_machine;
+mod skipping;
 mod slowness;
 mod snapshot_transfer;
 mod stall;
@@ -50,7 +53,7 @@ mod unpack;
 mod witness;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_io::Effect;
@@ -68,8 +71,10 @@ use self::consistency::Checker;
 use self::lag::Lag;
 use self::leader_state::LeaderState;
 use self::log::Log;
+use self::pairing::Pairing;
 use self::patience::Patience;
 use self::peers::Peers;
+pub use self::rejoin::Credentials;
 use self::rejoin::Rejoin;
 use self::second_machine::Spread;
 use self::slowness::Slowness;
@@ -122,6 +127,9 @@ pub struct Replica {
     speculative: SpeculativeState,
     peers: Peers,
     rejoin: Rejoin,
+    /// The nodes with a later run that some linked peer may not have been told of.
+    unannounced: BTreeSet<NodeId>,
+    pairing: Pairing,
     /// The epoch of the newest map that each node has said is on its disk.
     witness_epochs: BTreeMap<NodeId, u64>,
     /// The epoch of the map on this node's disk.
@@ -182,7 +190,9 @@ impl Replica {
             sizes,
             speculative: SpeculativeState::new(state),
             peers: Peers::new(seed, me),
-            rejoin: Rejoin::new(me, log.known_replicas()),
+            rejoin: Rejoin::new(me, assignment.known_with(&log)),
+            unannounced: BTreeSet::new(),
+            pairing: Pairing::default(),
             witness_epochs: BTreeMap::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
@@ -236,6 +246,7 @@ impl Replica {
                 if codec::is_sane(term.max(known_replicas.since.term).0)
                     && self.peers.confirm(from, question)
                 {
+                    self.peers.release(from).into_iter().for_each(|it| self.send(from, it));
                     self.note_witness_epoch(from, saved_epoch);
                     self.handle_answer(from, term, end, known_replicas);
                 }
@@ -244,9 +255,8 @@ impl Replica {
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
                 if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
                     self.handle_linked(from, term, body);
-                } else {
-                    self.call_back(from, now);
                 }
+                self.call_back(from, now);
             }
         }
         self.keep_up();
@@ -421,6 +431,9 @@ impl Replica {
         let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
+        self.pairing.retiring_ticks += usize::from(self.retiring);
+        self.rejoin.tick();
+        self.skip_if_due();
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
@@ -433,6 +446,7 @@ impl Replica {
 
     fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
         self.meet(from, incarnation);
+        self.announce_runs();
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
         self.send(
@@ -502,6 +516,7 @@ impl Replica {
         if leads != self.leader_state.as_ref().map(|leader_state| leader_state.term) {
             tracing::info!(host = %self.host, term = self.term().0, leads = leads.is_some(), "the lead moved");
             self.speculative.roll_back();
+            self.unlink_logged_out();
             self.leader_state = leads.map(|term| {
                 LeaderState::new(term, self.end().index, self.configuration(), self.me)
             });
@@ -598,6 +613,7 @@ impl Replica {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
+        let Some(message) = self.withhold(to, message) else { return };
         if let Message::Linked { body: Body::Alive | Body::Appended { .. }, .. } = message
             && self.leader() == Some(to)
         {

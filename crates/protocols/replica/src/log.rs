@@ -16,6 +16,7 @@ pub struct Log {
     /// The newest configuration that is known to be committed, and the one after it.
     settled: Configuration,
     proposed: Option<Configuration>,
+    is_repeated: bool,
 
     base: Point,
     entries: VecDeque<Entry>,
@@ -45,6 +46,7 @@ impl Log {
         let mut log = Self {
             settled: configuration,
             proposed: None,
+            is_repeated: false,
 
             base,
             entries: VecDeque::new(),
@@ -102,8 +104,16 @@ impl Log {
     pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         let later = self.proposed.iter().filter(|proposed| proposed.at > self.settled.at);
-        known_replicas.nodes.extend(later.flat_map(Configuration::nodes));
+        for configuration in later.chain([&self.settled]) {
+            let (since, has_pair) = (self.settled.at, configuration.is_pair());
+            known_replicas.merge(KnownReplicas { since, has_pair, ..configuration.into() });
+        }
         known_replicas
+    }
+
+    /// Whether the last configuration to be appended has the members of the one before.
+    pub fn is_repeated(&self) -> bool {
+        self.is_repeated
     }
 
     pub fn note_applied(&mut self, index: u64) {
@@ -128,11 +138,12 @@ impl Log {
                 self.last_large = entry.point.index;
             }
             self.proposed.take_if(|configuration| configuration.at.index >= entry.point.index);
-            // A leader proposes a configuration only once the one before is committed.
-            if let Some(before) =
-                codec::configuration(entry).and_then(|it| self.proposed.replace(it))
-            {
-                self.settled = before;
+            if let Some(next) = codec::configuration(entry) {
+                self.is_repeated = next.nodes().eq(self.configuration().nodes());
+                // A leader proposes a configuration only once the one before is committed.
+                if let Some(before) = self.proposed.replace(next) {
+                    self.settled = before;
+                }
             }
             self.entries.push_back(entry.clone());
         }
@@ -151,7 +162,7 @@ impl Log {
     /// Drops every entry, to go on from a snapshot at `base`.
     pub fn restart(&mut self, base: Point, configuration: Option<&Configuration>) {
         self.entries.clear();
-        self.proposed = None;
+        (self.proposed, self.is_repeated) = (None, false);
         configuration.inspect(|configuration| self.settled.clone_from(configuration));
         (self.base, self.bytes) = (base, 0);
     }

@@ -37,7 +37,12 @@ struct Peer {
     linked: bool,
     /// Whether it has answered the current question.
     answered: bool,
+    /// The messages that wait for that answer, if any must (`skipping`).
+    withheld: Option<Vec<Message>>,
 }
+
+/// Beyond this many withheld messages, those to one peer are dropped, as a broken link would drop them.
+const MAX_WITHHELD: usize = 64;
 
 impl Peers {
     pub fn new(seed: u64, me: NodeId) -> Self {
@@ -65,7 +70,8 @@ impl Peers {
             Some(peer) => peer.question.wrapping_add(1),
             None => self.incarnation.0,
         };
-        self.peers.insert(node, Peer { incarnation, question, linked: false, answered: false });
+        let peer = Peer { incarnation, question, linked: false, answered: false, withheld: None };
+        self.peers.insert(node, peer);
         true
     }
 
@@ -102,9 +108,33 @@ impl Peers {
         self.briefed.contains(&node) && self.peers[&node].answered
     }
 
-    /// Whether `node` must be asked again, for its link or for its briefing.
+    /// Whether `node` must be asked again, because its link is down or its question is new.
     pub fn owes_answer(&self, node: NodeId) -> bool {
-        !self.is_linked(node) || (self.briefed.contains(&node) && !self.is_briefed(node))
+        !self.peers.get(&node).is_some_and(|peer| peer.linked && peer.answered)
+    }
+
+    /// Draws a new question for each linked peer, and has messages wait for its answer. Returns those peers.
+    pub fn begin_withholding(&mut self) -> Vec<NodeId> {
+        let linked = Vec::from_iter(self.peers.keys().copied().filter(|&it| self.is_linked(it)));
+        for &node in &linked {
+            self.renew_question(node);
+            self.peers.entry(node).and_modify(|peer| _ = peer.withheld.get_or_insert_default());
+        }
+        linked
+    }
+
+    /// Gives `message` back, unless it must wait for an answer from `to`.
+    pub fn withhold(&mut self, to: NodeId, message: Message) -> Option<Message> {
+        let Some(withheld) = self.peers.get_mut(&to).and_then(|peer| peer.withheld.as_mut()) else {
+            return Some(message);
+        };
+        withheld.extend((withheld.len() < MAX_WITHHELD).then_some(message));
+        None
+    }
+
+    /// The messages that waited for the answer which `node` has just given.
+    pub fn release(&mut self, node: NodeId) -> Vec<Message> {
+        self.peers.get_mut(&node).and_then(|peer| peer.withheld.take()).unwrap_or_default()
     }
 
     /// Notes that a question would now carry a run that earlier ones did not.

@@ -30,8 +30,8 @@
 //! (`witness`), and also asks every node to which that map has ordered its host's replicas.
 //!
 //! All of this assumes that the replica's earlier incarnations have stopped, and that each answer is
-//! from its node's latest. `node/fencing.rs` makes that so. There is no short cut after a clean
-//! stop: fewer answers might all come from a superseded process.
+//! from its node's latest. `node/fencing.rs` makes that so. With a node dead, `skipping` makes
+//! do with one answer less among five replicas, and `pairing` takes that node out of a host of three.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +65,23 @@ pub struct Rejoin {
     term: Term,
     /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
+    credentials: Credentials,
+    /// For how many ticks each node of `answers` has given none.
+    silent_ticks: BTreeMap<NodeId, usize>,
+    /// The nodes whose last answers, until all had answered, knew of fewer than five voters.
+    unaware_of_five: BTreeSet<NodeId>,
+    has_skipped: bool,
+    /// The nodes that have told of a pair, and the newest committed configuration that each knew then.
+    paired: BTreeMap<NodeId, Point>,
+}
+
+/// What a replica's node has established about its own run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credentials {
+    /// No earlier run can count in this host. A pair needs that (`pairing`).
+    pub is_unrivalled: bool,
+    /// The folder's claim is not tentative (`node/lineage.rs`). Any host with other replicas needs that.
+    pub is_confirmed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +121,11 @@ impl Rejoin {
             suspects: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
+            credentials: Credentials { is_unrivalled: true, is_confirmed: true },
+            silent_ticks: BTreeMap::new(),
+            unaware_of_five: BTreeSet::new(),
+            has_skipped: false,
+            paired: BTreeMap::new(),
         }
     }
 
@@ -112,6 +134,13 @@ impl Rejoin {
         if !self.is_asking() || !rules::AskCurrentReplicas.kept() {
             return;
         }
+        match known_replicas.has_five {
+            true => self.unaware_of_five.remove(&from),
+            false => self.unaware_of_five.insert(from),
+        };
+        self.paired.extend(known_replicas.has_pair.then_some((from, known_replicas.since)));
+        // A node that was skipped is awaited again below, since this news may forbid skipping it.
+        self.has_skipped = false;
         self.known_replicas.merge(known_replicas);
         let nodes = &self.known_replicas.nodes | &self.suspects;
         self.answers.retain(|node, _| nodes.contains(node));
@@ -158,6 +187,52 @@ impl Rejoin {
         self.waived.contains(&node)
     }
 
+    /// The nodes of the newest configurations that this replica heard of before it joined.
+    pub fn nodes_asked(&self) -> &BTreeSet<NodeId> {
+        &self.known_replicas.nodes
+    }
+
+    pub fn tick(&mut self) {
+        if self.phase != Phase::CaughtUp {
+            self.answers.keys().for_each(|&node| *self.silent_ticks.entry(node).or_default() += 1);
+        }
+    }
+
+    /// The one node that has long been silent, and those that have answered, if the host is large enough
+    /// to do without it. It may have answered before it fell silent, and so set a floor that no one reaches.
+    pub fn skippable(&self) -> Option<(NodeId, BTreeSet<NodeId>)> {
+        let is_first = !self.has_skipped && self.waived.is_empty();
+        if self.phase == Phase::CaughtUp || (!is_first && rules::OnlyOneIsSkipped.kept()) {
+            return None;
+        }
+        let is_silent = |node: &NodeId| self.silent_ticks.get(node) >= Some(&timing::SKIP_TICKS);
+        let awaited = self.those(|answer| answer == Answer::Awaited);
+        let silent = awaited.iter().chain(self.answers.keys()).copied().find(is_silent)?;
+        let heard = BTreeSet::from_iter(self.answers.keys().copied().filter(|&it| it != silent));
+        let has_five = self.known_replicas.has_five && heard.is_disjoint(&self.unaware_of_five);
+        let is_alone = awaited.iter().all(|&node| node == silent);
+        ((has_five || !rules::SkipNeedsFiveVoters.kept())
+            && (is_alone || !rules::OnlyOneIsSkipped.kept()))
+        .then_some((silent, heard))
+    }
+
+    /// Goes on as if `node` had never been asked.
+    pub fn skip(&mut self, node: NodeId) {
+        self.answers.remove(&node);
+        self.has_skipped = true;
+    }
+
+    pub fn has_skipped(&self) -> bool {
+        self.has_skipped
+    }
+
+    fn lacks_proof(&self) -> bool {
+        self.known_replicas.has_pair
+            && self.known_replicas.nodes.contains(&self.me)
+            && !self.credentials.is_unrivalled
+            && rules::PairNeedsEndedRuns.kept()
+    }
+
     fn floor(&self) -> Point {
         // The newest configuration may be one that only a waived replica had, or one that a lone
         // replica has lost.
@@ -184,6 +259,26 @@ impl Replica {
     /// Whether all have answered this replica, so that it may have voted.
     pub fn has_joined(&self) -> bool {
         self.rejoin.has_joined()
+    }
+
+    /// Whether this replica has joined others, or would if its node's claim were confirmed.
+    pub fn is_accepted(&self) -> bool {
+        self.has_peers() && (self.has_joined() || self.has_heard_enough())
+    }
+
+    /// Uses what the node has established about its run from now on.
+    pub fn set_credentials(&mut self, credentials: Credentials) {
+        if std::mem::replace(&mut self.rejoin.credentials, credentials) != credentials {
+            self.try_to_join();
+        }
+    }
+
+    /// The replicas that have told this one of a pair, if it lacks only the proof that its run is unrivalled.
+    pub fn guarantors(&self) -> Option<BTreeSet<NodeId>> {
+        let Rejoin { paired, known_replicas, .. } = &self.rejoin;
+        let current = paired.iter().filter(|(_, since)| **since == known_replicas.since);
+        let is_due = self.rejoin.is_asking() && self.rejoin.lacks_proof();
+        (is_due && self.awaited().is_empty()).then(|| current.map(|(&node, _)| node).collect())
     }
 
     /// Whether some other replica has answered this one, or there is none to ask.
@@ -215,6 +310,10 @@ impl Replica {
         if rules::LaterRunsTakeLinksDown.kept() {
             self.peers.unlink(node);
         }
+        self.pairing.stopped.remove(&node);
+        self.discount_earlier_run(node);
+        self.unannounced.insert(node);
+        self.announce_runs();
     }
 
     /// Becomes a new incarnation that no one has answered. The replica must not have taken part with
@@ -259,7 +358,7 @@ impl Replica {
     /// Asks `node` too. It may be a leader that this replica has never heard of, and that knows an
     /// earlier incarnation of it.
     pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
-        if !self.peers.is_linked(node) {
+        if self.peers.owes_answer(node) {
             self.rejoin.callers.insert(node);
             self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         }
@@ -267,9 +366,7 @@ impl Replica {
 
     /// The host's replicas, according to this replica's log and its map.
     pub fn known_replicas(&self) -> KnownReplicas {
-        let mut known_replicas = self.consensus.log().known_replicas();
-        known_replicas.merge((&self.assignment.settled).into());
-        known_replicas
+        self.assignment.known_with(self.consensus.log())
     }
 
     /// If `incarnation` is new, `node` may have restarted, so its earlier answers no longer count.
@@ -295,6 +392,7 @@ impl Replica {
         if end == Point::default() {
             self.checker.note_blank(from);
         }
+        self.rejoin.silent_ticks.remove(&from);
         self.rejoin.hear_of(from, known_replicas);
         let is_first = self.rejoin.is_asking() && rules::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
@@ -314,10 +412,20 @@ impl Replica {
         replicas.into_iter().chain(self.unheard_witnesses()).collect()
     }
 
+    fn has_heard_enough(&self) -> bool {
+        self.awaited().is_empty() && self.unheard_seeds().is_empty() && !self.rejoin.lacks_proof()
+    }
+
     pub(super) fn try_to_join(&mut self) {
         self.widen_search_if_majority_is_lost();
-        let has_heard_all = || self.awaited().is_empty() && self.unheard_seeds().is_empty();
-        if !self.rejoin.is_asking() || (!has_heard_all() && rules::AskBeforeVoting.kept()) {
+        self.join_if_able();
+    }
+
+    pub(super) fn join_if_able(&mut self) {
+        let may_join = || {
+            self.has_heard_enough() && (self.rejoin.credentials.is_confirmed || !self.has_peers())
+        };
+        if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
         self.start_after(self.rejoin.term);
@@ -326,6 +434,7 @@ impl Replica {
             self.peers.renew_question(node);
             self.send(node, self.peers.question(node));
         }
+        self.announce_runs_on_joining();
         self.observe_own_log();
     }
 
@@ -344,7 +453,10 @@ impl Replica {
         let end = self.end();
         match self.rejoin.phase {
             Phase::Asking if self.leader().is_some() => Role::CatchingUp,
-            Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
+            Phase::Asking => {
+                let earlier_run = self.rejoin.lacks_proof().then_some(self.me);
+                Role::Waiting(self.awaited().into_iter().chain(earlier_run).collect())
+            }
             Phase::CaughtUp if self.consensus.is_voter() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,

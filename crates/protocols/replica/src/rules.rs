@@ -49,6 +49,23 @@ tessel_base::rules! {
     /// A leader tells all the replicas of each other's latest runs before it gives a learner a vote.
     NewcomersAreBriefed,
 
+    // Restarting beside a dead node.
+
+    /// A restarted replica skips no one while a configuration that it has heard of has under five voters.
+    SkipNeedsFiveVoters,
+    /// It skips one node at most.
+    OnlyOneIsSkipped,
+    /// It skips no one if it sees a sign that two of the remaining disks are old.
+    SkipNeedsSoundDisks,
+    /// Among five, a replica that has heard of a later run tells each peer before it sends it anything else.
+    RepliesWaitForRuns,
+    /// A leader that hears of a later run from a third node forgets what the earlier one acknowledged.
+    LaterRunsVoidAcks,
+    /// A candidate that does so forgets the earlier run's vote.
+    LaterRunsVoidVotes,
+    /// In a pair, a restarted replica takes no part while an earlier run of its node could count.
+    PairNeedsEndedRuns,
+
     // Counting the time without a leader.
 
     /// A new leader goes by the least estimate of the time, among those of a majority.

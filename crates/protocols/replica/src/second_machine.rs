@@ -65,7 +65,11 @@ impl Machines {
         self.permanent.iter().copied().filter(is_away)
     }
 
-    fn are_apart(&self, nodes: &[NodeId]) -> bool {
+    pub fn are_together(&self, one: NodeId, other: NodeId) -> bool {
+        self.by_node.get(&one).is_some_and(|machine| self.by_node.get(&other) == Some(machine))
+    }
+
+    pub fn are_apart(&self, nodes: &[NodeId]) -> bool {
         differ(nodes.iter().filter_map(|node| self.by_node.get(node)))
     }
 
@@ -170,7 +174,9 @@ impl Replica {
             self.rejoin.shows_no_log(node) || (node == self.me && self.consensus.log().is_blank())
         };
         let lost = Vec::from_iter(settled.voters.iter().copied().filter(is_lost));
-        if lost.len() > 1 && rules::LostMajorityAsksAllVisited.kept() {
+        if lost.len() > (settled.voters.len() / 2).max(1)
+            && rules::LostMajorityAsksAllVisited.kept()
+        {
             let (machines, visited) = (&self.assignment.machines, &self.assignment.visited);
             let was_apart = machines.are_apart(&settled.voters);
             let others = machines.away_from(&lost).filter(|_| was_apart);

@@ -42,6 +42,14 @@ pub const STUCK_DISK_TICKS: usize = 20;
 pub const LAGGARD_TICKS: usize = 20;
 /// A follower is not ready while it may lack an entry that was committed this long ago.
 pub const LAG_TICKS: u64 = 40;
+/// A leader takes a follower for lost once it has been silent for this long.
+pub const LOST_TICKS: usize = 2 * ELECTION_TICKS as usize;
+/// A restarted replica of a host with five voters waits 5 seconds for a silent node before it skips it.
+pub const SKIP_TICKS: usize = 100;
+/// A leader of three logs a member out once it has been silent for 45 seconds.
+pub const LOG_OUT_TICKS: usize = 900;
+/// The longest that a stopping node waits for a silent member to be logged out.
+pub const PAIRING_TICKS: usize = 80;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
 /// How long a successor must have kept up before the first try at transferring the lead to it.

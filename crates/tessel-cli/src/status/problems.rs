@@ -89,10 +89,19 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
                 on.iter().for_each(|&other| waiting.entry(other).or_default().push(hosted.host));
             }
             Role::CatchingUp => behind.push(hosted.host),
+            Role::Follower if !survey.takes_part(hosted.host, node) => behind.push(hosted.host),
             Role::Follower | Role::Leader | Role::Blank => {}
         }
     }
     let waiting = waiting.into_iter().map(|(other, hosts)| {
+        if other == node {
+            return format!(
+                "Node {node} is on another folder or machine than before, and takes no part in {} \
+                 while its earlier process may be running. Run `tessel override`, which names that \
+                 process.",
+                listed("host", hosts)
+            );
+        }
         let advice = match survey.report(other) {
             Some(_) => "Both are running: if this lasts, check the network between them.".into(),
             None => format!(
@@ -165,6 +174,15 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
                 "Host {host} is not served: no replica that answers has its data. Restore the folder \
                  of one of {}.",
                 listed("node", replicas)
+            ))
+        }
+        None if let Some(pair) = survey.pair(host)
+            && pair.iter().any(|&node| !survey.takes_part(host, node)) =>
+        {
+            Some(format!(
+                "Host {host} is not served: it needs both of {}, since its third replica was \
+                 logged out while it was down.",
+                listed("node", pair)
             ))
         }
         None => {

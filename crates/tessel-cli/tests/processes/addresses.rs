@@ -7,7 +7,6 @@ use tessel::{HostId, NodeId, Tessel};
 use tessel_launch::{Claim, Survey};
 
 use crate::ledger::Ledger;
-use crate::recovery::await_wait_for_node_3;
 use crate::rig::{PATIENCE, Process, Rig, eventually, tessel, text};
 
 /// Waits until every running node has the directory's own word that `node` is at `address`.
@@ -87,8 +86,6 @@ async fn a_node_moves_while_another_is_dead_which_then_finds_it() {
     rig.node_mut(1).stop();
     rig.node_mut(1).set_flag("--listen", &port.address());
     rig.node_mut(1).restart().unwrap();
-    await_wait_for_node_3(&rig, NodeId(2));
-    rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();
     await_record(&rig, NodeId(2), &port.address());
     ledger.expect_progress();
     rig.start().unwrap();

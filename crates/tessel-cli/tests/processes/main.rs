@@ -8,6 +8,7 @@ mod browser;
 mod built;
 mod clocks;
 mod commands;
+mod dead_nodes;
 mod divergence;
 mod edited;
 mod hostile;

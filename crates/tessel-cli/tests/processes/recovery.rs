@@ -199,9 +199,8 @@ pub fn await_wait_for_node_3(rig: &Rig, node: NodeId) {
     });
 }
 
-/// Each keeps its disk, so the override loses nothing.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_one_node_dead_the_other_two_restart_in_turn_under_load_by_an_override() {
+async fn with_one_node_dead_the_other_two_restart_in_turn_under_load() {
     let mut rig = Rig::new(3);
     let ledger = Ledger::start(&rig.addresses()).await;
     rig.node_mut(2).kill();
@@ -209,8 +208,6 @@ async fn with_one_node_dead_the_other_two_restart_in_turn_under_load_by_an_overr
         ledger.expect_progress();
         rig.node_mut(index).stop();
         rig.node_mut(index).restart().unwrap();
-        await_wait_for_node_3(&rig, rig.node(index).id());
-        rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();
         rig.settle();
     }
     ledger.expect_progress();
@@ -220,7 +217,8 @@ async fn with_one_node_dead_the_other_two_restart_in_turn_under_load_by_an_overr
 
 /// The copy is made just after a clean stop, so only a peer can tell that it is old.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_waits_for_it() {
+async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_waits_for_it_until_it_is_logged_out()
+{
     let mut rig = Rig::new(3);
     let ledger = Ledger::start(&rig.addresses()).await;
     let (disk, copy) = (rig.node(1).dir().to_owned(), rig.dir.path().join("copy"));
@@ -241,7 +239,12 @@ async fn with_one_node_dead_a_copy_from_an_earlier_clean_stop_waits_for_it() {
         }
         copy_over(&copy, &disk);
         rig.node_mut(1).restart().unwrap();
-        await_wait_for_node_3(&rig, NodeId(2));
+        if is_clean {
+            rig.settle();
+            ledger.expect_progress();
+        } else {
+            await_wait_for_node_3(&rig, NodeId(2));
+        }
         rig.start().unwrap();
     }
     ledger.audit(&rig.worker(1).await).await;

@@ -11,7 +11,7 @@ use crate::twins::copy;
 
 /// Runs `order`, which must be refused for the sake of an earlier process. Returns what it said, and
 /// the value that it asked for in `--stopped`.
-fn refusal(order: Process) -> (String, String) {
+pub fn refusal(order: Process) -> (String, String) {
     let output = order.output();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success(), "the order was taken: {said}");
@@ -26,7 +26,7 @@ pub fn override_after_replacing(rig: &Rig, gone: &str) {
     rig.tessel(&[&order[..], &["--stopped", &ids]].concat()).ok();
 }
 
-fn start_on(folder: &Path, address: &str, peers: &[String]) -> Process {
+pub fn start_on(folder: &Path, address: &str, peers: &[String]) -> Process {
     tessel(&["node", "--dir", text(folder), "--listen", address, "--peers", &peers.join(",")])
 }
 
@@ -94,7 +94,7 @@ fn a_replacement_that_has_joined_restarts_in_place_with_a_plain_override() {
     let mut rig = Rig::new(3);
     replace(&mut rig, 1);
     rig.node_mut(2).kill();
-    rig.node_mut(1).stop();
+    rig.node_mut(1).kill();
     rig.node_mut(1).restart().unwrap();
     crate::recovery::await_wait_for_node_3(&rig, NodeId(2));
     rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();

@@ -37,6 +37,8 @@ pub enum Fault {
     Replace(NodeId, Comeback),
     /// The same, but the new process finds that it is on another folder.
     ReplaceFolder(NodeId, Comeback),
+    /// The same, on a clone of its whole disk. If the original's machine boots, it too finds its disk moved.
+    CloneDisk(NodeId),
     /// The running one of a node's two processes is paused, and the other runs.
     Swap(NodeId),
     /// The machine that a node had before it was replaced boots, and its new process has the turn.
@@ -96,6 +98,8 @@ pub enum Fault {
 pub enum Comeback {
     /// What it had flushed.
     Intact,
+    /// The same, on another machine.
+    Moved,
     /// What it held at its last [`Fault::BackUp`]. It has been rolled back in place.
     Old,
     /// Like `Old`, and the node is started without its seeds. No promise covers that.
@@ -129,8 +133,13 @@ impl World {
             Fault::Retire(node) => self.feed(node, Input::Retire),
             Fault::Order(order) => self.give(order),
             Fault::Restart(node, comeback) => self.restart(node, comeback),
+            // Only builds that can tell a replacement from a restart form pairs.
+            Fault::Replace(node, comeback) if self.is_paired(node) => {
+                self.replace_folder(node, comeback)
+            }
             Fault::Replace(node, comeback) => self.replace(node, comeback, Origin::InPlace),
             Fault::ReplaceFolder(node, comeback) => self.replace_folder(node, comeback),
+            Fault::CloneDisk(node) => self.replace(node, Comeback::Intact, Origin::Moved),
             Fault::Swap(node) => self.swap(node),
             Fault::BootOriginal(node) => self.boot_original(node),
             Fault::Override(node, gone) => self.give_override(node, gone, false),
@@ -281,7 +290,10 @@ impl World {
     }
 
     pub(super) fn spoil_disk(&mut self, node: NodeId, comeback: Comeback) {
-        if comeback == Comeback::OldAnyway
+        if comeback == Comeback::Moved {
+            let machine = self.machine(node);
+            (machine.origin, machine.disk.seat) = (Origin::Moved, machine.life.into());
+        } else if comeback == Comeback::OldAnyway
             || comeback != Comeback::Intact && self.may_lose_disk(node)
         {
             let damaged = self.dice.pick(&self.map.replicas_on(node).collect::<Vec<_>>());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessel_base::Pace;
 use tessel_reclaim::Retention;
+use tessel_wire::{Format, Replication};
 
 use super::costs::Costs;
 use crate::dice::us;
@@ -13,6 +14,10 @@ use crate::dice::us;
 pub struct Hardware {
     /// With fewer than three nodes, each host has one replica.
     pub nodes: usize,
+    /// The format that the cluster is founded in.
+    pub format: Format,
+    /// The number of replicas that it is founded with.
+    pub replication: Replication,
     /// Worker `i` first connects to node `i + 1`, wrapping round.
     pub workers: usize,
     /// The longest that a message takes between healthy nodes.
@@ -52,6 +57,8 @@ impl Hardware {
     pub fn plain(nodes: usize, workers: usize) -> Self {
         Self {
             nodes,
+            format: Format::NEWEST,
+            replication: Replication::Three,
             workers,
             latency: us(400),
             reorders: false,

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tessel_node::{Origin, add_predecessors};
+use tessel_node::{Origin, add_predecessors, confirmed_claim};
+use tessel_wire::status::Role;
 use tessel_wire::worker::Request;
 use tessel_wire::{NodeId, Predecessor, PredecessorId, WallTime};
 
@@ -14,7 +15,12 @@ impl World {
         let machine = self.machine(id);
         let origin = std::mem::replace(&mut machine.origin, Origin::InPlace);
         let rival = std::mem::take(&mut machine.rival_generation);
-        let map = machine.disk.durable_state.map.clone();
+        let folder = &mut machine.disk.durable_state;
+        if let Some(confirmed) = confirmed_claim(&folder.map, id, &folder.runs) {
+            Arc::make_mut(&mut folder.map).accept(id, confirmed);
+        }
+        let has_stopped = std::mem::take(&mut folder.has_stopped_cleanly);
+        let (map, stopped) = (folder.map.clone(), folder.runs.get(&id).copied());
         let Some(own) = map.claim(id).filter(|_| origin != Origin::InPlace) else { return true };
         let address = own.address.clone();
         if origin.must_claim(&map, id, &address) {
@@ -23,7 +29,9 @@ impl World {
             let heard = Vec::from_iter(heard);
             let mut latest = heard.iter().fold(&own, Ord::max).clone();
             latest.generation = latest.generation.max(rival);
-            let Some(claim) = origin.next_claim(&address, &own, &latest, heard.len(), clock, nonce)
+            let predecessors = &mut self.machine(id).disk.durable_state.predecessors;
+            let Some(claim) =
+                origin.next_claim(&address, &own, &latest, predecessors, clock, nonce)
             else {
                 return false;
             };
@@ -33,7 +41,7 @@ impl World {
         let earlier =
             Predecessor { id: PredecessorId(nonce as u32), address, machine, pid, started_us };
         let predecessors = &mut self.machine(id).disk.durable_state.predecessors;
-        add_predecessors(predecessors, [earlier], &map, id);
+        add_predecessors(predecessors, [(earlier, stopped.filter(|_| has_stopped))], &map, id);
         true
     }
 
@@ -44,6 +52,22 @@ impl World {
         let stopped: Vec<_> = predecessors.iter().map(|process| process.id).collect();
         if !stopped.is_empty() {
             self.tell_node(id, &Request::Stopped(stopped));
+        }
+    }
+
+    /// Whether the node is in a pair, and has no proof that its earlier process has stopped.
+    pub fn needs_word(&self, id: NodeId) -> bool {
+        let replicas = self.node(id).into_iter().flat_map(|node| node.status().copies);
+        replicas.into_iter().any(|hosted| hosted.replica.role == Role::Waiting(vec![id]))
+    }
+
+    /// The operator gives the word that `tessel status` asks for.
+    pub(super) fn give_needed_words(&mut self) {
+        for id in self.nodes() {
+            if self.has_paired && self.needs_word(id) {
+                self.probes.hit("word given to a pair");
+                self.stop_predecessors(id);
+            }
         }
     }
 

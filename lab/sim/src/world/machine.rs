@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessel_base::{MachineTime, Time, WallClock};
 use tessel_io::disk::{DiskEvent, DiskJob};
 use tessel_io::{Effect, Fullness, Input};
-use tessel_node::{Fence, Node, Origin};
+use tessel_node::{Fence, Node, Origin, Seat};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, Run, WallTime};
 
@@ -153,7 +153,8 @@ impl World {
         machine.life += 1;
         let began = WallClock { reading, at: clock.read(now) };
         let DurableState { map, runs, predecessors, .. } = &machine.disk.durable_state;
-        let fence = Fence::new(id, runs.clone(), began, seed).after(predecessors.clone());
+        let nonce = Seat { lock: Some(machine.disk.seat), boot: None }.nonce(seed);
+        let fence = Fence::new(id, runs.clone(), began, nonce).after(predecessors.clone());
         let map = map.clone();
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), fence, seeds, seed, clock.read(now))
@@ -261,6 +262,7 @@ impl World {
             Effect::Worker(conn, message) => self.send_down(conn, message),
             Effect::Disk(DiskJob::Append { host, number, records }) => {
                 self.note_sweeps(&records);
+                self.note_pairs(host, &records);
                 self.machine(id).disk.append(host, number, records);
             }
             Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {

@@ -9,12 +9,14 @@ use tessel_base::ConnId;
 use tessel_io::Input;
 use tessel_node::Seeds;
 use tessel_placement as placement;
+use tessel_wire::log::Record;
 use tessel_wire::status::Hindrance;
 use tessel_wire::worker::{FromWorker, Request};
-use tessel_wire::{ClusterMap, HostId, Member, NodeId, RequestId, Role, Standing};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, Replication, RequestId, Role, Standing};
 
 use super::disk::Disk;
 use super::machine::Machine;
+use super::network::configuration_in;
 use super::{Comeback, Fault, World};
 use crate::dice::ms;
 
@@ -33,6 +35,8 @@ pub enum Order {
     Undrain(NodeId),
     /// It is noted as absent, as the placement controller would after 45 seconds.
     Miss(NodeId),
+    /// Each host is to have this many replicas.
+    Replicas(Replication),
 }
 
 pub(super) fn member(n: usize) -> Member {
@@ -54,7 +58,7 @@ impl World {
         next == *self.map
             && next.moves.is_empty()
             && next.absent.iter().all(|&node| next.has_dismissed(node))
-            && self.nodes().into_iter().all(is_informed)
+            && self.nodes().into_iter().all(|id| is_informed(id) && !self.is_paired(id))
     }
 
     pub(super) fn give(&mut self, order: Order) {
@@ -83,7 +87,7 @@ impl World {
             }
             Order::Stand(node, Standing::Gone) if !self.may_condemn(node) => return false,
             Order::Stand(node, standing) if is_staying(&node) => {
-                let needed = map.hosts.keys().map(|&host| map.wanted(host).len()).max();
+                let needed = map.hosts.keys().map(|&host| map.wanted(host).len().min(3)).max();
                 if standing != Standing::Drained && Some(staying) <= needed {
                     return false;
                 }
@@ -91,6 +95,7 @@ impl World {
             }
             Order::Undrain(node) if is_staying(&node) => drop(map.standings.remove(&node)),
             Order::Miss(node) if is_staying(&node) => drop(map.absent.insert(node)),
+            Order::Replicas(count) => map.set_replication(count),
             _ => return false,
         }
         map.epoch += 1;
@@ -103,6 +108,7 @@ impl World {
             !is_short && !self.is_newborn(other)
         };
         let may = self.map.moves.is_empty()
+            && !self.is_paired(node)
             && self.map.hosts.values().all(|replicas| replicas.len() > 1)
             && self.all_nodes().into_iter().all(is_whole);
         self.machine(node).condemned |= may;
@@ -151,6 +157,7 @@ impl World {
             } else {
                 "node retired"
             });
+            self.machine(id).disk.durable_state.has_stopped_cleanly = true;
             self.crash(id, true);
             self.inflict_after(ms(1000), Fault::Restart(id, Comeback::Intact));
             self.review_health();
@@ -239,9 +246,27 @@ impl World {
         self.feed(node, Input::WorkerLeft(OPERATOR));
     }
 
-    /// The voters of each host that is moving, by the log of each of its replicas.
+    /// The voters of each host that is moving or may have a member logged out, by the log of each of its replicas.
     pub(super) fn moving_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
-        self.map.moves.keys().flat_map(|&host| self.voters(host))
+        let may_differ = |host: &&HostId| self.has_paired || self.map.moves.contains_key(host);
+        self.map.hosts.keys().filter(may_differ).flat_map(|&host| self.voters(host))
+    }
+
+    pub(super) fn note_pairs(&mut self, host: HostId, records: &[Record]) {
+        let is_pair = |entry| configuration_in(entry).is_some_and(|it| it.is_pair());
+        let mut logged = records.iter().flat_map(|record| match record {
+            Record::Entries(entries) => &entries[..],
+            _ => &[],
+        });
+        if logged.any(is_pair) && self.map.wanted(host).len() > 2 {
+            self.has_paired = true;
+            self.probes.hit("member logged out");
+        }
+    }
+
+    /// Whether some replica's log has `node` as one of only two voters.
+    pub fn is_paired(&self, node: NodeId) -> bool {
+        self.has_paired && self.moving_voters().any(|it| it.len() == 2 && it.contains(&node))
     }
 
     pub(super) fn has_vote(&self, host: HostId, node: NodeId) -> bool {

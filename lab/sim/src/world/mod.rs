@@ -103,6 +103,8 @@ pub struct World {
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
+    /// Whether a leader has ever logged a member out.
+    has_paired: bool,
     /// The hosts whose commits an operator may have left to one machine.
     on_one_machine: BTreeSet<HostId>,
     /// Whether half of the nodes that start read a wall clock of zero.
@@ -131,10 +133,11 @@ pub struct World {
 impl World {
     /// Founds a cluster and starts its nodes and workers. No time has passed yet.
     pub fn new(hardware: Hardware, seed: u64) -> Self {
-        let map = placement::found(
-            ClusterId(seed),
-            (1..=hardware.nodes).map(|n| hardware.member(n)).collect(),
-        );
+        let mut blank = ClusterMap { cluster: ClusterId(seed), ..ClusterMap::default() };
+        blank.formats = hardware.format.into();
+        blank.set_replication(hardware.replication);
+        let members = (1..=hardware.nodes).map(|n| hardware.member(n)).collect();
+        let map = placement::found_as(blank, members);
         Self::start(hardware, seed, map, Snapshot::founding)
     }
 
@@ -152,6 +155,7 @@ impl World {
             map,
             ordered: false,
             mended: false,
+            has_paired: false,
             on_one_machine: BTreeSet::new(),
             loses_clocks: false,
             hardware,

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_io::Input;
 use tessel_wire::host::{Reply, Request, ToHost, Vote};
-use tessel_wire::log::{Entry, Mutation};
+use tessel_wire::log::{Configuration, Entry, Mutation};
 use tessel_wire::peer::{Carried, PeerMessage};
 use tessel_wire::reclaim::{self, Body};
 use tessel_wire::replica;
@@ -100,6 +100,23 @@ impl Packet {
         }
     }
 
+    /// The body of a message between two linked replicas, if it is one.
+    pub fn body(&self) -> Option<&replica::Body> {
+        match &self.message {
+            PeerMessage::Replica(_, replica::Message::Linked { body, .. }) => Some(body),
+            _ => None,
+        }
+    }
+
+    /// The configurations among the entries that it carries.
+    pub fn configurations(&self) -> impl Iterator<Item = Configuration> {
+        let entries = match self.body() {
+            Some(replica::Body::Append { entries, .. }) => &entries[..],
+            _ => &[],
+        };
+        entries.iter().filter_map(configuration_in)
+    }
+
     /// The protocol step that the message belongs to, if a fault there could do harm.
     fn moment(&self) -> Option<&'static str> {
         if let PeerMessage::Reclaim(_) = &self.message {
@@ -111,16 +128,8 @@ impl Packet {
                 _ => None,
             };
         }
-        if let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &self.message {
-            let is_configuration = |entry: &Entry| {
-                entry.data.len() < 32
-                    && matches!(
-                        frame::decode::<Vec<Mutation>>(&entry.data).as_deref(),
-                        Ok([Mutation::Configuration(_)])
-                    )
-            };
-            let holds_configuration = matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(is_configuration));
-            return holds_configuration.then_some("sent: configuration");
+        if self.configurations().next().is_some() {
+            return Some("sent: configuration");
         }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
@@ -142,6 +151,15 @@ impl Packet {
             (_, Some(Reply::Busy)) => "sent: busy",
             _ => return None,
         })
+    }
+}
+
+/// The configuration that `entry` holds, if it is such an entry.
+pub(super) fn configuration_in(entry: &Entry) -> Option<Configuration> {
+    let data = Some(&entry.data).filter(|data| data.len() < 32)?;
+    match frame::decode::<Vec<Mutation>>(data).as_deref() {
+        Ok([Mutation::Configuration(it)]) => Some(Configuration::clone(it)),
+        _ => None,
     }
 }
 

@@ -65,6 +65,7 @@ impl World {
             let empty = Disk::founding(&self.map, std::iter::empty());
             let machine = self.machine(node);
             (machine.disk, machine.origin) = (empty, Origin::Empty);
+            machine.disk.seat = machine.life.into();
             (machine.suspect, machine.is_exact_copy) = (true, false);
         }
     }

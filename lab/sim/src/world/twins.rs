@@ -59,6 +59,7 @@ impl World {
         }
         let mut disk = Disk::default();
         disk.durable_state = self.machine(node).disk.durable_state.clone();
+        disk.seat = self.machine(node).life.into();
         let copy = Twin { is_original: false, origin, process: None, disk, pending: Vec::new() };
         let machine = self.machine(node);
         machine.twin = Some(copy);
@@ -95,12 +96,12 @@ impl World {
     }
 
     /// The original's machine boots, and starts the node on its own folder. No promise covers that if
-    /// the replacement passed for a restart. Nor does anything tell a clone's original from a second
-    /// clone, so only other originals may find themselves moved.
+    /// the replacement passed for a restart. A clone's original finds itself moved only once the clone has
+    /// caught up. Before that, whichever of the two is accepted first would rightly win.
     pub(super) fn boot_original(&mut self, node: NodeId) {
         let is_moved = match self.replacements_origin(node) {
             None | Some(Origin::InPlace) => return,
-            Some(Origin::Moved) => false,
+            Some(Origin::Moved) => !self.machine(node).suspect,
             Some(_) => self.dice.chance(0.3),
         };
         if !self.runs_original(node) {

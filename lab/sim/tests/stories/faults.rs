@@ -355,11 +355,8 @@ fn a_node_that_is_cut_off_from_many_hosts_says_little_and_is_soon_back() -> Verd
     Ok(())
 }
 
-/// A restarted replica waits for all the others, even after a clean stop. The journal's
-/// `journal/bugs/spent-stop-note.md` shows why no short cut is safe.
 #[test]
-#[should_panic(expected = "waited in vain for every host to be led")]
-fn known_issue_with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {
+fn with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {
     for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
         tell(|world| {
             world.inflict(Fault::Kill(NodeId(3)));

@@ -24,6 +24,7 @@
 //! 10. **A window of no appends holds entries back** from a spare.
 //! 11. **Snapshots travel outside Raft.** The storage never has one, and the adapter moves the
 //!     follower's `Progress` into and out of its snapshot state.
+//! 12. **The adapter takes a vote back** from a candidate's tally, when the voter has restarted.
 //!
 //! Three more traps are avoided. `batch_append` is off, since replicas have been seen to commit
 //! different entries with it. Raft's read index is not used, since it drops early requests silently.
@@ -185,6 +186,15 @@ impl Consensus {
     pub fn campaign(&mut self) {
         let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
         self.raft.step(hup).expect("Raft refuses only proposals");
+    }
+
+    /// Stops counting the vote that `node` may have given this candidate.
+    pub fn forget_vote(&mut self, node: NodeId) {
+        let tracker = self.raft.mut_prs();
+        let mut votes = tracker.votes().clone();
+        votes.remove(&id(node));
+        tracker.reset_votes();
+        votes.into_iter().for_each(|(voter, vote)| tracker.record_vote(voter, vote));
     }
 
     /// Stops leading, and stays in the term.

@@ -198,3 +198,19 @@ fn _11_raft_sends_no_snapshot_and_goes_on_after_the_adapters() {
     leader.end_snapshot(C);
     assert_eq!(appends(&mut leader, C), [(2, 1)]);
 }
+
+#[test]
+fn _12_a_vote_that_is_taken_back_elects_no_one_and_the_others_still_count() {
+    let [d, e] = [4, 5].map(NodeId);
+    let mut candidate = member(A, &configuration(&[A, B, C, d, e], &[]));
+    candidate.campaign();
+    for node in [B, C] {
+        candidate.step(node, LED, Body::Vote { binding: false, granted: true });
+    }
+    candidate.step(B, LED, YES);
+    candidate.forget_vote(B);
+    candidate.step(C, LED, YES);
+    assert_eq!(candidate.stance(), Stance::Candidate);
+    candidate.step(d, LED, YES);
+    assert_eq!(candidate.stance(), Stance::Leader);
+}

@@ -53,7 +53,7 @@ pub fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
 }
 
 pub fn finish(group: &mut Group, mut map: ClusterMap, member: usize) -> ClusterMap {
-    let arrival = |group: &Group| group.machines[member].replica.as_ref()?.arrival().cloned();
+    let arrival = |group: &Group| group.machines[member].replica.as_ref()?.arrival();
     group.run_until(|group| arrival(group).is_some());
     placement::arrive(&mut map, HOST, &arrival(group).unwrap());
     map.epoch += 1;

@@ -1,0 +1,91 @@
+"""Restarts beside a node that stays dead. The cluster must come back with no operator.
+
+The scenario `pairs` is for three nodes, and `five` for five or more.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from faults import Trouble
+
+LOGGED_OUT_AFTER, SERVED_WITHIN = 47, 30
+
+
+def expect_service(f: Trouble, promise: str) -> None:
+    status = f.cluster.wait_until("served", SERVED_WITHIN)
+    complaint = f"not served after {f.details}: {status.get('problems')}"
+    f.run.expect(promise, status.get("served"), complaint)
+    f.wait(1, 3)
+
+
+def blackout(f: Trouble, promise: str, old: object) -> None:
+    """All nodes but the first lose power, and the second may come back with a bad folder."""
+    f.severe = True
+    with f.unpowered(f.nodes[1:]):
+        if f.rng.random() < 0.7:
+            f.swap_folder(f.nodes[1], f.rng.choice([old, None]))
+    expect_service(f, promise)
+
+
+def stop_both_beside_dead(f: Trouble) -> None:
+    with f.unpowered(f.nodes[:1]):
+        f.wait(0, 2)
+        f.severe = True
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(f.terminate, f.nodes[1:3]))
+        f.start(f.nodes[1:3])
+        expect_service(f, "O4")
+
+
+def stop_and_lose_folder_beside_dead(f: Trouble) -> None:
+    old = f.old_copy(f.nodes[1])
+    with f.unpowered(f.nodes[:1]):
+        f.wait(0, 2)
+        f.severe = True
+        for folder in (old, None):
+            f.terminate(f.nodes[1])
+            f.swap_folder(f.nodes[1], folder)
+            f.start(f.nodes[1:2])
+            expect_service(f, "O4")
+
+
+def blackout_of_a_pair(f: Trouble) -> None:
+    old = f.old_copy(f.nodes[1])
+    with f.unpowered(f.nodes[:1]):
+        time.sleep(LOGGED_OUT_AFTER)
+        blackout(f, "O30", old)
+
+
+def set_replicas(f: Trouble, count: int) -> None:
+    f.details.append(f"{count} replicas")
+    f.order("replicas", count)
+    f.await_health()
+
+
+def blackout_but_one(f: Trouble) -> None:
+    set_replicas(f, 5)
+    old = f.old_copy(f.nodes[1])
+    with f.unpowered(f.nodes[:1]):
+        blackout(f, "O31", old)
+
+
+def kill_two_of_five(f: Trouble) -> None:
+    """Every host keeps its majority, so no limit is excused."""
+    set_replicas(f, 5)
+    with f.killed(f.nodes[:2]):
+        f.wait(2, 4)
+
+
+def resize_beside_a_restart(f: Trouble) -> None:
+    count = 3 if f.cluster.ask("replicas").get("replicas") == 5 else 5
+    f.order("replicas", count, "--no-wait")
+    f.wait(0, 0.5)
+    with f.killed(f.nodes[:1]):
+        f.wait(0, 1)
+    set_replicas(f, count)
+
+
+SCENARIOS = {
+    "pairs": [stop_both_beside_dead, stop_and_lose_folder_beside_dead, blackout_of_a_pair],
+    "five": [blackout_but_one, kill_two_of_five, resize_beside_a_restart],
+}

@@ -1,0 +1,153 @@
+//! Three nodes, of which C is logged out.
+
+use tessel_sim::rules;
+
+use super::*;
+
+fn three() -> Hardware {
+    Hardware::plain(3, 1)
+}
+
+fn stop(world: &mut World, node: NodeId) -> Verdict {
+    world.inflict(Fault::Retire(node));
+    world.run_until("the node to exit", |world| world.node(node).is_none())
+}
+
+/// Kills C, and has it logged out by a clean restart of B.
+fn pair_up(world: &mut World) -> Verdict {
+    world.inflict(Fault::Kill(C));
+    stop(world, B)?;
+    world.run_for(ms(2000));
+    assert_eq!(replica(world, A).voters, [A, B]);
+    Ok(())
+}
+
+#[test]
+fn after_45_seconds_both_survivors_come_back_from_a_power_cut_and_one_may_have_lost_its_disk() {
+    for comeback in [Comeback::Intact, Comeback::Old, Comeback::Empty] {
+        holds(&three(), |world| {
+            happen(world, [Fault::PowerOff(C)], 44_000);
+            assert_eq!(replica(world, A).voters, [A, B, C]);
+            world.run_for(ms(2000));
+            write(world, A)?;
+            happen(world, [A, B].map(Fault::PowerOff), 100);
+            happen(world, [Fault::Restart(A, comeback), Fault::Restart(B, Comeback::Intact)], 1000);
+            write(world, B)
+        });
+    }
+}
+
+#[test]
+fn both_survivors_stop_together_and_come_back_on_other_machines() {
+    holds(&three(), |world| {
+        happen(world, [Fault::PowerOff(C), Fault::Retire(A), Fault::Retire(B)], 0);
+        world
+            .run_until("both to exit", |world| [A, B].iter().all(|&it| world.node(it).is_none()))?;
+        happen(world, [A, B].map(|node| Fault::Restart(node, Comeback::Moved)), 1000);
+        write(world, B)
+    });
+}
+
+#[test]
+fn a_cluster_that_is_stopped_node_by_node_logs_no_one_out() {
+    holds(&three(), |world| {
+        stop(world, C)?;
+        world.inflict(Fault::Isolate(C));
+        world.run_for(ms(800));
+        stop(world, B)?;
+        assert_eq!(replica(world, A).voters, [A, B, C]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_logging_out_or_in_loses_nothing() {
+    for (out_ms, in_ms) in (0..16).flat_map(|step| [(600 + 10 * step, 0), (2500, 25 * step)]) {
+        let verdict = tell(&three(), out_ms + in_ms, |world| {
+            world.repeat(0, [Set(KEY)], ms(out_ms + in_ms));
+            happen(world, [Fault::Kill(C), Fault::Retire(B)], out_ms);
+            happen(world, [Fault::Restart(C, Comeback::Intact)], in_ms);
+            happen(world, [A, B, C].map(Fault::PowerOff), 0);
+            world.inflict(Fault::Restart(A, Comeback::Old));
+            Ok(())
+        });
+        verdict.unwrap_or_else(|it| panic!("after {out_ms} and {in_ms} ms: {it}"));
+    }
+}
+
+/// A write is tried with A's replacement. Then B's disk goes back, and only A's original answers it.
+fn write_and_wake_the_original(world: &mut World) {
+    attempt(world, B, Set(KEY), 1000);
+    happen(world, [Fault::Kill(B), Fault::Swap(A), Fault::Restart(B, Comeback::Old)], 1000);
+    attempt(world, B, Read(KEY), 1000);
+}
+
+/// Whether the replacement of A has joined. If so, it soon has all that the original had.
+fn replace_in_pair(world: &mut World, comeback: Comeback) -> bool {
+    happen(world, [Fault::BackUp(B), Fault::ReplaceFolder(A, comeback)], 2000);
+    assert!(world.has_twin(A));
+    !world.needs_word(A)
+}
+
+#[test]
+fn a_replacement_does_not_join_a_pair_while_its_original_may_wake() {
+    needs(rules::PairNeedsEndedRuns, &three(), |world| {
+        pair_up(world)?;
+        replace_in_pair(world, Comeback::Intact);
+        write_and_wake_the_original(world);
+        Ok(())
+    });
+}
+
+/// The original knows that the pair is committed, and would not send an old B to C.
+#[test]
+fn nor_does_it_if_the_third_node_has_come_back_and_answered_it() {
+    holds(&three(), |world| {
+        pair_up(world)?;
+        happen(world, [Fault::ReplaceFolder(A, Comeback::Empty)], 0);
+        happen(world, [Fault::Restart(C, Comeback::Intact)], 2000);
+        assert!(world.needs_word(A));
+        world.stop_predecessors(A);
+        write(world, C)
+    });
+}
+
+/// The copy shows a clean stop, but the original was started again after it.
+#[test]
+fn an_earlier_clean_stop_is_no_proof() {
+    needs(rules::EveryRunSinceMustBeOver, &three(), |world| {
+        pair_up(world)?;
+        stop(world, A)?;
+        happen(world, [Fault::BackUp(A)], 3000);
+        replace_in_pair(world, Comeback::Old);
+        write_and_wake_the_original(world);
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_is_the_stop_or_the_machine_of_a_replacement_that_never_joined() {
+    for comeback in [Comeback::Moved, Comeback::Empty] {
+        holds(&three(), |world| {
+            pair_up(world)?;
+            assert!(!replace_in_pair(world, Comeback::Empty));
+            stop(world, A)?;
+            happen(world, [Fault::Restart(A, comeback)], 2000);
+            assert!(world.needs_word(A));
+            Ok(())
+        });
+    }
+}
+
+/// Only A and B have the write. A majority without A, though its leader never restarted, would lose it.
+#[test]
+fn among_three_a_restarted_replica_skips_no_one() {
+    needs(rules::SkipNeedsFiveVoters, &three(), |world| {
+        happen(world, [Fault::BackUp(B), Fault::Isolate(C)], 0);
+        write(world, A)?;
+        regroup(world, &[A]);
+        happen(world, restart(B, Comeback::Old), 7000);
+        attempt(world, C, Read(KEY), 1000);
+        Ok(())
+    });
+}
