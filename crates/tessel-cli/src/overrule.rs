@@ -56,7 +56,11 @@ impl Override {
                 "node {gone} is running, so it is not gone; check that the other nodes can reach it"
             );
         }
-        let waiting = self.waiting_replicas(&survey, |_, replica| waits_for(replica, gone));
+        let dismissed = member.filter(|&node| survey.map.has_dismissed(node));
+        let waiting = self.waiting_replicas(&survey, |_, replica| {
+            let is_partner = |node| replica.voters.len() == 2 && replica.voters.contains(&node);
+            waits_for(replica, gone) || dismissed.is_some_and(is_partner)
+        });
         if waiting.is_empty() && !self.rivalled(&survey).is_empty() {
             return self.vouch(&survey);
         }

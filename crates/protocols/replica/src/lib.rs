@@ -303,6 +303,7 @@ impl Replica {
     /// Any commit that only `gone` still held is lost. That node must not return with its old disk.
     pub fn override_wait(&mut self, gone: NodeId, _now: Time) {
         self.rejoin.waive(gone);
+        self.replace_partner(gone);
         self.try_to_join();
         self.keep_up();
     }

@@ -17,6 +17,8 @@ pub struct Log {
     settled: Configuration,
     proposed: Option<Configuration>,
     is_repeated: bool,
+    /// What is in force in place of the last configuration, until the next is appended (`pairing`).
+    stand_in: Option<Configuration>,
 
     base: Point,
     entries: VecDeque<Entry>,
@@ -47,6 +49,7 @@ impl Log {
             settled: configuration,
             proposed: None,
             is_repeated: false,
+            stand_in: None,
 
             base,
             entries: VecDeque::new(),
@@ -91,7 +94,20 @@ impl Log {
 
     /// The configuration in force.
     pub fn configuration(&self) -> &Configuration {
+        self.stand_in().unwrap_or(self.last_logged())
+    }
+
+    fn last_logged(&self) -> &Configuration {
         self.proposed.as_ref().unwrap_or(&self.settled)
+    }
+
+    pub fn stand_in(&self) -> Option<&Configuration> {
+        self.stand_in.as_ref().filter(|stand_in| stand_in.at == self.last_logged().at)
+    }
+
+    /// Gives `node` a vote that no entry records.
+    pub fn let_stand_in(&mut self, node: NodeId) {
+        self.stand_in.insert(self.last_logged().clone()).voters.push(node);
     }
 
     pub fn settled_configuration(&self) -> &Configuration {

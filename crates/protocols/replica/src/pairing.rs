@@ -42,6 +42,10 @@
 //!
 //! A survivor that crashes and is replaced on another machine has no proof, and waits for an operator's word
 //! even if C is back. If a survivor is lost for good, C cannot take its place until it has been replaced.
+//!
+//! A survivor that was declared gone can never be replaced. An operator's override then lets C **stand in**:
+//! the other survivor counts C's vote again, and logs that once it leads. All its quorums include itself, as
+//! do the pair's. What the operator accepts is that the gone node might return beside an old disk.
 
 use std::collections::BTreeSet;
 
@@ -109,9 +113,13 @@ impl Replica {
             && self.configuration().voters.len() > 1
     }
 
-    /// The pair that this leader should log now, for the first time or the second.
+    /// The pair that this leader should log now, for the first time or the second, or else the
+    /// configuration in which the third member stands in.
     pub(super) fn next_pair(&self) -> Option<Configuration> {
         let (now, followers) = (self.configuration(), &self.leader_state.as_ref()?.followers);
+        if let Some(stand_in) = self.consensus.log().stand_in() {
+            return Some(stand_in.clone());
+        }
         if now.is_pair() {
             let is_due = self.may_pair() && !self.consensus.log().is_repeated();
             return is_due.then(|| now.clone());
@@ -159,6 +167,22 @@ impl Replica {
         if configuration.is_pair() {
             let out = self.assignment.replicas.iter().filter(|&&node| !configuration.names(node));
             out.for_each(|&node| self.peers.unlink(node));
+        }
+    }
+
+    /// Lets the third member stand in, if this replica's partner is `gone` and was declared so.
+    pub(super) fn replace_partner(&mut self, gone: NodeId) {
+        let (pair, assignment) = (self.configuration(), &self.assignment);
+        // Until the pair is committed, the third member's quorums may still count.
+        let before = self.consensus.log().settled_configuration().nodes();
+        let third = before.chain(assignment.visited.iter().copied()).find(|&it| !pair.names(it));
+        if let Some(third) = third
+            && self.is_paired_with(gone)
+            && assignment.gone.contains(&gone)
+        {
+            self.consensus.let_stand_in(third);
+            self.applied_configuration = None;
+            self.apply_configuration();
         }
     }
 

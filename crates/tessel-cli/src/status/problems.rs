@@ -179,10 +179,13 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
         None if let Some(pair) = survey.pair(host)
             && pair.iter().any(|&node| !survey.takes_part(host, node)) =>
         {
+            let gone = pair.iter().find(|&&node| survey.map.has_dismissed(node));
+            let advice = gone.map(|gone| format!(" See `tessel override --gone {gone}`."));
             Some(format!(
                 "Host {host} is not served: it needs both of {}, since its third replica was \
-                 logged out while it was down.",
-                listed("node", pair)
+                 logged out while it was down.{}",
+                listed("node", pair),
+                advice.unwrap_or_default()
             ))
         }
         None => {

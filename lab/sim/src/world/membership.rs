@@ -108,7 +108,6 @@ impl World {
             !is_short && !self.is_newborn(other)
         };
         let may = self.map.moves.is_empty()
-            && !self.is_paired(node)
             && self.map.hosts.values().all(|replicas| replicas.len() > 1)
             && self.all_nodes().into_iter().all(is_whole);
         self.machine(node).condemned |= may;

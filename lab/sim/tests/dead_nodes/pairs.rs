@@ -1,6 +1,8 @@
 //! Three nodes, of which C is logged out.
 
-use tessel_sim::rules;
+use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
+use tessel_wire::worker::Request;
 
 use super::*;
 
@@ -57,6 +59,22 @@ fn a_cluster_that_is_stopped_node_by_node_logs_no_one_out() {
         stop(world, B)?;
         assert_eq!(replica(world, A).voters, [A, B, C]);
         Ok(())
+    });
+}
+
+/// The order is taken on the far side of a cut, while A and B log C out.
+#[test]
+fn an_override_lets_the_third_stand_in_for_one_of_a_pair_that_was_declared_gone() {
+    holds(&Hardware::plain(6, 1), |world| {
+        regroup(world, &[A, B]);
+        stop(world, B)?;
+        world.run_for(ms(2000));
+        world.complete(0, [Set(KEY)])?;
+        happen(world, [Fault::Order(Order::Stand(B, Standing::Gone))], 500);
+        happen(world, [Fault::Kill(B), Fault::Heal], 2000);
+        assert_eq!((world.leader(HOST), replica(world, A).voters), (None, vec![A, B]));
+        world.tell_nodes(&Request::Override { host: HOST, gone: B });
+        write(world, A)
     });
 }
 

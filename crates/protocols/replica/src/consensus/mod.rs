@@ -217,6 +217,11 @@ impl Consensus {
         &self.raft.store().log
     }
 
+    /// See [`Log::let_stand_in`]. Call [`Self::set_configuration`] next.
+    pub fn let_stand_in(&mut self, node: NodeId) {
+        self.raft.mut_store().log.let_stand_in(node);
+    }
+
     /// See [`Log::trim`].
     pub fn trim(&mut self, through: u64, bytes: usize) {
         self.raft.mut_store().log.trim(through, bytes);
