@@ -95,11 +95,13 @@ mod tests {
     use super::*;
     use crate::{Standing, frame};
 
-    /// A cluster with a node for each letter, which is its machine's name. Node 2 is absent.
+    /// A cluster with a node for each letter, which is its machine's name. Node 2 is absent, and has a
+    /// replica of the directory and of host 1.
     fn cluster(letters: &str) -> ClusterMap {
         let member = |it: char| Member { machine: it.into(), permanent: true, ..Member::default() };
         let members = (1..).map(NodeId).zip(letters.chars().map(member)).collect();
-        ClusterMap { members, absent: [NodeId(2)].into(), ..ClusterMap::default() }
+        let hosts = [HostId::DIRECTORY, HostId(1)].map(|host| (host, vec![NodeId(2)])).into();
+        ClusterMap { members, hosts, absent: [NodeId(2)].into(), ..ClusterMap::default() }
     }
 
     #[test]
@@ -110,6 +112,7 @@ mod tests {
         let mut map: ClusterMap = frame::decode(&frame::encode(&map)).unwrap();
         map.standings.insert(NodeId(1), Standing::Drained);
         assert_eq!((map.wanted_count(HostId(1)), map.check_room_for_five()), (5, Ok(())));
+        assert_eq!(map.wanted_count(HostId(2)), 3);
         map.standings.insert(NodeId(1), Standing::Gone);
         assert_eq!(map.wanted_count(HostId(1)), 3);
         assert!(map.check_room_for_five().is_err_and(|why| why.ends_with("not 4")));

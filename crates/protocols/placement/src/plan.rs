@@ -121,7 +121,7 @@ impl<'a> Planner<'a> {
         }
         if replicas.len() < count {
             self.make_do(host, &mut replicas, unwanted);
-            replicas.truncate(before.len());
+            replicas.truncate(before.len().min(count));
             self.grow_anyway(host, &mut replicas);
         }
         self.spread(host, &mut replicas);

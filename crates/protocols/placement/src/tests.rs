@@ -30,7 +30,9 @@ fn settle(map: &mut ClusterMap) -> usize {
             return orders;
         }
         for (host, Move { order, to, .. }) in map.moves.clone() {
-            assert!(to.len() >= map.hosts[&host].len() && to.len() != 2);
+            assert!(
+                to.len() >= map.hosts[&host].len().min(map.wanted_count(host)) && to.len() % 2 == 1
+            );
             arrive(map, host, &Configuration { order, voters: to, ..Configuration::default() });
             orders += 1;
         }
@@ -39,9 +41,10 @@ fn settle(map: &mut ClusterMap) -> usize {
 }
 
 fn is_spread(map: &ClusterMap, over: fn(&Member) -> &String) -> bool {
-    map.hosts.values().all(|replicas| {
+    let all = BTreeSet::from_iter(map.members.values().map(over)).len().max(REPLICAS);
+    map.hosts.iter().all(|(&host, replicas)| {
         replicas.iter().map(|replica| over(&map.members[replica])).collect::<BTreeSet<_>>().len()
-            == REPLICAS
+            == map.wanted_count(host).min(all)
     })
 }
 
@@ -79,7 +82,7 @@ fn newcomers_take_their_share_and_spread_the_zones() {
 
 #[test]
 fn an_absent_node_is_done_without_and_gets_its_host_back() {
-    let mut map = cluster("a b c d e");
+    let mut map = cluster("a b c d e f");
     map.absent.insert(NodeId(1));
     settle(&mut map);
     assert_eq!(map.replicas_on(NodeId(1)).count(), 0);
