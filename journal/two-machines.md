@@ -69,8 +69,9 @@ parked call showed the difference: it was woken by a commit that was then lost.
   machine. `tessel node` now records its machine at each start, once the directory answers, and the old name counts until then. Refusing the start
   was rejected, since pods that swap machines would never come back. Taking every new identity was rejected too: when one machine is renamed, its nodes would
   seem to be on two until the last had restarted.
-- **One broken link stops a host.** A leader that cannot reach the second machine keeps its term, though its neighbour could serve. Handing over in turn
-  would interrupt every repair, and the home would take the lead back. This is open.
+- **One broken link stopped a host.** A leader that could not reach the second machine kept its term, though its neighbour could serve. Handing over in turn
+  would interrupt every repair, and the home would take the lead back. So the neighbour stands only on evidence: the second machine's replica has polled it
+  for an election timeout. It keeps the lead for 20 seconds, so a link that stays broken costs under a second in every 20.
 
 ## What a recovery cannot know
 

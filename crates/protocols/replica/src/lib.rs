@@ -76,7 +76,7 @@ use self::patience::Patience;
 use self::peers::Peers;
 pub use self::rejoin::Credentials;
 use self::rejoin::Rejoin;
-use self::second_machine::Spread;
+use self::second_machine::{Rescue, Spread};
 use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
@@ -121,6 +121,7 @@ pub struct Replica {
     /// The configuration that Raft was last told of.
     applied_configuration: Option<Point>,
     spread: Spread,
+    rescue: Rescue,
     retiring: bool,
     sizes: Sizes,
     consensus: Consensus,
@@ -216,6 +217,7 @@ impl Replica {
             assignment: assignment.clone(),
             applied_configuration: None,
             spread: Spread::default(),
+            rescue: Rescue::default(),
             retiring: false,
         };
         replica.checker.note_restart(me);
@@ -432,6 +434,7 @@ impl Replica {
         let has_heard = self.consensus.silent_ticks() < election::ELECTION_TIMEOUT_TICKS;
         self.patience.tick(self.leader_state.is_some() || self.leader().is_some() && has_heard);
         self.lag.tick();
+        self.rescue.tick();
         self.pairing.retiring_ticks += usize::from(self.retiring);
         self.rejoin.tick();
         self.skip_if_due();

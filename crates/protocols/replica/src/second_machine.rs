@@ -21,6 +21,9 @@
 //! successor serves no one, so callers find the host unavailable as in any other outage. But that
 //! successor still changes the configuration, and so can bring in a replica on another machine.
 //!
+//! The leader's link to the second machine may be all that is broken. That machine's replica then keeps
+//! polling for votes. The leader's neighbour hears that, stands itself, and keeps the lead for a while.
+//!
 //! A host needs two machines while its voters are on two. It also does while the map has it settled on
 //! two and has not ordered it onto one, because a silent voter is removed before its replacement gets
 //! a vote. A node that was declared gone counts for nothing, and the planner orders a host onto one
@@ -34,8 +37,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::Replica;
+use super::election::ELECTION_TIMEOUT_TICKS;
 use super::leader_state::LeaderState;
-use crate::rules;
+use crate::{rules, timing};
 
 /// A machine, named after its first node.
 type Machine = NodeId;
@@ -94,7 +98,38 @@ pub struct Spread {
     pub neighbours: Vec<NodeId>,
 }
 
+/// How a follower takes over from a neighbour that cannot reach the second machine.
+#[derive(Default)]
+pub struct Rescue {
+    /// It rises by one for each tick in which another machine polls, and falls by one for any other.
+    polled_ticks: usize,
+    /// For how much longer this replica hands no lead back to the home.
+    pub keep_ticks: usize,
+}
+
+impl Rescue {
+    pub fn tick(&mut self) {
+        self.polled_ticks = self.polled_ticks.saturating_sub(1);
+        self.keep_ticks = self.keep_ticks.saturating_sub(1);
+    }
+}
+
 impl Replica {
+    /// Notes that `node` polls for votes, although this replica hears a leader.
+    pub(super) fn note_stray_poll(&mut self, node: NodeId) {
+        let Spread { is_lopsided, neighbours, voters, .. } = &self.spread;
+        let is_needed = *is_lopsided
+            && self.waits_for_second_machine()
+            && voters.iter().any(|voter| voter.0 == node && !neighbours.contains(&node));
+        if is_needed && self.leader().is_some_and(|leader| neighbours.contains(&leader)) {
+            self.rescue.polled_ticks += 2;
+            if self.rescue.polled_ticks > ELECTION_TIMEOUT_TICKS {
+                self.rescue = Rescue { polled_ticks: 0, keep_ticks: timing::RESCUE_TICKS };
+                self.expire_election_timer();
+            }
+        }
+    }
+
     /// Call this whenever the configuration or the map has changed.
     pub(super) fn review_spread(&mut self) {
         let (configuration, assignment) = (self.configuration(), &self.assignment);

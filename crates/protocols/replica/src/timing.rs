@@ -50,6 +50,8 @@ pub const SKIP_TICKS: usize = 100;
 pub const LOG_OUT_TICKS: usize = 900;
 /// The longest that a stopping node waits for a silent member to be logged out.
 pub const PAIRING_TICKS: usize = 80;
+/// A replica that took over from a neighbour with a broken link lets that try again after 20 seconds.
+pub const RESCUE_TICKS: usize = 400;
 /// A leader stops keeping entries for a follower that has been silent for this long.
 pub const ABSENCE_TICKS: usize = 60;
 /// How long a successor must have kept up before the first try at transferring the lead to it.

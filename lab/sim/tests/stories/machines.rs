@@ -139,8 +139,7 @@ fn a_leader_sends_each_entry_at_once_to_the_other_machine_though_its_neighbour_i
 
 /// Node 2 reaches both the others, and could lead.
 #[test]
-#[should_panic(expected = "one broken link stopped the host")]
-fn known_issue_a_host_is_served_though_its_leader_cannot_reach_the_second_machine() {
+fn a_host_is_served_though_its_leader_cannot_reach_the_second_machine() {
     let story = |world: &mut World| {
         world.inflict(Fault::Cut(vec![ONE], vec![THREE]));
         world.inflict(Fault::Cut(vec![THREE], vec![ONE]));
@@ -151,5 +150,5 @@ fn known_issue_a_host_is_served_though_its_leader_cannot_reach_the_second_machin
         }
         Ok(())
     };
-    tell_on("aab", 0, story).unwrap();
+    (0..8).for_each(|seed| tell_on("aab", seed, story).unwrap());
 }
