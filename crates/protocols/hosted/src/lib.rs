@@ -6,10 +6,12 @@
 
 pub mod backup;
 mod heat;
+mod replicas;
 mod shrink;
 mod timing;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessel_base::detector::Detector;
 use tessel_base::{ConnId, MachineTime, Time};
@@ -27,6 +29,8 @@ use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, Term, Timestamp, VarId, Write};
 
 use self::heat::Heat;
+pub use self::replicas::Replicas;
+use self::replicas::Sleep;
 use self::shrink::Shrink;
 use crate::backup::Images;
 
@@ -47,6 +51,7 @@ pub struct HostedReplica {
     recount_at: Time,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
     waiting_probes: BTreeMap<NodeId, ToHost>,
+    sleep: Sleep,
 }
 
 impl HostedReplica {
@@ -64,6 +69,7 @@ impl HostedReplica {
             shortage: None,
             recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
+            sleep: Sleep::NEVER,
         }
     }
 
@@ -74,7 +80,8 @@ impl HostedReplica {
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
     }
 
-    pub fn set_machine_time(&mut self, time: MachineTime) {
+    fn take_readings(&mut self, (time, timeout): (MachineTime, Duration)) {
+        self.replica.set_timeout(timeout);
         self.machine_time = time;
         self.replica.set_machine_time(time);
         self.leader.iter_mut().for_each(|it| it.clocks().advance(time, self.replica.format()));
@@ -88,16 +95,6 @@ impl HostedReplica {
 
     pub fn has_leader(&self) -> bool {
         self.leader.is_some()
-    }
-
-    /// Starts to prefetch, into the processor's cache, the cells that these requests will use on
-    /// this host.
-    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
-        let own = requests.filter(|message| message.host == self.host);
-        self.replica
-            .speculative()
-            .state()
-            .prefetch(own.flat_map(|message| cells(&message.request)));
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
@@ -276,6 +273,17 @@ impl HostedReplica {
         clocks.advance(self.machine_time, self.replica.format());
         self.set_shortage(self.shortage);
         true
+    }
+}
+
+impl Replicas {
+    /// Starts to prefetch, into the processor's cache, the cells that these requests will use.
+    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
+        tessel_state::prefetch(requests.flat_map(|message| {
+            let hosted = self.get(&message.host).filter(|hosted| hosted.has_leader());
+            let state = hosted.map(|hosted| hosted.replica.speculative().state());
+            cells(&message.request).filter_map(move |key| Some((state?, key)))
+        }));
     }
 }
 

@@ -21,7 +21,7 @@ mod seat;
 mod shortages;
 mod timing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,12 +29,12 @@ use tessel_base::detector::Detector;
 use tessel_base::{ConnId, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
 use tessel_host::Output;
-use tessel_hosted::{HostedReplica, bounce};
+use tessel_hosted::{HostedReplica, Replicas, bounce};
 use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
 use tessel_reclaim::{Reclaimer, Retention, Site};
+use tessel_replica::Replica;
 pub use tessel_replica::Seeds;
-use tessel_replica::{Lead, Replica};
 use tessel_state::SpeculativeState;
 use tessel_wire::activity::{self, Activity};
 use tessel_wire::format::Unsupported;
@@ -78,7 +78,7 @@ pub struct Node {
     delay_meter: DelayMeter,
     machine_time: MachineTime,
     gateway: Gateway,
-    replicas: BTreeMap<HostId, HostedReplica>,
+    replicas: Replicas,
     /// The replicas on the disk whose hosts are newer than the map. They start once it has them.
     unmapped: Stored,
     reclaimer: Reclaimer,
@@ -242,12 +242,10 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
-        let timeout = self.timeout(now);
-        self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        self.replicas.begin_poll(self.machine_time, self.timeout(now), now);
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
-        self.replicas.values_mut().for_each(|hosted| hosted.set_machine_time(self.machine_time));
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
         self.seek_detours(now);
@@ -256,31 +254,25 @@ impl Node {
         self.poll_controller(now);
         self.ask_if_dropped(now);
         self.poll_retirement(now);
-        self.replicas.values_mut().for_each(|hosted| hosted.recount(now));
+        self.replicas.each_awake(|hosted| hosted.recount(now));
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // Let the gateway and the leaders here finish exchanging messages, so that all their
         // mutations share one entry.
         loop {
-            for hosted in self.replicas.values_mut() {
-                hosted.poll_leader(
-                    self.gateway.map(),
-                    &mut self.detector,
-                    now,
-                    &mut self.from_leaders,
-                );
-            }
+            let Self { replicas, gateway, detector, from_leaders, .. } = self;
+            replicas.each_awake(|it| it.poll_leader(gateway.map(), detector, now, from_leaders));
             self.gateway.poll(&mut self.detector, now);
             if self.pass_on(now) {
                 continue;
             }
             self.replicas
-                .values_mut()
-                .for_each(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
+                .each_awake(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
             if self.from_leaders.is_empty() {
                 break;
             }
         }
+        self.replicas.end_poll();
         self.follow_directory(now);
         // Too few replicas are unaware of a run that has joined for an earlier one to count with them.
         self.fence_hosts(Replica::has_joined);
@@ -298,7 +290,8 @@ impl Node {
 
     /// When to poll again, if no input comes first.
     pub fn next_timer(&self) -> Time {
-        let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
+        let timers = [
+            self.replicas.next_timer(),
             self.reclaimer.next_timer(),
             self.inquiries.next_timer(),
             self.shortages.next_timer(),
@@ -306,8 +299,8 @@ impl Node {
             self.controller_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
-        ]);
-        replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
+        ];
+        timers.into_iter().fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
 
     /// Whether an input that many calls are waiting for is about to come from a worker. A driver
@@ -357,8 +350,7 @@ impl Node {
     /// Whether the node may be cut off: some replica here knows of no leader, or the node has no
     /// replica.
     fn is_partitioned(&self) -> bool {
-        let is_lost = |hosted: &HostedReplica| hosted.replica.lead() == Lead::Elsewhere(None);
-        self.replicas.is_empty() || self.replicas.values().any(is_lost)
+        self.replicas.is_empty() || self.replicas.is_any_leaderless()
     }
 
     fn site(&mut self, now: Time) -> Site<'_> {
@@ -523,9 +515,7 @@ impl Node {
 
     fn serve_first(&mut self, count: usize, now: Time) {
         let mut requests = std::mem::take(&mut self.requests);
-        for hosted in self.replicas.values().filter(|hosted| hosted.has_leader()) {
-            hosted.expect(requests.range(..count).map(|(_, message)| message));
-        }
+        self.replicas.expect(requests.range(..count).map(|(_, message)| message));
         for (from, message) in requests.drain(..count) {
             self.waiting_keys -= tessel_hosted::key_count(&message.request);
             self.handle_request(from, message, now);

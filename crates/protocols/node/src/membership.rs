@@ -289,7 +289,7 @@ impl Node {
             let is_held = map.holders(host).any(|node| node == self.id);
             !(is_held || hosted.replica.is_ahead_of_map()) || hosted.replica.is_stale_lone_replica()
         };
-        for (host, hosted) in self.replicas.extract_if(.., is_surplus) {
+        for (host, hosted) in self.replicas.remove_if(is_surplus) {
             hosted.discard(now, &mut self.from_leaders);
             tracing::info!(%host, "discarding this node's replica");
             self.discarding.insert(host);

@@ -81,8 +81,6 @@ impl Enrolling {
 
 #[test]
 fn an_enrolment_at_an_unknown_host_is_kept_for_only_as_long_as_its_connection() {
-    use std::collections::BTreeMap;
-
     use tessel_base::{ConnId, Pace};
     use tessel_gateway::Gateway;
     use tessel_wire::reclaim::Holder;
@@ -101,7 +99,7 @@ fn an_enrolment_at_an_unknown_host_is_kept_for_only_as_long_as_its_connection() 
     let mut kept_after = |gateway: &mut Gateway, period: u32| {
         let mut out = Outbox { me, last_id: 0, messages: Vec::new(), effects: Vec::new() };
         let now = Time(0) + Pace::default().0 * period;
-        enrolling.poll(&mut Site { gateway, replicas: &mut BTreeMap::new(), now }, &mut out);
+        enrolling.poll(&mut Site { gateway, replicas: &mut Default::default(), now }, &mut out);
         Vec::from_iter(gateway.holds().unsent.waiting.0.keys().map(|&(host, _)| host))
     };
     assert_eq!(kept_after(&mut gateway, 1), [known, unknown]);

@@ -231,7 +231,7 @@ fn a_collection_asks_about_only_so_many_workers_at_once() {
     }
     let gateway = &mut tessel_gateway::Gateway::new(node, Default::default(), 0);
     let (mut site, mut answered) =
-        (Site { gateway, replicas: &mut BTreeMap::new(), now: Time(1) }, 0);
+        (Site { gateway, replicas: &mut Default::default(), now: Time(1) }, 0);
     reclaimer.machine = "another".into();
     while answered < holders.len() {
         reclaimer.poll(&mut site, &mut effects);

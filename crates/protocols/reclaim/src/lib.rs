@@ -127,7 +127,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tessel_base::{Pace, Time};
 use tessel_gateway::Gateway;
 use tessel_host::{Leader, Step};
-use tessel_hosted::HostedReplica;
+use tessel_hosted::{HostedReplica, Replicas};
 use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Litter};
 use tessel_placement as placement;
@@ -150,7 +150,7 @@ use self::overrides::Overrides;
 /// The parts of a node that garbage collection works on.
 pub struct Site<'a> {
     pub gateway: &'a mut Gateway,
-    pub replicas: &'a mut BTreeMap<HostId, HostedReplica>,
+    pub replicas: &'a mut Replicas,
     pub now: Time,
 }
 
@@ -285,7 +285,9 @@ impl Reclaimer {
     }
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
-        self.follow_leads(site);
+        if site.replicas.take_lead_change() {
+            self.follow_leads(site);
+        }
         self.void_horizons(site);
         let is_logging = self.log_horizons(site);
         site.gateway.holds_mut().expire(site.now);

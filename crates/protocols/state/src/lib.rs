@@ -85,6 +85,14 @@ enum Undo {
     Nothing,
 }
 
+/// Prefetches each key's cell into the processor's cache. Most cells are cold, and memory can fetch
+/// many at once.
+pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a State, Key)>) {
+    let elements = keys.filter(|(_, key)| key.index != 0);
+    let element = |(state, key): (&'a State, Key)| Some((state.variable(key.var)?, key.index));
+    tessel_shapes::prefetch(elements.filter_map(element));
+}
+
 impl State {
     /// A new host, with only its root array and its table of names.
     pub fn founding(host: HostId) -> Self {
@@ -134,14 +142,6 @@ impl State {
                 self.variables.dormant(key.var).map_or(Timestamp::NEVER, |it| it.version(key.index))
             }
         }
-    }
-
-    /// Prefetches these keys' cells into the processor's cache. Most cells are cold, and memory can
-    /// fetch many at once.
-    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
-        let elements = keys.filter(|key| key.index != 0);
-        let element = |Key { var, index }| Some((self.variable(var)?, index));
-        tessel_shapes::prefetch(elements.filter_map(element));
     }
 
     /// What is remembered of a transaction.
@@ -283,7 +283,7 @@ impl State {
         let cell = |mutation: &Mutation| {
             if let Mutation::Cell(key, _) = *mutation { Some(key) } else { None }
         };
-        self.prefetch(mutations.iter().filter_map(cell));
+        prefetch(mutations.iter().filter_map(cell).map(|key| (&*self, key)));
         for mutation in &mut mutations {
             if let Mutation::Outcome(id, outcome) = mutation {
                 self.set_outcome(*id, outcome.take());
