@@ -30,6 +30,8 @@ use crate::reactor::{Owner, Registry};
 
 /// The most memory that an empty send buffer keeps.
 const SPARE_BYTES: usize = 4096;
+/// The same for a link between nodes, which under load sends more than that in every turn.
+const LINK_SPARE_BYTES: usize = 32 << 10;
 /// The most that a TLS handshake and a hello may take together.
 const OPENING_BYTES: usize = 64 << 10;
 
@@ -76,7 +78,7 @@ pub struct Connection {
     opening_bytes: usize,
     /// See [`Self::format`].
     format: Format,
-    session: Option<Session>,
+    session: Option<Box<Session>>,
     /// Frames that TLS has yet to encrypt into the outbox.
     unsealed: Vec<u8>,
     shm: Option<NodeEnd>,
@@ -120,7 +122,7 @@ impl Connection {
     /// packets, so that a link can be made on a path that loses large ones.
     pub fn set_session(&mut self, session: Option<Session>) {
         self.keeps_packets_small = session.is_some();
-        self.session = session;
+        self.session = session.map(Box::new);
     }
 
     /// Has TCP's acknowledgements wait for the next write. Call it once the opening has been read.
@@ -152,7 +154,7 @@ impl Connection {
     /// The role that the other side has proved. Without TLS, the acceptor lets in only those who
     /// are trusted with everything: the node's own user, or anyone if the node has no certificate.
     pub fn role(&self) -> Option<Role> {
-        self.session.as_ref().map_or(Some(Role::Node), Session::role)
+        self.session.as_deref().map_or(Some(Role::Node), Session::role)
     }
 
     pub fn socket(&self) -> &Socket {
@@ -358,10 +360,11 @@ impl Connection {
         if !self.can_flush() {
             return Ok(());
         }
+        let spare_bytes = if self.acks.is_some() { LINK_SPARE_BYTES } else { SPARE_BYTES };
         if let Some(session) = &mut self.session {
             session.seal(&self.unsealed, &mut self.outbox);
             self.unsealed.clear();
-            self.unsealed.shrink_to(SPARE_BYTES);
+            self.unsealed.shrink_to(spare_bytes);
         }
         self.sent += self.write_raw()?;
         if self.sent >= self.unsent() {
@@ -370,7 +373,7 @@ impl Connection {
         }
         self.writable = self.outbox.is_empty();
         if self.writable {
-            self.outbox.shrink_to(SPARE_BYTES);
+            self.outbox.shrink_to(spare_bytes);
         }
         let interest = if self.writable || self.shm.is_some() {
             Interest::READABLE

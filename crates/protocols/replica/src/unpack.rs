@@ -33,7 +33,7 @@ impl Unpacker {
     }
 
     pub fn mutations(&mut self, data: &Bytes) -> Result<Vec<Mutation>, FrameError> {
-        let place = self.kept.iter().position(|(kept, _)| kept == data);
+        let place = self.kept.iter().position(|(it, _)| std::ptr::eq(&**it, &**data) || it == data);
         let found = place.and_then(|place| (0..=place).filter_map(|_| self.take_oldest()).last());
         found.map_or_else(|| decode(data), Ok)
     }

@@ -289,8 +289,7 @@ impl State {
                 self.set_outcome(*id, outcome.take());
             }
         }
-        mutations.retain(|mutation| !matches!(mutation, Mutation::Outcome(..)));
-        for mutation in mutations {
+        for mutation in mutations.into_iter().filter(|it| !matches!(it, Mutation::Outcome(..))) {
             let undo = self.exchange(mutation);
             self.settle(undo);
         }

@@ -132,7 +132,9 @@ impl SpeculativeState {
         if self.batched == 0 {
             return None;
         }
-        let mut data = frame::encode(&std::mem::take(&mut self.batched));
+        let count = std::mem::take(&mut self.batched);
+        let mut data = Vec::with_capacity(frame::encoded_len(&count) + self.batch.len());
+        frame::encode_into(&count, &mut data);
         data.append(&mut self.batch);
         Some((data, self.head()))
     }

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 use tessel_base::{Clock, Time};
 use tessel_wire::host::Request;
 use tessel_wire::{Answer, HostId, Key, Priority, Query, RequestId, Seen, limits};
@@ -49,7 +50,7 @@ pub enum Event {
 #[derive(Clone, Debug)]
 struct Fetch {
     /// The queries that this fetch will answer.
-    slots: Vec<Slot>,
+    slots: SmallVec<[Slot; 1]>,
     request: RequestId,
     /// The wave that shares it. More calls may join a shared fetch, so it is never cancelled.
     wave: Option<WaveId>,
@@ -60,7 +61,7 @@ struct Fetch {
 struct Gather {
     priority: Priority,
     is_confirmation: bool,
-    fetches: Vec<FetchId>,
+    fetches: SmallVec<[FetchId; 2]>,
     answers: Vec<Option<Answer>>,
     straddle: Option<Straddle>,
 }
@@ -95,7 +96,7 @@ impl Reads {
         if straddle.is_some() {
             self.straddles.push_back((now + timing::YIELD_TIMEOUT, caller));
         }
-        let mut fetches = Vec::with_capacity(queries.len());
+        let mut fetches = SmallVec::with_capacity(queries.len());
         let mut answers = Vec::with_capacity(queries.len());
         for (index, (host, query)) in queries.into_iter().enumerate() {
             let slot = (caller, index);
@@ -201,7 +202,7 @@ impl Reads {
         let (id, query) = (self.last_fetch, Arc::new(query));
         let wave = wave.filter(|&wave| self.coalescer.share(wave, id, host, &query));
         let request = transport.ask(host, Request::Query(priority, query), Purpose::Query(id), now);
-        self.fetches.insert(id, Fetch { slots: vec![slot], request, wave });
+        self.fetches.insert(id, Fetch { slots: smallvec![slot], request, wave });
         id
     }
 
@@ -210,7 +211,8 @@ impl Reads {
             return None;
         }
         let Gather { priority, is_confirmation, answers, .. } = self.gathers.remove(&caller)?;
-        let mut answers: Vec<_> = answers.into_iter().flatten().collect();
+        // Unlike `flatten`, this reuses the vector.
+        let mut answers: Vec<_> = answers.into_iter().map_while(|answer| answer).collect();
         fit_in_frame(&mut answers);
         let is_confirmed = is_confirmation && !answers.contains(&Answer::Conflict);
         Some(Gathered { caller, priority, answers, is_confirmed })

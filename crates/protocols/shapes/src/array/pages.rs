@@ -19,33 +19,21 @@ use triomphe::Arc;
 /// Small, because a write to a page that a snapshot shares copies the page.
 pub const PAGE_CELLS: usize = u128::BITS as usize;
 const CHAPTER_PAGES: usize = 256;
-
-/// Entries in the order of their numbers, most of which may be missing.
-type Sparse<T> = Vec<(u32, T)>;
-type Chapter = Arc<Sparse<Page>>;
-
-/// Where the entry with `number` is, or else where it belongs. No search is needed if none is missing.
-fn find<T>(entries: &[(u32, T)], number: usize) -> Result<usize, usize> {
-    match entries.get(number) {
-        Some(entry) if entry.0 as usize == number => Ok(number),
-        _ => entries.binary_search_by_key(&number, |entry| entry.0 as usize),
-    }
-}
-
-fn find_or_insert<T>(entries: &mut Sparse<T>, number: usize, new: impl FnOnce() -> T) -> &mut T {
-    let place = find(entries, number).unwrap_or_else(|place| {
-        // A vector would otherwise begin with room for four.
-        entries.reserve_exact(usize::from(entries.is_empty()));
-        entries.insert(place, (number as u32, new()));
-        place
-    });
-    &mut entries[place].1
-}
+const WORD_BITS: usize = u64::BITS as usize;
 
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
-    chapters: Sparse<Chapter>,
+    /// The chapters that have a written page, in the order of their numbers.
+    chapters: Vec<Chapter>,
     len: usize,
+}
+
+/// A bitmap says where each page is, since each step of a search would miss the processor's cache.
+#[derive(Clone, Debug, Default)]
+struct Chapter {
+    number: usize,
+    written: [u64; CHAPTER_PAGES / WORD_BITS],
+    pages: Arc<Vec<Page>>,
 }
 
 #[derive(Clone, Debug)]
@@ -65,36 +53,74 @@ impl Pages {
     /// The number of the first written page from `number` on.
     pub fn next_written(&self, mut number: usize) -> Option<usize> {
         while number < self.len && self.get(number).is_none() {
-            let step = if self.chapter(number).is_empty() { CHAPTER_PAGES } else { 1 };
+            let step = if self.chapter(number).is_none() { CHAPTER_PAGES } else { 1 };
             number = (number + 1).next_multiple_of(step);
         }
         (number < self.len).then_some(number)
     }
 
     pub fn get(&self, number: usize) -> Option<&Page> {
-        let chapter = self.chapter(number);
-        Some(&chapter[find(chapter, number % CHAPTER_PAGES).ok()?].1)
+        let chapter = self.chapter(number)?;
+        Some(&chapter.pages[chapter.find(number % CHAPTER_PAGES).ok()?])
     }
 
     /// The page with this number, after copying whatever a clone still shares on the way to it.
     pub fn make_mut(&mut self, number: usize, fill: &Cell) -> &mut Page {
         self.len = self.len.max(number + 1);
-        let chapter = find_or_insert(&mut self.chapters, number / CHAPTER_PAGES, Chapter::default);
-        find_or_insert(Arc::make_mut(chapter), number % CHAPTER_PAGES, || Page::new(fill))
+        let place = self.find(number / CHAPTER_PAGES).unwrap_or_else(|place| {
+            let chapter = Chapter { number: number / CHAPTER_PAGES, ..Chapter::default() };
+            insert(&mut self.chapters, place, chapter)
+        });
+        self.chapters[place].make_mut(number % CHAPTER_PAGES, fill)
     }
 
     /// The written pages, each with its number. The iterator drops each page as it goes, so later
     /// writes there copy nothing.
     pub fn into_written(self) -> impl Iterator<Item = (usize, Page)> + Send {
-        self.chapters.into_iter().flat_map(|(number, chapter)| {
-            let (first, pages) = (number as usize * CHAPTER_PAGES, Arc::unwrap_or_clone(chapter));
-            pages.into_iter().map(move |(number, page)| (first + number as usize, page))
+        self.chapters.into_iter().flat_map(|Chapter { number, written, pages }| {
+            let is_written = move |it: &usize| written[it / WORD_BITS] >> (it % WORD_BITS) & 1 == 1;
+            let places = (0..CHAPTER_PAGES).filter(is_written);
+            places.map(move |it| number * CHAPTER_PAGES + it).zip(Arc::unwrap_or_clone(pages))
         })
     }
 
-    fn chapter(&self, page: usize) -> &[(u32, Page)] {
-        find(&self.chapters, page / CHAPTER_PAGES).map_or(&[], |place| &self.chapters[place].1)
+    fn chapter(&self, page: usize) -> Option<&Chapter> {
+        Some(&self.chapters[self.find(page / CHAPTER_PAGES).ok()?])
     }
+
+    /// Where the chapter with `number` is, or else where it belongs. No search is needed if none is
+    /// missing.
+    fn find(&self, number: usize) -> Result<usize, usize> {
+        match self.chapters.get(number) {
+            Some(chapter) if chapter.number == number => Ok(number),
+            _ => self.chapters.binary_search_by_key(&number, |chapter| chapter.number),
+        }
+    }
+}
+
+impl Chapter {
+    /// Where the page for `place` is, or else where it belongs.
+    fn find(&self, place: usize) -> Result<usize, usize> {
+        let (word, bit) = (self.written[place / WORD_BITS], 1 << (place % WORD_BITS));
+        let earlier = self.written[..place / WORD_BITS].iter().map(|word| word.count_ones());
+        let rank = (earlier.sum::<u32>() + (word & (bit - 1)).count_ones()) as usize;
+        if word & bit != 0 { Ok(rank) } else { Err(rank) }
+    }
+
+    fn make_mut(&mut self, place: usize, fill: &Cell) -> &mut Page {
+        let (found, pages) = (self.find(place), Arc::make_mut(&mut self.pages));
+        self.written[place / WORD_BITS] |= 1 << (place % WORD_BITS);
+        let rank = found.unwrap_or_else(|rank| insert(pages, rank, Page::new(fill)));
+        &mut pages[rank]
+    }
+}
+
+/// Returns `place`, once `new` is there.
+fn insert<T>(entries: &mut Vec<T>, place: usize, new: T) -> usize {
+    // A vector would otherwise begin with room for four.
+    entries.reserve_exact(usize::from(entries.is_empty()));
+    entries.insert(place, new);
+    place
 }
 
 impl Page {
@@ -146,13 +172,13 @@ impl Page {
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     let mut wanted = SmallVec::<[_; 64]>::new();
     for (pages, index) in elements {
-        prefetch_index(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
-        wanted.push((pages, index));
-    }
-    for &(pages, index) in &wanted {
         if let Some(page) = pages.get(index / PAGE_CELLS) {
-            prefetch_shared(&page.cells, page.rank(index % PAGE_CELLS));
+            prefetch_index(std::slice::from_ref(page), 0);
+            wanted.push((page, index % PAGE_CELLS));
         }
+    }
+    for &(page, place) in &wanted {
+        prefetch_shared(&page.cells, page.rank(place));
     }
 }
 
@@ -199,7 +225,7 @@ fn pages_take_room_for_what_is_written_wherever_that_is() {
     for number in numbers {
         *pages.make_mut(number, &cell(0)).get_mut(5, &cell(0)) = cell(number);
     }
-    let of_pages = pages.chapters.iter().map(|(_, chapter)| chapter.capacity());
+    let of_pages = pages.chapters.iter().map(|chapter| chapter.pages.capacity());
     assert!(pages.chapters.capacity() + of_pages.sum::<usize>() <= 4 * numbers.len());
 
     let before = pages.clone();
