@@ -5,12 +5,15 @@
 
 #![allow(unsafe_code)]
 
+mod recycler;
+
 use std::ffi::c_long;
 use std::thread;
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_thread_init};
-use mimalloc::MiMalloc;
+
+use self::recycler::Recycler;
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
 /// `mi_option_purge_delay`, which the bindings leave out, and a delay that is never reached.
@@ -19,7 +22,7 @@ const HOUR_MS: c_long = 3_600_000;
 
 /// A node frees messages by the hundred, which the system's allocator is slow at.
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: Recycler = Recycler;
 
 /// Starts the thread that gives memory back. Call this before starting any other thread.
 pub fn give_back_in_background() {
