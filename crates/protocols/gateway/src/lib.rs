@@ -149,6 +149,9 @@ impl Gateway {
 
     /// Repeats what may have been lost on the link to `node`, which may also have died.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        if is_dead && !self.transport.hosts_led_by(node).is_empty() {
+            self.scheduler.admission.on_leader_lost();
+        }
         let watched = self.watched_hosts_led_by(node);
         self.transport.handle_broken_link(node, is_dead, now);
         watched.into_iter().for_each(|host| self.transport.sound_out(host, now));

@@ -145,8 +145,12 @@ impl HostedReplica {
         self.images.abandon(conn, self.leader.as_mut(), now);
     }
 
-    pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
-        self.leader.iter_mut().for_each(|leader| leader.handle_broken_link(node, now));
+    pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        let Some(leader) = &mut self.leader else { return };
+        leader.handle_broken_link(node, now);
+        if is_dead {
+            leader.participant().on_gateway_lost(node, now);
+        }
     }
 
     /// Hands back every request that a leader here holds, since the replica is being discarded.

@@ -370,7 +370,7 @@ impl Node {
     /// Tells the gateway and the leaders here that their messages to or from `peer` may have been lost.
     fn handle_broken_path(&mut self, peer: NodeId, is_dead: bool, now: Time) {
         self.gateway.handle_broken_link(peer, is_dead, now);
-        self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, now));
+        self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, is_dead, now));
     }
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {

@@ -69,7 +69,7 @@ impl Node {
         }
         heard.retain(|_, (_, until)| now < *until);
         *review_at = heard.values().map(|&(_, until)| until).min();
-        for (&host, hosted) in &mut self.replicas {
+        for (&host, hosted) in self.replicas.iter_mut() {
             let of_peer = |node| Some(Shortage { node, resource: heard.get(&node)?.0 });
             let own = here.map(|resource| Shortage { node: self.id, resource });
             hosted.set_shortage(own.or_else(|| map.holders(host).find_map(of_peer)));

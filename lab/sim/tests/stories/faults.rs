@@ -378,3 +378,19 @@ fn with_one_node_dead_the_others_come_back_from_clean_stops_with_any_disk() {
         });
     }
 }
+
+/// The hosts need no timeout to find that the gateway has gone, since its connections close.
+#[test]
+fn a_commit_whose_gateway_is_killed_before_its_decision_holds_up_readers_only_briefly() {
+    tell(|world| {
+        world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Decide(..))));
+        world.complete(2, [Set(A), Set(B)])?;
+        world.inflict(Fault::KillWorker(2));
+        world.inflict(Fault::Kill(NodeId(3)));
+        let killed = world.now();
+        world.complete(0, [Read(A)])?;
+        assert!(!world.held().is_empty(), "the decision was never held");
+        assert!(world.now() - killed < ms(45), "the read took {:?}", world.now() - killed);
+        Ok(())
+    });
+}

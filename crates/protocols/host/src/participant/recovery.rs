@@ -2,16 +2,16 @@
 //!
 //! A participant never aborts on a timeout, since the transaction may be committed already. While
 //! the gateway that sent the prepare answers pings, the participant only sends it a reminder, which
-//! changes nothing if that gateway is still at work. Once that gateway is suspected, or if an
-//! earlier leader took the prepare, the participant turns to the gateway on its own node. That
-//! gateway queries the other participants and finishes the protocol.
+//! changes nothing if that gateway is still at work. Once that gateway is suspected or its process
+//! has ended, or if an earlier leader took the prepare, the participant turns to the gateway on its own
+//! node. That gateway queries the other participants and finishes the protocol.
 
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_wire::NodeId;
 use tessel_wire::host::Reply;
 
-use super::Participant;
+use super::{Participant, Prepared};
 use crate::request::Asker;
 use crate::timing;
 
@@ -52,6 +52,15 @@ impl Recovery {
 }
 
 impl Participant {
+    /// Stops waiting for the decisions that `node` owes, since its process seems to have ended.
+    pub fn on_gateway_lost(&mut self, node: NodeId, now: Time) {
+        for Prepared { recovery, .. } in self.intents.transactions_mut() {
+            if recovery.coordinator == Some(node) {
+                (recovery.coordinator, recovery.asked_at, self.recover_at) = (None, None, now);
+            }
+        }
+    }
+
     /// Asks for every decision that is late.
     pub fn recover(&mut self, detector: &mut Detector, now: Time) {
         if now < self.recover_at {

@@ -122,7 +122,7 @@ pub struct Admission {
     /// The budget that each connection's resumed requests used. It stays taken until their calls' next
     /// requests come, or until the next sweep, since a read may be answered at once.
     kept: FxHashMap<ConnId, usize>,
-    swept_at: Time,
+    sweep_at: Time,
 }
 
 impl Admission {
@@ -251,8 +251,8 @@ impl Admission {
         if now < self.next_timer() {
             return;
         }
-        self.swept_at = now;
         self.kept.drain().for_each(|(_, kept)| self.congestion.budget.remove(kept, now));
+        self.sweep_at = now + timing::MIN_TIMEOUT;
         self.rejoin_resolves(transport, now);
         self.congestion.scale(self.accounts.active(), transport);
         self.find_waiters(timeout, transport, now);
@@ -262,7 +262,7 @@ impl Admission {
     }
 
     pub fn next_timer(&self) -> Time {
-        if self.entries.is_empty() { Time::NEVER } else { self.swept_at + timing::MIN_TIMEOUT }
+        if self.entries.is_empty() { Time::NEVER } else { self.sweep_at }
     }
 
     /// What keeps a request from starting, apart from the budget.

@@ -48,6 +48,12 @@ impl Admission {
         self.enqueue(Gate::Leader(lost), arrival, waiting);
     }
 
+    /// Has the next poll take the requests that a dead node holds out of the budget. They may have filled it
+    /// while the node was dying.
+    pub fn on_leader_lost(&mut self) {
+        self.sweep_at = Time(0);
+    }
+
     /// Notes that a worker has asked for the outcome of a commit that has a round here already, or whose
     /// hosts are all missing from the map. That sends nothing, and may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, hosts: &[HostId], now: Time) {

@@ -425,6 +425,15 @@ fn requests_for_a_dead_host_use_neither_the_budget_nor_their_sessions_credits() 
 }
 
 #[test]
+fn a_dead_nodes_requests_leave_the_budget_as_soon_as_its_link_closes() {
+    let (mut rig, _) = Rig::swamped();
+    rig.commit(LIGHT, &[B]);
+    assert!(rig.sent().is_empty());
+    rig.gateway.handle_broken_link(NodeId(A.0), true, rig.now);
+    assert_eq!(Vec::from_iter(rig.sent().iter().map(|it| it.host)), [B]);
+}
+
+#[test]
 fn a_long_queue_does_not_delay_word_that_its_host_is_unreachable() {
     let mut rig = Rig::new();
     rig.commit(FLOOD, &[B]);
