@@ -171,3 +171,35 @@ impl Deref for Replicas {
         &self.all
     }
 }
+
+#[test]
+fn a_poll_visits_only_the_replicas_that_were_changed_or_whose_timers_are_due() {
+    use tessel_replica::{Assignment, Replica, Seeds};
+    use tessel_wire::{ClusterMap, NodeId};
+    let (me, hosts) = (NodeId(1), [1, 2, 3].map(HostId));
+    let placed = hosts.map(|host| (host, vec![me, NodeId(2), NodeId(3)]));
+    let map = ClusterMap { hosts: placed.into(), ..ClusterMap::default() };
+    let mut replicas = Replicas::default();
+    for host in hosts {
+        let assignment = Assignment::of(&map, host, me, &Seeds::default());
+        let replica = Replica::start(host, me, assignment, Default::default(), 1, Time(0));
+        replicas.insert(host, HostedReplica::new(host, me, replica));
+    }
+    let poll = |replicas: &mut Replicas, now| {
+        let mut visited = Vec::new();
+        replicas.begin_poll(MachineTime::default(), Duration::ZERO, now);
+        replicas.each_awake(|hosted| {
+            hosted.poll_replica(now, &mut Vec::new(), &mut Vec::new());
+            visited.push(hosted.host.0);
+        });
+        replicas.end_poll();
+        visited
+    };
+    assert_eq!(poll(&mut replicas, Time(0)), [1, 2, 3]);
+    assert!(poll(&mut replicas, Time(1)).is_empty() && replicas.is_any_leaderless());
+    replicas.get_mut(&HostId(2));
+    assert_eq!(poll(&mut replicas, Time(2)), [2]);
+    replicas.remove_if(|&host, _| host == HostId(1));
+    let tick = replicas.next_timer();
+    assert_eq!(poll(&mut replicas, tick), [2, 3]);
+}
