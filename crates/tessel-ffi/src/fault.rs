@@ -47,6 +47,8 @@ pub enum ErrorKind {
     Full,
     /// A lease has run out or been ended.
     LeaseLost,
+    /// A snapshot has passed its lifetime or a limit, or has lost a node.
+    SnapshotLost,
     /// The program made a mistake.
     Misuse,
     /// A folder of data or of certificates cannot be used.
@@ -103,6 +105,7 @@ impl From<Error> for Fault {
             Overflow(_) => ErrorKind::Overflow,
             Full(_) => ErrorKind::Full,
             LeaseLost => ErrorKind::LeaseLost,
+            Snapshot(_) => ErrorKind::SnapshotLost,
             Open { .. } => ErrorKind::Folder,
             _ => ErrorKind::Misuse,
         };

@@ -1,4 +1,4 @@
-//! The messages between a backup's client and the node that leads a host.
+//! The messages between whoever makes a cut, for a backup or a snapshot, and the node that leads a host.
 
 use std::sync::Arc;
 

@@ -43,6 +43,7 @@ impl Demand {
                 demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
+            Request::Snapshot(_, request) => demand.add_snapshot(request)?,
             Request::Attach(holder) => check_holder(holder)?,
             Request::Enrol(host, adopted, sponsors) => {
                 at_most(adopted.len(), limits::BATCH, "variables in one enrolment")?;
@@ -112,6 +113,31 @@ impl Demand {
             }
         }
         self.add_hosts(queries.iter().map(|(host, _)| *host))
+    }
+
+    fn add_snapshot(&mut self, request: &snapshot::Request) -> Verdict {
+        use snapshot::{Read, Request};
+        let life_ms = match request {
+            Request::Open { scope, life_ms } => {
+                require(!scope.needed.contains(&HostId::DIRECTORY), "host 0 has no variables")?;
+                self.add_hosts(scope.needed.iter().copied())?;
+                *life_ms
+            }
+            Request::Resume { cut, life_ms } => {
+                at_most(cut.images.len(), limits::BATCH, "hosts in one snapshot")?;
+                *life_ms
+            }
+            Request::Read(.., Read::Keys(wants)) => {
+                at_most(wants.len(), limits::SNAPSHOT_KEYS, "keys in one read of a snapshot")?;
+                let mut asks = wants.iter().cloned();
+                return asks.try_for_each(|(key, want)| {
+                    self.add_ask(&Ask { key, want, lock: Lock::None })
+                });
+            }
+            Request::Read(.., Read::Scan(_)) | Request::Close => 0,
+        };
+        let is_allowed = u128::from(life_ms) <= limits::SNAPSHOT_LIFETIME.as_millis();
+        require(is_allowed, "a snapshot's lifetime may be an hour at most")
     }
 
     fn add_enrolment(&mut self, adopted: &[VarId], sponsors: Option<reclaim::Sponsors>) {

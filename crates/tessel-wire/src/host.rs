@@ -62,6 +62,14 @@ pub enum Request {
     Look(Arc<Look>),
     /// Passes on the answer to a [`Reply::Look`].
     Saw(Arc<Look>, Sight),
+    /// It is for the node that it is sent to, whether or not that leads.
+    Snapshot(Box<snapshot::Message>),
+}
+
+impl From<snapshot::Message> for Request {
+    fn from(message: snapshot::Message) -> Self {
+        Self::Snapshot(message.into())
+    }
 }
 
 impl Request {
@@ -168,6 +176,7 @@ pub enum Reply {
     Sight(Sight),
     /// Unprompted: the host has been told that this transaction committed, but not with what results.
     NeedsResults(TxId),
+    Snapshot(Box<snapshot::Reply>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@
 //! - [`replica`]: between the replicas of one host.
 //! - [`reclaim`]: between the nodes that look for garbage.
 //! - [`deferred`]: the operations that a host runs as it commits.
-//! - [`backup`]: between whoever takes a backup and a host's leader.
+//! - [`backup`] and [`snapshot`]: between whoever cuts or reads one state of a cluster, and its hosts.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
 //! - [`limits`] and [`demand`]: how large any of it may be.
@@ -47,6 +47,7 @@ pub mod replica;
 mod replication;
 mod role;
 mod seal;
+pub mod snapshot;
 pub mod status;
 mod timer;
 mod txn;

@@ -35,3 +35,11 @@ pub const UNHEARD_LISTED: usize = 4096;
 pub const CONNECTIONS: usize = 1 << 16;
 /// The transactions that one connection may have parked.
 pub const PARKS: usize = 1 << 20;
+/// The cuts that one host keeps for snapshots. Any number of readers may share each.
+pub const SNAPSHOTS: usize = 1024;
+/// The memory that those may keep at one host, of what has been overwritten or deleted since.
+pub const SNAPSHOT_BYTES: usize = 1 << 30;
+/// The longest lifetime of a snapshot.
+pub const SNAPSHOT_LIFETIME: std::time::Duration = std::time::Duration::from_secs(3600);
+/// The keys in one request to read a snapshot.
+pub const SNAPSHOT_KEYS: usize = 512;

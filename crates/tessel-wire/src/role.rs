@@ -84,6 +84,7 @@ impl Request {
             | Self::Identify(_)
             | Self::Why(_)
             | Self::Residences(_)
+            | Self::Snapshot(..)
             | Self::Alive
             | Self::Ping
             | Self::Map
@@ -119,6 +120,7 @@ impl Request {
                 is_own_call(priority) && is_own_call(next) && are_own(prefetch)
             }
             Self::Leave(priority) | Self::Return(priority, _) => is_own_call(priority),
+            Self::Snapshot(reader, _) => is_own(reader.session),
             Self::Attach(holder) => is_own(holder.session),
             // A receipt carries its own proof.
             Self::Release(receipt) => receipt.secret.session() == receipt.id.session,

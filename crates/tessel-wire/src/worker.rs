@@ -95,6 +95,9 @@ pub enum Request {
     Stopped(Vec<PredecessorId>),
     /// Asks how much disk and memory the node has left. The response is `Headroom`. Since format 0.3.
     Headroom,
+    /// A request of the reader that has this priority. Any response is `Snapshot`, or `Later`. Since
+    /// format 0.3.
+    Snapshot(Priority, Box<snapshot::Request>),
 }
 
 impl Request {
@@ -220,6 +223,8 @@ pub enum Response {
     Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
     /// One entry for each resource that the node can measure. Since format 0.3.
     Headroom(Vec<capacity::Headroom>),
+    /// Since format 0.3.
+    Snapshot(Box<snapshot::Reply>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

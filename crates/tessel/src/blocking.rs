@@ -123,6 +123,20 @@ impl Tessel {
         self.engine.run(self.inner.atomically_within(limit, async move |tx| body(&Tx(tx))))
     }
 
+    /// See [`crate::Tessel::snapshot`].
+    pub fn snapshot<T>(&self, read: impl FnOnce(&Tx) -> Attempt<T>) -> Result<T> {
+        self.snapshot_for(crate::SNAPSHOT_LIFETIME, read)
+    }
+
+    /// See [`crate::Tessel::snapshot_for`].
+    pub fn snapshot_for<T>(
+        &self,
+        lifetime: Duration,
+        read: impl FnOnce(&Tx) -> Attempt<T>,
+    ) -> Result<T> {
+        self.engine.run(self.inner.snapshot_for(lifetime, async move |tx| read(&Tx(tx))))
+    }
+
     /// The same connection, in the form that async code takes.
     pub fn as_async(&self) -> &crate::Tessel {
         &self.inner

@@ -64,7 +64,8 @@ pub enum Error {
     #[error("the value cannot be stored: {0}")]
     Unencodable(String),
     #[error(
-        "a size of {size} is over the limit of {limit}; split it among variables or transactions"
+        "a size of {size} is over the limit of {limit}; split it among variables or transactions, \
+         or read from a snapshot"
     )]
     TooLarge { size: usize, limit: usize },
     #[error("there is no element {index} in an array of {len}")]
@@ -77,6 +78,8 @@ pub enum Error {
     Negative(i64),
     #[error("the lease has run out or been ended, so the job may be another worker's by now")]
     LeaseLost,
+    #[error("the snapshot cannot be used: {0}")]
+    Snapshot(crate::SnapshotFailure),
 
     #[error("the transaction retried without reading anything, so nothing could ever wake it")]
     EmptyRetry,
@@ -127,6 +130,7 @@ impl Error {
             Core::Full(shortage) => Self::Full(shortage),
             Core::Negative(amount) => Self::Negative(amount),
             Core::LeaseLost => Self::LeaseLost,
+            Core::Snapshot(why) => Self::Snapshot(why),
             Core::EmptyRetry => Self::EmptyRetry,
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },

@@ -200,6 +200,7 @@ impl World {
                 End::Error(Error::Unreachable(_)) => "call: unreachable",
                 End::Error(Error::Overflow(_)) => "call: overflowed",
                 End::Error(Error::Full(_)) => "call: refused for want of room",
+                End::Error(Error::Snapshot(_)) => "snapshot: lost",
                 End::Error(_) => "call: other error",
                 End::InDoubt(id) if history.commits.get(id)?.timestamp().is_some() => {
                     "call: in doubt, and applied"
@@ -209,6 +210,8 @@ impl World {
             })
         }));
         paths.extend(history.attempts().map(|(_, attempt)| match attempt.reason {
+            Reason::First if attempt.is_on_cut => "snapshot: taken",
+            _ if attempt.is_on_cut => "attempt: on a cut",
             Reason::First => "attempt: first",
             Reason::Conflict => "attempt: after a conflict",
             Reason::Woken => "attempt: woken",

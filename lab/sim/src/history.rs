@@ -48,6 +48,12 @@ pub struct History {
     pub timer_events: Vec<(AttemptId, TimerEvent)>,
     /// The calls of those programs.
     pub timer_calls: BTreeSet<usize>,
+    /// The order in which commits came to be accepted by all their hosts.
+    pub acceptances: FxHashMap<TxId, usize>,
+    /// How many hosts have prepared each transaction.
+    prepares: FxHashMap<TxId, usize>,
+    /// When each fault began or ended, and when each replica was discarded.
+    pub upsets: Vec<Time>,
     /// Whether some node's wall clock has ever been wrong.
     pub has_wrong_wall_clock: bool,
     /// The nodes that have ever been short of disk or memory.
@@ -152,6 +158,8 @@ pub struct Attempt {
     pub deferred: Vec<(Deferred, Later)>,
     /// When its body returned, and how many `ops` it had then.
     pub returned: Option<(Time, usize)>,
+    /// Whether it read a cut, which was made before its body began.
+    pub is_on_cut: bool,
 }
 
 impl Attempt {
@@ -258,6 +266,7 @@ impl History {
             speculative_values,
             deferred: Vec::new(),
             returned: None,
+            is_on_cut: false,
         });
         let id = (call, attempts.len() - 1);
         self.priorities.insert(priority, id);
@@ -488,6 +497,10 @@ impl History {
                 self.shown(node, id, returns.timestamp)
             }
             Outcome::Prepared(proposal) => {
+                *self.prepares.entry(id).or_default() += 1;
+                if self.prepares[&id] == proposal.hosts.len() {
+                    proposal.member_ids().chain([id]).for_each(|id| self.accepted(id));
+                }
                 let members = proposal.members.iter().filter(|it| it.id != id);
                 self.members.extend(members.map(|it| (it.id, (id, it.place.into()))));
             }
@@ -504,7 +517,13 @@ impl History {
         }
     }
 
+    fn accepted(&mut self, id: TxId) {
+        let place = self.acceptances.len();
+        self.acceptances.entry(id).or_insert(place);
+    }
+
     fn shown(&mut self, node: NodeId, id: TxId, timestamp: Timestamp) {
+        self.accepted(id);
         let Some(commit) = self.commits.get_mut(&id) else { return };
         self.applied.entry(node).or_default().push(id);
         commit.show(timestamp);

@@ -84,6 +84,8 @@ pub struct Options {
     pub five: bool,
     /// Whether half of the faults log a member out, and then hit the other two.
     pub pairs: bool,
+    /// Whether workers also take snapshots, and run slow bodies that only read.
+    pub snapshots: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -95,7 +97,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let mut plan =
         Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
-    plan.has_timers = options.timers;
+    (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

@@ -78,6 +78,9 @@ struct Arguments {
     /// Make half of the faults log a silent member out, and then hit the other two
     #[arg(long, conflicts_with = "hours")]
     pairs: bool,
+    /// Add snapshots, and slow bodies that only read
+    #[arg(long)]
+    snapshots: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -112,6 +115,7 @@ fn main() -> ExitCode {
         machines: arguments.machines,
         five: arguments.five,
         pairs: arguments.pairs,
+        snapshots: arguments.snapshots,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -135,6 +135,38 @@ impl Mix {
         }
     }
 
+    /// Reads much, and slowly, until `end`: in snapshots, and in transactions that rerun on cuts.
+    pub async fn report(self: Rc<Self>, context: Context, mut dice: Dice, end: Time) {
+        while context.now() < end {
+            context.sleep(dice.span(ms(1), self.plan.length / 4)).await;
+            let steps = self.survey(&mut dice);
+            match dice.chance(0.5) {
+                true => context.snapshot(context.begin_call(), &steps).await,
+                false => _ = context.call(&steps, Patience::Deadline(ms(4000))).await,
+            }
+        }
+    }
+
+    /// Reads most of the variables, with a few pauses.
+    fn survey(&self, dice: &mut Dice) -> Vec<Step> {
+        let queues = self.queues.iter().chain(&self.bounded);
+        let mut steps = Vec::from_iter(
+            (self.lists.iter().chain(&self.accounts).map(|&key| Step::Read(key)))
+                .chain(self.counters.iter().map(|&key| Step::Count(key)))
+                .chain(self.links.iter().flat_map(|&key| [Step::Grab(key), Step::Trace(key)]))
+                .chain(self.bags.iter().map(|&bag| Step::Len(Items::Bag(bag))))
+                .chain(queues.map(|&queue| Step::OrElse(vec![Step::Peek(queue)], vec![])))
+                .chain(self.maps.iter().map(|&map| Step::Entries(map))),
+        );
+        steps.retain(|_| dice.chance(0.8));
+        let first = dice.below(steps.len() + 1);
+        steps.rotate_left(first);
+        for _ in 0..dice.below(3) {
+            steps.insert(dice.below(steps.len() + 1), Step::Sleep(dice.span(ms(30), ms(600))));
+        }
+        steps
+    }
+
     /// A body that changes every variable, and so must wake every parked call.
     pub fn stir(&self) -> Vec<Step> {
         let gift = |pair: &[Key]| Step::OrElse(vec![Step::Transfer(pair[0], pair[1], 1)], vec![]);

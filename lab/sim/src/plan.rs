@@ -44,6 +44,7 @@ pub(crate) struct Plan {
     pub is_large: bool,
     /// Whether programs on timers and leases run too.
     pub has_timers: bool,
+    pub has_snapshots: bool,
 }
 
 impl Plan {
@@ -97,6 +98,7 @@ impl Plan {
             random_scheduler: false,
             is_large: false,
             has_timers: false,
+            has_snapshots: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

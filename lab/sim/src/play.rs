@@ -28,6 +28,9 @@ pub fn play(
         for _ in 0..plan.tasks {
             world.spawn(worker, |context| mix.clone().task(context, dice.fork(), end));
         }
+        if plan.has_snapshots {
+            world.spawn(worker, |context| mix.clone().report(context, dice.fork(), end));
+        }
         for timer_load in [&timer_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
         }

@@ -43,6 +43,7 @@ fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
         speculative_values: Vec::new(),
         deferred: Vec::new(),
         returned: None,
+        is_on_cut: false,
     }
 }
 

@@ -78,6 +78,12 @@ fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
 }
 
 #[test]
+fn so_do_they_beside_snapshots_and_slow_readers() {
+    let paths = ["snapshot: taken", "snapshot: lost", "attempt: on a cut", "reclaim: went dormant"];
+    check_seeds(Options { snapshots: true, ..Options::default() }, &paths);
+}
+
+#[test]
 fn so_do_they_when_workers_have_sponsors() {
     let paths = ["reclaim: sponsors listed", "reclaim: sponsors unlisted", "reclaim: went dormant"];
     check_seeds(Options { sponsors: true, ..Options::default() }, &paths);

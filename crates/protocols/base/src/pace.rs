@@ -61,6 +61,11 @@ impl Pace {
         self.0 * 3
     }
 
+    /// How long a host keeps its part of a program's snapshot after the reader's node last spoke.
+    pub fn snapshot_lease(self) -> Duration {
+        self.0.min(timing::UNREACHABLE_AFTER) * 6
+    }
+
     /// How long a snapshot, or the holds of a closed connection, are kept after anyone last asked.
     pub fn expiry(self) -> Duration {
         self.0 * 15

@@ -141,6 +141,21 @@ impl Gateway {
         }
     }
 
+    /// Checks a request that the node will answer. One that fails the checks is answered here.
+    pub fn check(&mut self, conn: ConnId, message: &FromWorker, now: Time) -> bool {
+        self.sessions.receive(conn, message, &mut self.transport, now).is_some()
+    }
+
+    /// The node that leads `host`. If that is unknown or in doubt, a search begins.
+    pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
+        self.transport.sound_leader(host, now)
+    }
+
+    /// Finds out whether the leader of `host` still answers.
+    pub fn sound_out(&mut self, host: HostId, now: Time) {
+        self.transport.sound_out(host, now);
+    }
+
     /// Takes in a replica's reply.
     pub fn handle_host(&mut self, from: NodeId, message: FromHost, now: Time) {
         self.transport.handle(from, message, now);

@@ -82,6 +82,7 @@ impl Gateway {
             | Request::Status
             | Request::Headroom
             | Request::Backup(..)
+            | Request::Snapshot(..)
             | Request::Override { .. }
             | Request::OverrideSeed(_)
             | Request::Stopped(_)

@@ -45,7 +45,7 @@ use tessel_wire::{
 
 use self::claims::Claims;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
-pub use self::participant::{TimerClocks, wake_dormant};
+pub use self::participant::{Owner, TimerClocks, wake_dormant};
 use self::request::{Asker, Commit, Firing, Wait, Work};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
@@ -247,7 +247,20 @@ impl Leader {
         self.participant.free(vars, since, step);
     }
 
-    /// The pauses that a backup has asked for. Its image reads every key, at some time in the pause.
+    /// Lets no reader pass the undecided transactions from now on, since a cut may show them committed.
+    pub fn vote_for_cut(&mut self, now: Time) {
+        self.participant.cast_all_votes(now, |proposal| self.scheduler.on_vote(proposal));
+        for vote in self.scheduler.drain_held_votes() {
+            self.vote(vote, now);
+        }
+    }
+
+    /// When the pauses of commits expire, unless they are released sooner.
+    pub fn commits_resume_by(&self) -> Time {
+        self.participant.commits_resume_by()
+    }
+
+    /// The pauses that cuts have asked for. An image reads every key, at some time in its pause.
     pub fn pause(&mut self) -> &mut Pause {
         self.claims.uses.end_all();
         self.participant.pause()
@@ -323,7 +336,7 @@ impl Leader {
             Request::Heard(term, number) if term == self.term() => {
                 self.watches.on_acknowledged(asker.node, number)
             }
-            Request::Heard(..) => {}
+            Request::Heard(..) | Request::Snapshot(_) => {}
             Request::Leave(priority) => self.scheduler.release(priority),
             Request::Return(priority, key) => self.scheduler.release_key(priority, key),
             Request::Probe => self.reply(asker, Reply::Serving),

@@ -124,6 +124,12 @@ tessel_base::rules! {
     BackupHoldsCommits,
     /// No host forgets a commit from before the first image until after the last.
     BackupKeepsRecords,
+    /// An image counts only if its host confirms a read afterwards, in the same term.
+    CutProvesLead,
+    /// No read passes the intents of a transaction whose prepare is in an image.
+    ImagesCastVotes,
+    /// A collection keeps what a snapshot's image refers to where the live state no longer does.
+    ImagesKeepReferences,
 
     // Reclaiming.
 

@@ -72,3 +72,9 @@ pub const MAX_WATERMARK_PAUSE: Duration = times(FENCE_LIFETIME, 12);
 pub const FORGET_PAUSE_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// The longest that a backup keeps a host from committing.
 pub const COMMIT_PAUSE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 4);
+/// A pause counts as at least this long, for the work of taking the image.
+pub const SHORTEST_PAUSE: Duration = part(HEARTBEAT, 1, 500);
+/// A pause counts as no longer than this, unless those before it were long too.
+pub const LONG_PAUSE: Duration = KEEPALIVE;
+/// How much rest the writers may be owed before snapshots wait, so that a few in a row need not.
+pub const REST_OWED: Duration = times(WAKE_DEADLINE, 2);

@@ -4,7 +4,7 @@
 // A method is documented when its name leaves something unsaid.
 #![allow(missing_docs)]
 
-pub mod backup;
+pub mod cut;
 mod heat;
 mod replicas;
 mod shrink;
@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_base::detector::Detector;
-use tessel_base::{ConnId, MachineTime, Time};
-use tessel_host::{Leader, Output, Step};
+use tessel_base::{MachineTime, Time};
+use tessel_host::{Leader, Output, Owner, Step};
 use tessel_io::Effect;
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
 use tessel_replica::{Lead, Replica};
@@ -32,13 +32,14 @@ use self::heat::Heat;
 pub use self::replicas::Replicas;
 use self::replicas::Sleep;
 use self::shrink::Shrink;
-use crate::backup::Images;
+use crate::cut::{HeldCommits, Images};
 
 pub struct HostedReplica {
     host: HostId,
     pub replica: Replica,
     leader: Option<Leader>,
     images: Images,
+    held: HeldCommits,
     heat: Heat,
     machine_time: MachineTime,
     /// The last read index round. The numbering continues from one leader to the next.
@@ -61,6 +62,7 @@ impl HostedReplica {
             replica,
             leader: None,
             images: Images::default(),
+            held: HeldCommits::default(),
             heat: Heat::default(),
             machine_time: MachineTime::default(),
             round: 0,
@@ -101,6 +103,9 @@ impl HostedReplica {
         self.follow_lead(now, out);
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
+                if self.held.must_hold(&message.request, leader, now) {
+                    return self.held.hold(from, message);
+                }
                 if let Some(proposal) = message.request.proposal() {
                     self.heat.note(&proposal.part, self.replica.speculative().state(), now);
                 }
@@ -122,6 +127,9 @@ impl HostedReplica {
     /// Takes in dormant variables that have been read from the disk. A leader loads them for the
     /// requests that it has handed back. A follower continues to apply its log.
     pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
+        if let Some(number) = fetched.image {
+            return self.images.handle_fetched(number, fetched);
+        }
         let vars = self.replica.handle_fetched(fetched);
         match self.as_leader(now).filter(|_| !vars.is_empty()) {
             Some((_, step)) => step.speculative.mutation(Mutation::Wake(vars)),
@@ -129,20 +137,15 @@ impl HostedReplica {
         }
     }
 
-    pub fn back_up(
-        &mut self,
-        conn: ConnId,
-        order: Order,
-        now: Time,
-        out: &mut Vec<Output>,
-    ) -> Report {
+    /// Carries out one order of a cut.
+    pub fn obey(&mut self, owner: Owner, order: Order, now: Time, out: &mut Vec<Output>) -> Report {
         self.follow_lead(now, out);
-        let step = Step { speculative: self.replica.speculative_mut(), now };
-        self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
+        let mut step = Step { speculative: self.replica.speculative_mut(), now };
+        self.images.obey(owner, (self.host, order), self.leader.as_mut(), &mut step)
     }
 
-    pub fn end_backup(&mut self, conn: ConnId, now: Time) {
-        self.images.abandon(conn, self.leader.as_mut(), now);
+    pub fn abandon_cut(&mut self, owner: Owner, now: Time) {
+        self.images.abandon(owner, self.leader.as_mut(), now);
     }
 
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
@@ -155,6 +158,8 @@ impl HostedReplica {
 
     /// Hands back every request that a leader here holds, since the replica is being discarded.
     pub fn discard(mut self, now: Time, out: &mut Vec<Output>) {
+        let term = self.replica.term();
+        out.extend(self.held.take().iter().map(|(from, message)| bounce(*from, message, term)));
         if let Some(leader) = self.leader {
             leader.depose(&Step { speculative: self.replica.speculative_mut(), now }, out);
         }
@@ -176,6 +181,9 @@ impl HostedReplica {
         out: &mut Vec<Output>,
     ) {
         self.follow_lead(now, out);
+        if now >= self.held.due(self.leader.as_ref()) {
+            self.held.take().into_iter().for_each(|(from, it)| self.handle(from, it, now, out));
+        }
         let Some(leader) = &mut self.leader else { return };
         let (lead, checked) = (self.replica.lead(), self.replica.checked());
         let mut step = Step { speculative: self.replica.speculative_mut(), now };
@@ -206,6 +214,7 @@ impl HostedReplica {
         }
         self.replica.poll(now, effects);
         self.start_chores(effects);
+        self.images.poll(self.replica.speculative_mut(), now, effects);
         if self.follow_lead(now, out) {
             self.replica.poll(now, effects);
         }
@@ -223,6 +232,7 @@ impl HostedReplica {
         let is_recounting = self.replica.speculative().state().heap().is_recounting();
         let recount_at = if is_recounting { self.recount_at } else { Time::NEVER };
         let timer = self.replica.next_timer().min(self.shrink.due).min(recount_at);
+        let timer = timer.min(self.images.next_timer()).min(self.held.due(self.leader.as_ref()));
         match (&self.leader, self.replica.lead()) {
             (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),

@@ -10,3 +10,5 @@ pub const SHRINK_DELAY: Duration = times(WAKE_DEADLINE, 5);
 pub const SHRINK_STAGGER: Duration = times(WAKE_DEADLINE, 4);
 /// The span over which the hottest keys are counted.
 pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
+/// How often a replica checks its snapshots' leases and memory.
+pub const IMAGE_SWEEP_INTERVAL: Duration = times(HEARTBEAT, 2);

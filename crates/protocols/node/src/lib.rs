@@ -19,6 +19,7 @@ mod rivals;
 pub mod rules;
 mod seat;
 mod shortages;
+mod snapshots;
 mod timing;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -28,7 +29,7 @@ use std::time::Duration;
 use tessel_base::detector::Detector;
 use tessel_base::{ConnId, MachineTime, Pace, Time};
 use tessel_gateway::{Gateway, Outgoing};
-use tessel_host::Output;
+use tessel_host::{Output, Owner};
 use tessel_hosted::{HostedReplica, Replicas, bounce};
 use tessel_io::disk::{DiskEvent, Stored, StoredReplica};
 use tessel_io::{Effect, Input};
@@ -39,7 +40,7 @@ use tessel_state::SpeculativeState;
 use tessel_wire::activity::{self, Activity};
 use tessel_wire::format::Unsupported;
 use tessel_wire::handshake::Rejection;
-use tessel_wire::host::ToHost;
+use tessel_wire::host::{self, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
@@ -57,6 +58,7 @@ use self::retirement::Retirement;
 use self::rivals::Rivals;
 pub use self::seat::Seat;
 use self::shortages::Shortages;
+use self::snapshots::{Snapshots, is_for_snapshots};
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
 /// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
@@ -84,6 +86,7 @@ pub struct Node {
     reclaimer: Reclaimer,
     inquiries: Inquiries,
     shortages: Shortages,
+    snapshots: Snapshots,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
@@ -149,6 +152,7 @@ impl Node {
             reclaimer,
             inquiries: Inquiries::default(),
             shortages: Shortages::default(),
+            snapshots: Snapshots::new(seed),
             discarding: BTreeSet::new(),
             controller: None,
             retirement: Retirement::NotBegun,
@@ -196,7 +200,8 @@ impl Node {
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
                 self.inquiries.drop_those_of(conn);
-                self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
+                self.snapshots.handle_left(conn);
+                self.replicas.values_mut().for_each(|it| it.abandon_cut(Owner::Backup(conn), now));
             }
             Input::PeerLinked(peer) => {
                 self.compare_runs(peer, now);
@@ -248,6 +253,7 @@ impl Node {
         }
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
+        self.poll_snapshots(now);
         self.seek_detours(now);
         self.keys_left = KEYS_PER_TURN;
         self.serve_requests(now);
@@ -295,6 +301,7 @@ impl Node {
             self.reclaimer.next_timer(),
             self.inquiries.next_timer(),
             self.shortages.next_timer(),
+            self.snapshots.next_timer(),
             if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
             self.departure_check_timer(),
@@ -371,6 +378,7 @@ impl Node {
     fn handle_broken_path(&mut self, peer: NodeId, is_dead: bool, now: Time) {
         self.gateway.handle_broken_link(peer, is_dead, now);
         self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, is_dead, now));
+        self.snapshots.handle_broken_path(peer, now);
     }
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
@@ -381,6 +389,7 @@ impl Node {
             }
             DiskEvent::RunsSaved(runs) => self.handle_runs_saved(runs, now),
             DiskEvent::Fetched(host, fetched) => {
+                self.snapshots.handle_fetched();
                 self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));
             }
             DiskEvent::Discarded(host) => {
@@ -421,9 +430,12 @@ impl Node {
                 self.status_response(now)
             }
             Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
-                Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
+                Some(hosted) => {
+                    hosted.obey(Owner::Backup(conn), order, now, &mut self.from_leaders)
+                }
                 None => backup::Report::Lapsed,
             }),
+            Request::Snapshot(..) => return self.handle_reader(conn, message, now),
             Request::Why(var) => return self.inquire(conn, message.id, Inquiry::Why(var), now),
             Request::Residences(vars) => {
                 let mut site = self.site(now);
@@ -450,6 +462,12 @@ impl Node {
 
     fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
         match message {
+            PeerMessage::ToHost(message @ ToHost { request: host::Request::Snapshot(_), .. }) => {
+                self.handle_snapshot_message(from, message, now)
+            }
+            PeerMessage::FromHost(message) if is_for_snapshots(message.id) => {
+                self.handle_snapshot_reply(from, message, now)
+            }
             PeerMessage::ToHost(message) => {
                 self.waiting_keys += tessel_hosted::key_count(&message.request);
                 self.requests.push_back((from, message))
@@ -548,6 +566,7 @@ impl Node {
             messages.push(Outgoing { to, message: PeerMessage::FromHost(reply), urgent });
         }
         self.gateway.take_outgoing(now, &mut messages);
+        messages.append(&mut self.snapshots.out);
         let mut any_local = false;
         for Outgoing { to, message, urgent } in messages.drain(..) {
             any_local |= to == self.id;

@@ -33,4 +33,9 @@ tessel_base::rules! {
     MinorityMovesNothing,
     /// A leaving node is dropped only once two of the directory's replicas have saved the map that moved its replicas.
     DepartureIsSavedTwice,
+
+    // Snapshots.
+
+    /// A reader shares only a cut that begins after its request has arrived.
+    ReadersAwaitFreshCut,
 }

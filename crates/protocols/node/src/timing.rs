@@ -23,3 +23,10 @@ pub const SHORTAGE_INTERVAL: Duration = part(LOST_AFTER, 1, 4);
 pub const SHORTAGE_MEMORY: Duration = times(LOST_AFTER, 3);
 /// How long a node waits to exit after its last message, since closing a socket may discard that.
 pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
+
+// Snapshots.
+
+/// A cut starts again if a host takes longer than this over one of its rounds.
+pub const CUT_ROUND_TIMEOUT: Duration = MAX_BACKLOG;
+/// Reads of a snapshot fail once the node that has their image has been silent for this long.
+pub const IMAGE_LOST_AFTER: Duration = UNREACHABLE_AFTER;

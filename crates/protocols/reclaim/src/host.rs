@@ -90,6 +90,9 @@ impl Server {
                 let enrolled =
                     questions.enrolled_from.map(|it| leader.participant().enrolled(it, step));
                 let examined = Examined { enrolled, ..snapshot.answer(&questions) };
+                if examined.snapshot == caller.id {
+                    site.replicas.entry(host).and_modify(|hosted| hosted.protect_images());
+                }
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }
             Request::Report(collection, missing) => {

@@ -95,7 +95,7 @@ impl Behaviour for Items {
     /// The items come oldest first.
     fn list(&self, from: u64) -> Option<Listing> {
         let all = self.items.range(from..).map(|(&index, item)| (index, item));
-        let (items, next) = page(all, PAGE, |_| true);
+        let (items, next) = page(all, (PAGE, limits::VALUE_BYTES), |_| true);
         let (indexes, items) = items.into_iter().unzip();
         Some(Listing { indexes, items, next })
     }

@@ -20,7 +20,7 @@ use triomphe::Arc;
 pub use self::array::{Array, prefetch};
 pub use self::behaviour::{Behaviour, Effect, KeyAccess, Mutations, is_storable};
 pub use self::items::Items;
-pub use self::paging::SCAN_REFS;
+pub use self::paging::{SCAN_REFS, page};
 pub use self::table::Table;
 pub use self::timer::Timer;
 

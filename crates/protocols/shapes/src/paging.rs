@@ -40,7 +40,9 @@ impl Variable {
     pub fn inspect(&self, from: u64, inspect: Inspect) -> Inspection {
         let is_wanted = |value: &Value| !inspect.only_referring || !value.refs().is_empty();
         let (values, next) = match !inspect.only_referring || self.may_refer() {
-            true => page(self.values_from(from), inspect.cells.into(), is_wanted),
+            true => {
+                page(self.values_from(from), (inspect.cells.into(), limits::VALUE_BYTES), is_wanted)
+            }
             false => Page::default(),
         };
         Inspection { outline: self.outline(), values, next }
@@ -56,15 +58,15 @@ impl Variable {
 }
 
 /// Returns the wanted values among the first `most`, and the next index. The page ends early once
-/// it is large.
+/// it has `enough_bytes`.
 pub fn page<'a>(
     values: impl Iterator<Item = (u64, &'a Value)>,
-    most: usize,
+    (most, enough_bytes): (usize, usize),
     is_wanted: impl Fn(&Value) -> bool,
 ) -> Page {
     let (mut page, mut bytes) = (Vec::new(), 0);
     for (count, (index, value)) in values.enumerate() {
-        if count == most.min(PAGE) || bytes >= limits::VALUE_BYTES {
+        if count == most.min(PAGE) || bytes >= enough_bytes {
             return (page, Some(index));
         }
         if is_wanted(value) {

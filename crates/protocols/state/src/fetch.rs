@@ -11,22 +11,24 @@ use tessel_wire::VarId;
 use super::Bundle;
 use super::heap::Sleeper;
 
-/// Dormant variables that a replica is about to wake.
+/// Dormant variables that a replica is about to wake, or that the image with this number needs.
 #[derive(Debug)]
-pub struct Fetch(pub(super) Vec<(VarId, Sleeper)>);
+pub struct Fetch(pub(super) Vec<(VarId, Sleeper)>, pub(super) Option<u64>);
 
 /// Dormant variables that have been read, with a bundle in memory that has them in this order.
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(super) sleepers: Vec<(VarId, Sleeper)>,
     pub(super) bundle: Arc<Bundle>,
+    /// The number of the [`Image`](super::Image) that they are for, unless they are to be woken.
+    pub image: Option<u64>,
 }
 
 impl Fetch {
     /// Reads the variables. It blocks on the disk.
     pub fn read(self) -> Fetched {
         let bundle = Bundle::new(self.0.iter().map(|(_, sleeper)| sleeper.read()).collect());
-        Fetched { sleepers: self.0, bundle }
+        Fetched { sleepers: self.0, bundle, image: self.1 }
     }
 }
 

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use tessel_shapes::SCAN_REFS;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Cell, HostId, Key, Timestamp, Value, VarId};
+use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId};
 
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
 use super::references::References;
-use super::{Bundle, Fetch, Fetched, Variable};
+use super::{Bundle, Displaced, Fetch, Fetched, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
@@ -60,6 +60,8 @@ pub struct Chores {
     pub bulky: Vec<Variable>,
     /// About how much smaller a new snapshot would be for what has been deleted since the last.
     pub freed_bytes: usize,
+    /// What has left the heap. It is listed only while some snapshot may be keeping it.
+    pub displaced: Option<Vec<Displaced>>,
 }
 
 impl Heap {
@@ -170,12 +172,12 @@ impl Heap {
     pub(super) fn fetch(&self, vars: impl IntoIterator<Item = VarId>) -> Option<Fetch> {
         let sleepers =
             vars.into_iter().filter_map(|var| Some((var, self.dormant.get(&var)?.clone())));
-        Some(Fetch(sleepers.collect())).filter(|fetch| !fetch.0.is_empty())
+        Some(Fetch(sleepers.collect(), None)).filter(|fetch| !fetch.0.is_empty())
     }
 
     /// Takes in fetched variables, and returns those that are now in memory. A variable that has
     /// woken meanwhile may have changed, so its fetched content is not used.
-    pub(super) fn take_in(&mut self, Fetched { sleepers, bundle }: Fetched) -> Vec<VarId> {
+    pub(super) fn take_in(&mut self, Fetched { sleepers, bundle, .. }: Fetched) -> Vec<VarId> {
         let mut taken = Vec::new();
         for (slot, (var, read)) in sleepers.into_iter().enumerate() {
             let is_same =
@@ -203,6 +205,9 @@ impl Heap {
         variable.make_mut().swap_cell(key.index, cell)?;
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
         self.references.replace(key.var, variable.counted(&cell.content), new);
+        if let Some(displaced) = &mut self.chores.displaced {
+            displaced.push(Displaced::Cell(key.var, cell.clone()));
+        }
         Some(())
     }
 
@@ -214,6 +219,10 @@ impl Heap {
         let old = variable.make_mut().set_item(key.index, new);
         let [was, is] = [&old, &counted].map(|item| item.as_ref().map_or(&[][..], Value::refs));
         self.references.replace(key.var, was, is);
+        if let (Some(displaced), Some(item)) = (&mut self.chores.displaced, &old) {
+            let (version, content) = (Timestamp(key.index), Content::Value(item.clone()));
+            displaced.push(Displaced::Cell(key.var, Cell { version, content }));
+        }
         Some(old)
     }
 
@@ -232,6 +241,9 @@ impl Heap {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
         self.count(var, &place, false, allowance);
+        if let (Some(displaced), Place::Live(live)) = (&mut self.chores.displaced, &place) {
+            displaced.push(Displaced::Variable(var, live.variable.weight()));
+        }
         Some(place)
     }
 

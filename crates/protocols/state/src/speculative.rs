@@ -64,6 +64,11 @@ impl SpeculativeState {
         &self.state
     }
 
+    /// The same, for good.
+    pub fn into_state(self) -> State {
+        self.state
+    }
+
     /// Applies a mutation now, and adds it to the next batch.
     pub fn mutation(&mut self, mutation: Mutation) {
         #[cfg(feature = "sabotage")]

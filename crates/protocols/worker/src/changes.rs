@@ -8,6 +8,7 @@ use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write
 
 use super::Items;
 use super::deferred::{Deferred, Later, Step};
+use super::size::WRITE_BYTES;
 use super::view::View;
 
 #[derive(Clone)]
@@ -60,6 +61,8 @@ pub struct Changes {
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
     mutations: u64,
+    /// About how large they were, all together.
+    pub written_bytes: usize,
     looks: Mutex<Looks>,
 }
 
@@ -128,16 +131,19 @@ impl Changes {
     }
 
     pub fn create(&mut self, var: VarId, shape: Shape) {
+        self.written_bytes += WRITE_BYTES + shape.weight();
         self.created.insert(var, shape);
         self.log(Undo::Create(var));
     }
 
     pub fn change(&mut self, key: Key, change: Change) {
+        self.written_bytes += WRITE_BYTES + change.value().map_or(0, Value::weight);
         let before = self.cells.insert(key, change);
         self.log(Undo::Change(key, before));
     }
 
     pub fn put(&mut self, items: Items, value: Value) {
+        self.written_bytes += WRITE_BYTES + value.weight();
         self.traffic_mut(items).puts.push(value);
         self.log(Undo::Put(items));
     }

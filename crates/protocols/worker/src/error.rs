@@ -51,6 +51,8 @@ pub enum Error {
     WrongCluster { expected: ClusterId, found: ClusterId },
     #[error("the connection to the cluster has been closed")]
     Closed,
+    #[error("the snapshot cannot be used: {0}")]
+    Snapshot(tessel_wire::snapshot::Failure),
     #[error("{0}")]
     Invalid(String),
 }

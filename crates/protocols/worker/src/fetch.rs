@@ -11,6 +11,8 @@ use tessel_wire::{Answer, Ask, Found, HostId, Key, Lock, Query, Taken, Timestamp
 
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
+use super::reader::inapt;
+use super::snapshot::Source;
 use super::tx::State;
 use super::view::Sighting;
 use super::{Error, Stop, Tx};
@@ -77,6 +79,13 @@ impl Tx {
     /// Brings the answers to at least some of these questions into the view.
     pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
         self.finish_prefetch().await;
+        let cut = self.with(|state| match &state.source {
+            Source::Leaders => state.stop_if_slow(|| self.worker().0.driver.now()).map(|()| None),
+            cut => Ok(Some(cut.clone())),
+        })?;
+        if let Some(cut) = cut {
+            return Box::pin(self.learn_from_cut(cut, wants)).await;
+        }
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         let checks = self.with(|state| {
@@ -213,6 +222,7 @@ impl Tx {
             let extension = view.extension_for(&new);
             if extension.is_none() {
                 new.drain(..).try_for_each(|new| view.admit(new))?;
+                state.check_reads_fit()?;
             }
             Ok(extension)
         })? {
@@ -224,6 +234,9 @@ impl Tx {
 
     pub(super) async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
         let call = self.with(|state| {
+            if state.rounds_open == 0 {
+                state.stopwatch.waiting_since = self.worker().0.driver.now();
+            }
             state.rounds_open += 1;
             state.running = None;
             Ok((state.locks.priority, state.locks.attempt, state.locks.was_answered))
@@ -242,6 +255,10 @@ impl Tx {
         // An attempt that has ended, or is about to, has no locks left to keep.
         let _ = self.with(|state| {
             state.rounds_open -= rounds_over;
+            if state.rounds_open == 0 && rounds_over > 0 {
+                let now = self.worker().0.driver.now();
+                state.stopwatch.waited += now - state.stopwatch.waiting_since;
+            }
             let has_locks = state.locks.may_hold && !state.is_in_batch;
             if state.rounds_open == 0 && has_locks && state.running.is_none() {
                 state.running = Some(Running::new(self.worker()));
@@ -275,7 +292,6 @@ impl State {
         is_confirmed: bool,
         out: &mut Fetched,
     ) -> Result<(), Error> {
-        let inapt = || Error::Invalid("a host's answer does not fit the question".into());
         let (seen, until, term) = match answer {
             Answer::Read { seen, clock, term } => (seen, clock, term),
             Answer::Conflict => {

@@ -26,9 +26,12 @@ mod locks;
 mod operations;
 mod pending;
 mod prefetch;
+mod reader;
 mod resolve;
 pub mod rules;
 mod session;
+mod size;
+mod snapshot;
 mod taken;
 #[cfg(test)]
 mod tests;
@@ -57,6 +60,8 @@ pub use self::operations::OperationId;
 pub use self::resolve::Resolution;
 use self::session::Session;
 pub use self::session::{Anchor, Forking, Hold, Kind};
+pub use self::snapshot::Snapshot;
+pub use self::timing::SNAPSHOT_LIFETIME;
 pub use self::tx::Tx;
 pub use self::work_queue::{Claim, Lease, WorkQueue};
 

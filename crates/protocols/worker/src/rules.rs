@@ -48,6 +48,8 @@ tessel_base::rules! {
     ReferrersAreListed,
     /// A reference reaches a program only if it is still stored after its hold was declared.
     RefsAreConfirmed,
+    /// A rerun on a cut adopts the references that it has read, and then checks that the cut kept them.
+    RerunsAdoptFromCuts,
     /// A connection enrols again when it meets a new term, in case an operator's override has cut
     /// the log short.
     EnrolInEachTerm,

@@ -33,3 +33,10 @@ pub const SET_ASIDE_PAUSE: Duration = BLOCKED_QUERY_TIMEOUT;
 pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 /// A park that follows a longer enrolment than this is woken without delay, as a repeated one is.
 pub const SLOW_ENROLMENT: Duration = part(WAKE_DEADLINE, 1, 10);
+
+// Snapshots.
+
+/// How long a snapshot lasts, unless its program says otherwise.
+pub const SNAPSHOT_LIFETIME: Duration = times(WAKE_DEADLINE, 300);
+/// A body that only reads, and takes this long, is rerun on a cut and not with locks.
+pub const SLOW_BODY: Duration = HEARTBEAT;

@@ -3,7 +3,7 @@
 //! A retry or a conflict is recorded here as well as returned, and the record decides how the
 //! attempt ends. So a body that swallows one still cannot commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -17,10 +17,12 @@ use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
 
 use super::attempt::{Attempt, Halt, each};
+use super::call::Stopwatch;
 use super::locks::Locks;
 use super::operations::Operations;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
+use super::snapshot::Source;
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
 
@@ -49,6 +51,13 @@ pub(super) struct State {
     pub attempt: Attempt,
     pub locks: Locks,
     pub noted: Option<Stop>,
+    pub source: Source,
+    /// On a cut, the size of the answers in the view, and the hosts of the references in any answer.
+    pub remembered_bytes: usize,
+    pub hosts_of_refs: BTreeSet<HostId>,
+    pub stopwatch: Stopwatch,
+    /// How many bytes may be written before the attempt's size is next measured.
+    pub measure_after: usize,
     /// How many times the body has retried, in all its branches.
     pub retries: u64,
     /// How many actions it has left for after the commit, in all its branches.
@@ -305,6 +314,11 @@ impl Tx {
             },
             locks,
             noted: None,
+            source: Source::Leaders,
+            remembered_bytes: 0,
+            hosts_of_refs: BTreeSet::new(),
+            stopwatch: Stopwatch { began: Some(worker.0.driver.now()), ..Stopwatch::default() },
+            measure_after: tessel_wire::limits::TRANSACTION_BYTES,
             retries: 0,
             actions: 0,
             thread: thread::current().id(),
@@ -392,6 +406,8 @@ impl Tx {
         }
         if state.activity() != activity {
             state.note_thread();
+            state.refuse_writes_to_cut()?;
+            state.check_writes_fit()?;
         }
         result
     }
@@ -402,6 +418,7 @@ impl Tx {
         operation: impl Fn(&mut Attempt) -> Result<T, Halt>,
     ) -> Result<T, Stop> {
         let runs = self.with(|state| {
+            state.prepare_snapshot_read()?;
             state.runs += 1;
             Ok(state.runs)
         })?;

@@ -228,6 +228,10 @@ impl View {
         Ok(())
     }
 
+    pub fn condition_count(&self) -> usize {
+        self.hosts.values().map(|host| host.conditions.len()).sum()
+    }
+
     pub fn conditions(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
         self.hosts
             .iter()

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::{Context, Result, anyhow, bail};
-use tessel_hosted::backup::{self, Leaders, Spoilt};
+use tessel_hosted::cut::{self, Leaders, Spoilt};
 use tessel_launch::{Line, Probe, Survey, in_plain_words, newest_map};
 use tessel_store::archive::Part;
 use tessel_wire::backup::{Order, Report};
@@ -33,7 +33,7 @@ impl Cut {
         }
         let mut cut =
             Self { cluster: map.cluster, format: map.formats.in_use, held: Duration::ZERO, lines };
-        backup::cut(&cut.hosts(), &mut cut)?;
+        cut::cut(&cut.hosts(), &mut cut)?;
 
         // The images may refer to variables of a host that joined after the survey.
         let directory = survey.replicas(HostId::DIRECTORY);

@@ -21,6 +21,9 @@ pub fn spare(message: &ToWorker) -> Option<ToWorker> {
     let (answers, response) = match &message.response {
         Response::Answers(answers) => (answers, Response::Later),
         Response::Rerun(reason, answers) => (answers, Response::Rerun(*reason, Vec::new())),
+        Response::Snapshot(reply) if reply.weight() >= HEAVY_BYTES => {
+            return Some(ToWorker { response: Response::Later, ..*message });
+        }
         _ => return None,
     };
     let is_heavy = answers.iter().map(weight).sum::<usize>() >= HEAVY_BYTES;

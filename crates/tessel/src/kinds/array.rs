@@ -9,6 +9,7 @@ use tessel_wire::{Content, Key, Shape};
 
 use super::counter::starting_at;
 use crate::handle::typed_handle;
+use crate::snapshot::Page;
 use crate::value;
 use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TCounter, TVar, Tessel, Tx};
 
@@ -81,6 +82,8 @@ pub trait Element: Handle {
     const SPREAD: Kind;
     #[doc(hidden)]
     fn read_all(tx: &Tx, ids: Vec<Id>) -> impl Future<Output = Attempt<Vec<Self::Content>>> + Send;
+    #[doc(hidden)]
+    fn from_page(tx: &Tx, page: Page) -> Result<Vec<Self::Content>>;
 }
 
 impl<T: Serialize + DeserializeOwned> Element for TVar<T> {
@@ -94,6 +97,10 @@ impl<T: Serialize + DeserializeOwned> Element for TVar<T> {
         let values = tx.core.read_many(&keys(&ids)).await?;
         values.iter().zip(ids).map(|(value, id)| Ok(tx.decode(value, id)?)).collect()
     }
+
+    fn from_page(tx: &Tx, page: Page) -> Result<Vec<T>> {
+        page.elements(tx)
+    }
 }
 
 impl Element for TCounter {
@@ -105,6 +112,10 @@ impl Element for TCounter {
 
     async fn read_all(tx: &Tx, ids: Vec<Id>) -> Attempt<Vec<i64>> {
         Ok(tx.core.count_many(&keys(&ids)).await?)
+    }
+
+    fn from_page(_: &Tx, page: Page) -> Result<Vec<i64>> {
+        page.counts()
     }
 }
 

@@ -290,7 +290,7 @@ impl Tx {
     }
 
     /// The parts that a directory lists, of which there is at least one.
-    async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
+    pub(crate) async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
         let id = self.admit(directory)?;
         if let Some(parts) = self.directories.parts.get(id.var) {
             return Ok(parts);

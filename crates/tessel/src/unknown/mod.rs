@@ -165,7 +165,10 @@ impl Tx {
         if value.refs().is_empty() {
             return decode();
         }
-        self.notes.lock().referring.push(value.clone());
+        // A snapshot may read more than fits in memory.
+        if !self.core.is_snapshot() {
+            self.notes.lock().referring.push(value.clone());
+        }
         holding::decoding_for(self.core.worker(), decode)
     }
 

@@ -16,6 +16,7 @@ mod names;
 mod nodes;
 mod record_maps;
 mod semantics;
+mod snapshots;
 mod support;
 mod tasks;
 mod timers;

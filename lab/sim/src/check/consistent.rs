@@ -4,6 +4,8 @@
 //! deposed may add commits that are later dropped, and an attempt may be shown the speculative
 //! values of a batch that never commits. Such commits must still be seen whole or not at all, and must follow from
 //! that same state.
+//!
+//! A cut has no timestamp. Every attempt on one must instead have a place in the [order](super::order).
 
 use std::collections::BTreeSet;
 
@@ -18,7 +20,7 @@ use crate::verdict::{Promise, Verdict};
 
 /// See the [module](self).
 pub fn check(history: &History, serial: &Serial) -> Verdict {
-    for (id, attempt) in history.attempts() {
+    for (id, attempt) in history.attempts().filter(|(_, attempt)| !attempt.is_on_cut) {
         let saw_one_state = |ops: &[Op]| {
             serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
         };

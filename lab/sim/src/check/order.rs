@@ -3,6 +3,9 @@
 //! Timestamp order is nearly such an order, but it may contradict real time between transactions
 //! that commute. So this searches for an order that follows the timestamps wherever two
 //! transactions conflict. A history passes only if an order is found and replayed.
+//!
+//! Every attempt on a cut is in that order too, even one that was rerun. Its place must be between the
+//! start of its call and the start of its body.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
@@ -35,11 +38,17 @@ struct Transaction<'a> {
     known: Time,
     ops: &'a [Op],
     uses: Vec<(Key, Access)>,
+    is_on_cut: bool,
+    /// For an attempt on a cut, the first acceptance that it seems to lack.
+    lacks_from: Option<usize>,
+    /// For a commit, its place among [`History::acceptances`].
+    accepted: Option<usize>,
 }
 
 /// See the [module](self).
 pub fn check(history: &History, serial: &Serial) -> Verdict {
     let mut transactions = transactions(history, serial)?;
+    locate_cuts(&mut transactions);
     transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
     let mut search = Search {
         placed: vec![false; transactions.len()],
@@ -64,9 +73,12 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
     let committed: FxHashMap<_, _> = (history.commits.values())
         .filter_map(|commit| Some((commit.attempt.0, (commit.timestamp()?, commit.verdicts[0].0))))
         .collect();
+    let acceptances: FxHashMap<_, _> = (history.commits.iter())
+        .filter_map(|(id, commit)| Some((commit.attempt, *history.acceptances.get(id)?)))
+        .collect();
     let mut transactions = Vec::new();
     for (number, call) in history.calls.iter().enumerate() {
-        let Some(attempt) = call.attempts.last() else { continue };
+        let Some(attempt) = call.attempts.last().filter(|it| !it.is_on_cut) else { continue };
         let id = (number, call.attempts.len() - 1);
         let (effect, known) = match (committed.get(&number), &call.end) {
             (Some(&(_, told)), _) => (Effect::Applied, told),
@@ -82,9 +94,58 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         let before = Timestamp(timestamp.0 - u64::from(effect == Effect::Applied));
         let used = |key| (key, access(key, &serial.at(key, before), ops, effect));
         let uses = model::keys(ops, |_| true).into_iter().map(used).collect();
-        transactions.push(Transaction { id, timestamp, effect, began, known, ops, uses });
+        let accepted = acceptances.get(&id).copied().filter(|_| effect == Effect::Applied);
+        transactions.push(Transaction {
+            id,
+            timestamp,
+            effect,
+            began,
+            known,
+            ops,
+            uses,
+            is_on_cut: false,
+            lacks_from: None,
+            accepted,
+        });
     }
+    let on_cuts = history.attempts().filter(|(_, attempt)| attempt.is_on_cut);
+    transactions.extend(on_cuts.map(|(id, attempt)| Transaction {
+        id,
+        timestamp: Timestamp::NEVER,
+        effect: Effect::Dropped,
+        began: history.calls[id.0].began,
+        known: attempt.began,
+        ops: &attempt.ops,
+        uses: Vec::new(),
+        is_on_cut: true,
+        lacks_from: None,
+        accepted: None,
+    }));
     Ok(transactions)
+}
+
+/// Finds how many of the commits each attempt on a cut has seen, in the order of their acceptance. That
+/// only guides the search, which would otherwise try every order in which the others come too early.
+fn locate_cuts(transactions: &mut [Transaction]) {
+    let commits = transactions.iter().filter_map(|it| Some((it.accepted?, it.began, it.ops)));
+    let mut commits = Vec::from_iter(commits);
+    commits.sort_by_key(|it| it.0);
+    for cut in transactions.iter_mut().filter(|it| it.is_on_cut) {
+        let first = |key| (key, Thing::at_first(key));
+        let mut things = Vec::from_iter(model::keys(cut.ops, Act::observes).into_iter().map(first));
+        let fits =
+            |(key, it): &(Key, Thing)| it.after(*key, model::as_seen(*key, cut.ops)).is_some();
+        // The last place that fits is at or after the true one, so it rules out no true order.
+        for &(accepted, _, ops) in commits.iter().take_while(|it| it.1 <= cut.known) {
+            if things.iter().all(fits) {
+                cut.lacks_from = Some(accepted);
+            }
+            for (key, thing) in &mut things {
+                *thing = thing.after(*key, ops).unwrap_or_else(|| thing.clone());
+            }
+        }
+        cut.lacks_from.take_if(|_| things.iter().all(fits));
+    }
 }
 
 /// How a transaction's use of `key`, which held `before`, constrains it to timestamp order.
@@ -116,6 +177,7 @@ impl Transaction<'_> {
             other.uses.iter().any(|(on, used)| on == key && used.conflicts_with(*access))
         };
         self.uses.iter().any(clash)
+            || self.lacks_from.is_some_and(|first| Some(first) <= other.accepted)
     }
 }
 
@@ -139,7 +201,9 @@ impl Search<'_> {
                 from = 0;
             } else if let Some((i, mut changed)) = path.pop() {
                 self.toggle(i, &mut changed);
-                from = i + 1;
+                // An attempt on a cut changes nothing, so no order gains by placing it later.
+                let is_on_cut = self.transactions[i].is_on_cut;
+                from = if is_on_cut { self.transactions.len() } else { i + 1 };
             } else {
                 return false;
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessel_base::Time;
+use tessel_wire::snapshot::Failure;
 use tessel_wire::{Timestamp, VarId};
 use tessel_worker::{Error, Items, Resolution};
 
@@ -80,6 +81,11 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
             }
             Error::Unreachable(Some(_)) if history.has_few_last_chances => {
                 !history.troubles.is_calm(call.worker, Time(0), *ended)
+            }
+            // An image has one copy, and its lease goes by one clock. So any one fault may end it.
+            Error::Snapshot(Failure::Lost(_) | Failure::Expired) => {
+                history.upsets.iter().any(|at| (call.began..=*ended).contains(at))
+                    || !history.troubles.is_calm(call.worker, call.began, *ended)
             }
             Error::Unreachable(_) => !history.troubles.is_calm(call.worker, call.began, *ended),
             _ => false,

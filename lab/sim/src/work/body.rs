@@ -83,6 +83,10 @@ impl Body<'_> {
                 [var, ..] => self.append(var.head()).await,
                 [] => Ok(()),
             },
+            Step::Trace(key) => match self.read(key).await?.refs() {
+                [var, ..] => self.read(var.head()).await.map(drop),
+                [] => Ok(()),
+            },
             Step::Name(key) => self.write(key, self.referring(self.created())),
             Step::Make(host) => self
                 .create(host, Shape::One(Content::Value(self.fresh())))

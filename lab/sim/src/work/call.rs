@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use tessel_base::Time;
 use tessel_wire::VarId;
-use tessel_worker::{Failure, InDoubt, Stop, Tx};
+use tessel_worker::{Failure, InDoubt, SNAPSHOT_LIFETIME, Stop, Tx};
 
 use super::body::{Body, Halt};
 use super::context::Context;
 use super::kept_handles::HandleUse;
 use super::step::Step;
-use crate::history::End;
+use crate::history::{AttemptId, End};
 use crate::timer_events::TimerEvent;
 
 /// How a caller waits.
@@ -43,7 +43,7 @@ fn ending(result: Result<(), Failure<Halt>>) -> (End, Option<InDoubt>) {
 impl Context {
     /// Runs `steps` as one transaction. Returns the doubt that it ended in, if it did.
     pub async fn call(&self, steps: &[Step], patience: Patience) -> Option<InDoubt> {
-        let call = self.history.borrow_mut().begin_call(self.number);
+        let call = self.begin_call();
         self.finish_call(call, steps, patience).await
     }
 
@@ -58,7 +58,7 @@ impl Context {
         let handle_use =
             HandleUse { known: self.history.borrow().handles.len(), ..HandleUse::default() };
         let body = async |tx: &Tx| {
-            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
+            let id = self.begin_attempt(call, tx);
             _ = (handle_use.borrowed.take(), handle_use.kept.take(), handle_use.dropped.take());
             let body = Body {
                 context: self,
@@ -105,17 +105,43 @@ impl Context {
         doubt
     }
 
+    /// Runs `steps`, which only read, on a snapshot. A fault may end that at any point, so the call
+    /// promises only what its one attempt saw.
+    pub async fn snapshot(&self, call: usize, steps: &[Step]) {
+        let (awaited, handle_use) = (&RefCell::default(), &HandleUse::default());
+        let read = pin!(async {
+            let snapshot = self.worker.snapshot(SNAPSHOT_LIFETIME).await?;
+            let (tx, made) = (snapshot.tx(), Cell::new(0));
+            let id = self.begin_attempt(call, tx);
+            let result = Body { context: self, tx, id, awaited, made, handle_use }.run(steps).await;
+            self.history.borrow_mut().end_body(id);
+            result.map_err(Failure::Body)
+        });
+        let end = match select(read, pin!(self.wait(Time::NEVER, || self.cancelled.get()))).await {
+            Either::Left((result, _)) => ending(result).0,
+            Either::Right(_) => End::Abandoned,
+        };
+        self.history.borrow_mut().end_call(call, end);
+    }
+
+    fn begin_attempt(&self, call: usize, tx: &Tx) -> AttemptId {
+        let mut history = self.history.borrow_mut();
+        let id = history.begin_attempt(call, tx.priority(), tx.reason());
+        history.attempt_mut(id).is_on_cut = tx.is_on_cut();
+        id
+    }
+
     /// Runs a transaction that records timer events instead of operations, for at most `limit`.
     pub async fn call_with_timer_events<T>(
         &self,
         body: impl AsyncFn(&Tx, &RefCell<Vec<TimerEvent>>) -> Result<T, Stop>,
         limit: Duration,
     ) -> Option<T> {
-        let call = self.history.borrow_mut().begin_call(self.number);
+        let call = self.begin_call();
         self.history.borrow_mut().timer_calls.insert(call);
         let (body, value) = (&body, &Cell::new(None));
         let recorded = async move |tx: &Tx| {
-            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
+            let id = self.begin_attempt(call, tx);
             let timer_events = RefCell::default();
             let result = body(tx, &timer_events).await;
             let mut history = self.history.borrow_mut();
@@ -135,9 +161,9 @@ impl Context {
     }
 
     pub async fn import(&self, voucher: VarId) {
-        let call = self.history.borrow_mut().begin_call(self.number);
+        let call = self.begin_call();
         let read = async |tx: &Tx| {
-            self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
+            self.begin_attempt(call, tx);
             let refs = tx.read(voucher.head()).await?.refs().to_vec();
             Ok::<_, Stop>(refs.into_iter().map(|var| (var, self.worker.hold(var))).collect())
         };

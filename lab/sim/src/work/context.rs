@@ -67,6 +67,11 @@ impl Context {
         self.kept_handles.borrow_mut().settle(&handle_use, self.number, &mut history);
     }
 
+    /// Adds a call to the history, and returns its number.
+    pub fn begin_call(&self) -> usize {
+        self.history.borrow_mut().begin_call(self.number)
+    }
+
     pub fn now(&self) -> Time {
         self.history.borrow().now
     }

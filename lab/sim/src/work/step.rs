@@ -34,6 +34,8 @@ pub enum Step {
     Link(Key, HostId),
     /// Appends to the variable that this one refers to, if any.
     Follow(Key),
+    /// Reads the variable that this one refers to, if any.
+    Trace(Key),
     /// Stores references to all that the attempt has created.
     Name(Key),
     /// Creates a variable on this host, and keeps a handle on it. The steps that use the worker's

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_base::{ConnId, Time};
-use tessel_hosted::backup::{self, Leaders, Spoilt};
+use tessel_hosted::cut::{self, Leaders, Spoilt};
 use tessel_io::Input;
 use tessel_io::disk::Snapshot;
 use tessel_placement::{self as placement, enrolment};
@@ -96,7 +96,7 @@ impl Session<'_> {
 
     fn take(&mut self) -> Result<Backup, Spoilt> {
         let (began, hosts) = (self.world.now(), Vec::from_iter(self.lines.keys().copied()));
-        backup::cut(&hosts, self)?;
+        cut::cut(&hosts, self)?;
         if let Some(&host) = self.world.map.hosts.keys().last().filter(|it| !hosts.contains(it)) {
             return Err(Spoilt::Joined(host));
         }
@@ -216,6 +216,7 @@ impl World {
             confirmed: None,
             parked: Vec::new(),
             speculative_values: Vec::new(),
+            is_on_cut: false,
         };
         let mut history = self.history.borrow_mut();
         let (hosts, verdicts) = (Vec::new(), vec![(at, Some(timestamp))]);

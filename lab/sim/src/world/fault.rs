@@ -126,6 +126,7 @@ impl World {
     pub fn inflict(&mut self, fault: Fault) {
         let now = self.now();
         self.trace.note(now, format_args!("FAULT {fault:?}"));
+        self.history.borrow_mut().upsets.push(now);
         match fault {
             Fault::Kill(node) => self.crash(node, true),
             Fault::PowerOff(node) => self.crash(node, false),
@@ -249,6 +250,7 @@ impl World {
         let life = machine.life;
         machine.life += 1;
         self.probes.hit("node crashed");
+        self.history.borrow_mut().upsets.push(self.agenda.now());
         let written_none = !noticed && machine.disk_stalled_until > self.agenda.now();
         machine.disk_stalled_until = self.agenda.now();
         machine.map_stalled_until = self.agenda.now();

@@ -326,6 +326,14 @@ impl World {
         call
     }
 
+    /// Has `worker` read a snapshot. Returns the call's place in the history.
+    pub fn snapshot(&mut self, worker: usize, steps: impl Into<Vec<Step>>) -> usize {
+        self.history.borrow_mut().now = self.now();
+        let (call, steps) = (self.history.borrow_mut().begin_call(worker), steps.into());
+        self.spawn(worker, async move |context| context.snapshot(call, &steps).await);
+        call
+    }
+
     /// Has `worker` run the same transaction over and over, for this long.
     pub fn repeat(&mut self, worker: usize, steps: impl Into<Vec<Step>>, span: Duration) {
         let (steps, end) = (steps.into(), self.now() + span);

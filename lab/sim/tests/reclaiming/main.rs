@@ -8,6 +8,7 @@ mod absent_nodes;
 mod adoptions;
 mod barrier;
 mod blocked_timers;
+mod cuts;
 mod deposits;
 mod late_commits;
 mod leaks;

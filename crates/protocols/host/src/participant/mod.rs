@@ -60,7 +60,7 @@ pub use self::firing::Unfired;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
-pub use self::pause::Pause;
+pub use self::pause::{Owner, Pause};
 use self::purge::Purger;
 pub use self::purge::last_emptied;
 pub use self::read::{ReadPolicy, passes_unvoted};
@@ -112,6 +112,14 @@ pub struct Participant {
 impl Participant {
     /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
+        let mut participant = Self::with_intents(host, term, round, step);
+        participant.purger = Purger::new(step.state());
+        participant.inherit_enrolments(step);
+        participant
+    }
+
+    /// Takes over only the undecided transactions, which takes no longer on a large host.
+    fn with_intents(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let mut participant = Self {
             host,
             term,
@@ -126,14 +134,13 @@ impl Participant {
             shortage: None,
             barrier: Barrier::default(),
             enrolments: Enrolments::default(),
-            purger: Purger::new(step.state()),
+            purger: Purger::new(&State::default()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             keep_fences_until: step.now,
             led_logged_at: step.now,
         };
         participant.inherit(step);
-        participant.inherit_enrolments(step);
         participant
     }
 
@@ -169,13 +176,13 @@ impl Participant {
         let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
         let mut speculative = SpeculativeState::new(image);
         let mut step = Step { speculative: &mut speculative, now: Time(0) };
-        let mut participant = Self::new(host, Term(0), 0, &mut step);
+        let mut participant = Self::with_intents(host, Term(0), 0, &mut step);
         participant.timer_clocks = clocks;
         for id in ids {
             let timestamp = participant.cast_vote(id, step.now);
             participant.finish(id, timestamp, returns.get(&id).cloned(), &mut step);
         }
-        speculative.state().clone()
+        speculative.into_state()
     }
 
     pub fn host(&self) -> HostId {
@@ -207,6 +214,10 @@ impl Participant {
     /// See [`HostClock::durable_at`].
     pub fn durable_at(&self, version: Timestamp) -> Option<Position> {
         self.clock.durable_at(version)
+    }
+
+    pub fn commits_resume_by(&self) -> Time {
+        self.pause.commits_resume_by()
     }
 
     pub fn pause(&mut self) -> &mut Pause {

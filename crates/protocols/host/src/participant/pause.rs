@@ -1,56 +1,122 @@
-//! The two pauses that a backup asks of a leader: it stops forgetting outcomes,
-//! and then it stops committing.
+//! The two pauses that a cut asks of a leader: it stops forgetting outcomes, and then it stops
+//! committing. Several cuts may have them at once.
 //!
-//! Both pauses expire by themselves, so a backup that dies does not block the host for long. They
-//! also end with the leader, so a backup that finds them in force knows that they were never
+//! Both pauses expire by themselves, so a cut that dies does not block the host for long. They
+//! also end with the leader, so a cut that finds them in force knows that they were never
 //! interrupted.
+//!
+//! Each pause of commits earns the writers a **rest**, which snapshots wait for before the next.
+
+use std::time::Duration;
 
 use tessel_base::{ConnId, Time};
+use tessel_wire::snapshot::CutId;
 
 use crate::rules;
 use crate::timing;
 
+/// A rest is this many times as long as its pause, which keeps pauses under 1% of the time.
+const REST_PER_PAUSE: u32 = 128;
+
+/// Whom a cut is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    /// The backup on this connection.
+    Backup(ConnId),
+    /// The readers of this snapshot.
+    Snapshot(CutId),
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Pause {
-    owner: Option<ConnId>,
-    forgetting_paused_until: Time,
-    commits_paused_until: Time,
+    cuts: Vec<Paused>,
+    rested_at: Time,
+    last_length: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Paused {
+    owner: Owner,
+    forgetting_until: Time,
+    commits_since: Option<Time>,
+}
+
+impl Paused {
+    fn commits_until(&self) -> Option<Time> {
+        Some(self.commits_since? + timing::COMMIT_PAUSE_TIMEOUT)
+    }
 }
 
 impl Pause {
-    /// Pauses forgetting, unless another backup has. Returns whether it did.
-    pub fn remember(&mut self, conn: ConnId, now: Time) -> bool {
-        let is_free = now >= self.forgetting_paused_until || self.owner == Some(conn);
+    /// Pauses forgetting, unless this is a backup and another backup has. Returns whether it did.
+    pub fn remember(&mut self, owner: Owner, now: Time) -> bool {
+        self.end(|it| it.owner == owner || now >= it.forgetting_until, now);
+        let is_backup = |owner| matches!(owner, Owner::Backup(_));
+        let is_free = !(is_backup(owner) && self.cuts.iter().any(|it| is_backup(it.owner)));
         if is_free {
-            *self = Self {
-                owner: Some(conn),
-                forgetting_paused_until: now + timing::FORGET_PAUSE_TIMEOUT,
-                ..Self::default()
-            };
+            let forgetting_until = now + timing::FORGET_PAUSE_TIMEOUT;
+            self.cuts.push(Paused { owner, forgetting_until, commits_since: None });
         }
         is_free
     }
 
     /// Pauses commits too, if forgetting will stay paused for as long. Returns whether it did.
-    pub fn hold(&mut self, conn: ConnId, now: Time) -> bool {
-        let may = self.owner == Some(conn)
-            && now + timing::COMMIT_PAUSE_TIMEOUT < self.forgetting_paused_until;
-        if may {
-            self.commits_paused_until = now + timing::COMMIT_PAUSE_TIMEOUT;
-        }
-        may
+    pub fn hold(&mut self, owner: Owner, now: Time) -> bool {
+        let until = now + timing::COMMIT_PAUSE_TIMEOUT;
+        let cut = self.cuts.iter_mut().find(|it| it.owner == owner && until < it.forgetting_until);
+        cut.map(|cut| cut.commits_since = Some(now)).is_some()
     }
 
     /// Ends both pauses, and returns whether they had lasted until now.
-    pub fn release(&mut self, conn: ConnId, now: Time) -> bool {
-        self.owner == Some(conn) && now < std::mem::take(self).commits_paused_until
+    pub fn release(&mut self, owner: Owner, now: Time) -> bool {
+        let has_lasted = |it: &Paused| it.owner == owner && Some(now) < it.commits_until();
+        let has_lasted = self.cuts.iter().any(has_lasted);
+        self.end(|it| it.owner == owner, now);
+        has_lasted
+    }
+
+    /// How long a snapshot should wait before it pauses commits.
+    pub fn rest(&mut self, now: Time) -> Duration {
+        self.end(|it| it.commits_until().is_some_and(|until| until <= now), now);
+        (self.rested_at.max(now) - now).saturating_sub(timing::REST_OWED)
     }
 
     pub fn stops_forgetting(&self, now: Time) -> bool {
-        now < self.forgetting_paused_until && rules::BackupKeepsRecords.kept()
+        self.cuts.iter().any(|it| now < it.forgetting_until) && rules::BackupKeepsRecords.kept()
     }
 
-    pub(super) fn stops_commits(&self, now: Time) -> bool {
-        now < self.commits_paused_until && rules::BackupHoldsCommits.kept()
+    pub fn stops_commits(&self, now: Time) -> bool {
+        now < self.commits_resume_by()
+    }
+
+    /// When the last of the pauses of commits expires, unless it is released sooner.
+    pub fn commits_resume_by(&self) -> Time {
+        let last = self.cuts.iter().filter_map(Paused::commits_until).max();
+        last.filter(|_| rules::BackupHoldsCommits.kept()).unwrap_or_default()
+    }
+
+    fn end(&mut self, is_over: impl Fn(&Paused) -> bool, now: Time) {
+        for since in self.cuts.extract_if(.., |it| is_over(it)).filter_map(|it| it.commits_since) {
+            let length = (now - since).clamp(timing::SHORTEST_PAUSE, timing::COMMIT_PAUSE_TIMEOUT);
+            // What a pause counts for can only double from one to the next. A fault that stalls a
+            // cut or two would otherwise keep readers waiting for half a minute.
+            self.last_length = length.min((2 * self.last_length).max(timing::LONG_PAUSE));
+            self.rested_at = self.rested_at.max(now) + self.last_length * REST_PER_PAUSE;
+        }
+    }
+}
+
+#[test]
+fn snapshots_that_wait_for_each_rest_pause_commits_for_under_a_hundredth_of_the_time() {
+    for length in [200, 3_000, 120_000].map(Duration::from_micros) {
+        let (mut pause, mut now) = (Pause::default(), Time(0));
+        for number in 0..1000 {
+            let owner = Owner::Snapshot(CutId(tessel_wire::NodeId(1), number));
+            now = now + pause.rest(now);
+            assert!(pause.remember(owner, now) && pause.hold(owner, now));
+            now = now + length;
+            assert!(pause.stops_commits(now) && pause.release(owner, now));
+        }
+        assert!((100..=130).contains(&(now.0 / (1000 * length.as_micros() as u64))), "{length:?}");
     }
 }

@@ -67,6 +67,11 @@ impl Participant {
         Some(vars)
     }
 
+    /// Keeps these variables from the collections that are under way.
+    pub fn record_uses(&mut self, vars: impl IntoIterator<Item = VarId>) {
+        self.barrier.record(vars);
+    }
+
     /// Logs how long the host has been led. Returns its clock.
     pub fn log_time(&mut self, step: &mut Step) -> Timestamp {
         step.speculative.mutation(Mutation::Led(0, self.led_ms(step)));

@@ -10,7 +10,7 @@
 //!   proposes afresh. So after a failover, hosts may apply one commit at different timestamps.
 
 use tessel_base::Time;
-use tessel_wire::host::{Reply, Vote};
+use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::{Timestamp, TxId};
 
 use super::{Participant, Prepared};
@@ -49,6 +49,15 @@ impl Participant {
         if may_vote(prepared) {
             let timestamp = self.cast_vote(vote.id, now);
             self.outbox.now(vote.asker, Reply::Vote(Vote::Yes(timestamp)));
+        }
+    }
+
+    /// Casts the vote of every undecided transaction, and passes each one to `on_vote`.
+    pub fn cast_all_votes(&mut self, now: Time, mut on_vote: impl FnMut(&Proposal)) {
+        let unvoted = self.intents.transactions().filter(|it| it.vote.is_none());
+        for proposal in Vec::from_iter(unvoted.map(|it| it.proposal.clone())) {
+            self.cast_vote(proposal.id, now);
+            on_vote(&proposal);
         }
     }
 

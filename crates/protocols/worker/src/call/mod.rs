@@ -1,6 +1,6 @@
 //! The retry loop, which runs one attempt after another until one commits or is confirmed.
 //!
-//! - No result reaches the caller unless the state it came from is confirmed or committed.
+//! - No result reaches the caller unless the state it came from is confirmed or committed, or is a [cut](slow).
 //! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
 //!   or runs again.
 //! - However a call ends, it leaves no request, lock or reservation behind.
@@ -11,6 +11,7 @@ mod copies;
 mod deferring;
 mod park;
 mod protect;
+mod slow;
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -23,11 +24,14 @@ use tessel_base::Time;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
+use self::slow::Cuts;
+pub use self::slow::Stopwatch;
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
+use super::snapshot::Source;
 use super::tx::State;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules;
@@ -78,6 +82,7 @@ pub struct Call {
     /// While the call is parked, the locks of its rerun, for which the gateway may reserve an item.
     next: Option<Locks>,
     prefetch: Prefetch,
+    cuts: Cuts,
     /// Whether the last attempt's body retried.
     retried: bool,
     /// Whether a connection ended while the last attempt's commit was pending.
@@ -158,6 +163,7 @@ impl Worker {
             next: None,
             handed: None,
             prefetch: Prefetch::default(),
+            cuts: Cuts::default(),
             retried: false,
             was_interrupted: false,
             runs_in_place: false,
@@ -191,14 +197,16 @@ impl Call {
     /// Begins an attempt.
     pub async fn begin(&mut self) -> Result<Tx, Error> {
         assert!(self.tx.is_none() && self.commit.is_none(), "the last attempt has not finished");
-        if IN_BODY.get() {
-            return Err(Error::Nested);
-        }
+        refuse_nesting()?;
         let home = self.worker.ready().await?.home;
         if !self.has_credit {
             self.worker.await_credit(self.kind).await;
             self.has_credit = true;
         }
+        let reader = match &self.cuts {
+            Cuts::Planned(scope) => Box::pin(self.open_cut(*scope.clone())).await,
+            _ => None,
+        };
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
         let mut expected = self.worker.session().patterns.of(self.kind);
         expected.is_read_only &= self.attempts == 0;
@@ -207,7 +215,12 @@ impl Call {
         self.has_stood = false;
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected, may_defer);
         let tx = self.tx.insert(tx);
-        if self.attempts > 0 {
+        if let Some(reader) = reader {
+            tx.read_from(Source::Rerun(reader));
+        } else if self.attempts > 0 {
+            if let Cuts::RuledOut = self.cuts {
+                _ = tx.with(|state| Ok(state.stopwatch.began.take()));
+            }
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
             // them itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
@@ -245,9 +258,12 @@ impl Call {
         {
             return Ok(finish);
         }
-        let State { attempt, locks, noted, asked, first_pop, .. } =
+        let State { attempt, locks, noted, asked, first_pop, source, stopwatch, .. } =
             self.tx.take().expect("as above").end();
         self.locks = Some(locks);
+        if let Source::Rerun(reader) = &source {
+            return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
+        }
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
         let may_pop_in_batch = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
@@ -258,6 +274,7 @@ impl Call {
             // reruns without presuming.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
+                self.cuts = Cuts::Possible;
                 return self.park(&attempt).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
@@ -266,6 +283,7 @@ impl Call {
             None => Finish::Done,
         };
         if finish == Finish::Rerun {
+            self.consider_cut(&attempt, stopwatch);
             self.plan_rerun(&attempt, noted.is_none(), may_pop_in_batch);
             self.runs_in_place = !attempt.may_defer;
         } else if finish == Finish::Done {
@@ -394,6 +412,10 @@ async fn until<T>(
 
 thread_local! {
     static IN_BODY: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn refuse_nesting() -> Result<(), Error> {
+    if IN_BODY.get() { Err(Error::Nested) } else { Ok(()) }
 }
 
 /// Runs part of a body. A transaction begun meanwhile on this thread fails with [`Error::Nested`],

@@ -65,6 +65,8 @@ pub struct Session {
     pub node_format: Format,
     /// The first of the guard of the session's last claim, if that seemed to have a backlog.
     pub stocked_guard: Option<VarId>,
+    /// Whether the cluster is known to use a format that has snapshots.
+    pub has_snapshots: bool,
     closed: bool,
     /// Whether calls fail. They do once the session is closed, and may while it goes on holding.
     refuses_calls: bool,
@@ -120,6 +122,7 @@ impl Session {
             welcome: None,
             node_format: Format::NEWEST,
             stocked_guard: None,
+            has_snapshots: false,
             closed: false,
             refuses_calls: false,
             link: Link::Down,

@@ -54,8 +54,9 @@ impl Open {
         }
     }
 
+    /// A reader's request counts as a park, since it too may wait long and needs no credit.
     pub fn is_park(&self) -> bool {
-        self.stands || matches!(self.request, Request::Park(_))
+        self.stands || matches!(self.request, Request::Park(_) | Request::Snapshot(..))
     }
 
     /// The hosts that it is a query or a commit for, once it has been sent.
@@ -149,6 +150,7 @@ impl Open {
                 Response::Again,
             )
             | (Request::Query { .. }, Response::Later | Response::Stuck)
+            | (Request::Snapshot(..), Response::Snapshot(_) | Response::Later | Response::Again)
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Why(_), Response::Why(_))

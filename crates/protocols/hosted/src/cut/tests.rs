@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessel_base::{ConnId, Time};
-use tessel_host::{Leader, Output, Step};
+use tessel_host::{Leader, Output, Owner, Step};
 use tessel_state::{SpeculativeState, State};
 use tessel_wire::host::{Decision, Proposal, Reply, Request, ToHost, Vote};
 use tessel_wire::log::Mutation;
@@ -18,7 +18,7 @@ use tessel_wire::*;
 use super::*;
 
 const HOSTS: [HostId; 3] = [HostId(1), HostId(2), HostId(3)];
-const CONN: ConnId = ConnId(1);
+const CONN: Owner = Owner::Backup(ConnId(1));
 
 struct Host {
     speculative: SpeculativeState,
@@ -148,7 +148,7 @@ impl World {
             Mishap::Stall => step.now = step.now + Duration::from_secs(1),
             Mishap::None | Mishap::Deposed => {}
         }
-        images.obey(CONN, (host, order), Some(leader), &step)
+        images.obey(CONN, (host, order), Some(leader), &mut step)
     }
 
     fn read_image(&mut self, host: HostId) -> State {
@@ -255,7 +255,7 @@ fn commits_go_on_when_a_backup_is_abandoned() {
 #[test]
 fn a_second_backup_waits_for_the_first_to_end() {
     let mut world = World::new(0, Mishap::None);
-    let first = ConnId(2);
+    let first = Owner::Backup(ConnId(2));
     assert!(world.hosts.get_mut(&HOSTS[1]).unwrap().leader.pause().remember(first, world.now));
     assert_eq!(cut(&HOSTS, &mut world), Err(Spoilt::Lapsed(HOSTS[1])));
     let Host { leader, images, .. } = world.hosts.get_mut(&HOSTS[1]).unwrap();

@@ -1,0 +1,177 @@
+//! A replica's side of a cut. An image shares its memory with the live state. A backup's image lasts
+//! until it has been read or its connection ends, and a snapshot's [while it has readers](super::snapshots).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_base::Time;
+use tessel_host::{Leader, Owner, Step, TimerClocks};
+use tessel_io::disk::DiskJob;
+use tessel_state::{Image, State};
+use tessel_wire::backup::{Order, Report};
+use tessel_wire::log::{Mutation, Outcome};
+use tessel_wire::{HostId, Shape, TxId, frame};
+
+use super::snapshots::Snapshots;
+
+/// Small enough that commits hardly wait while a part is encoded.
+const PART_BYTES: usize = 128 << 10;
+
+pub(super) enum Stage {
+    /// The image, and the clocks for timers when it was taken.
+    Held(Box<State>, Box<TimerClocks>),
+    /// A backup's settled image.
+    Streaming(Box<dyn Iterator<Item = Mutation> + Send>),
+    /// A snapshot's settled image.
+    Readable(Box<Image>),
+}
+
+#[derive(Default)]
+pub struct Images {
+    pub(super) stages: BTreeMap<Owner, Stage>,
+    pub(super) snapshots: Snapshots,
+    /// Work for the disk, until the next poll.
+    pub(super) jobs: Vec<DiskJob>,
+}
+
+impl Images {
+    pub(crate) fn obey(
+        &mut self,
+        owner: Owner,
+        (host, order): (HostId, Order),
+        leader: Option<&mut Leader>,
+        step: &mut Step,
+    ) -> Report {
+        let report = match (order, leader) {
+            (Order::Remember, Some(leader)) => {
+                self.remove(owner);
+                leader.pause().remember(owner, step.now).then_some(Report::Done)
+            }
+            (Order::Hold, Some(leader)) => self.hold(owner, leader, step),
+            (Order::Release, Some(leader)) => {
+                match (leader.pause().release(owner, step.now), self.stages.get(&owner)) {
+                    (true, Some(Stage::Held(state, _))) => {
+                        Some(Report::Released(leader.term(), prepared(state)))
+                    }
+                    _ => None,
+                }
+            }
+            (order, _) => self.use_image(owner, host, order),
+        };
+        report.unwrap_or_else(|| {
+            self.remove(owner);
+            Report::Lapsed
+        })
+    }
+
+    /// Drops a cut that has been given up, so that nothing need wait for its pauses to expire.
+    pub(crate) fn abandon(&mut self, owner: Owner, leader: Option<&mut Leader>, now: Time) {
+        leader.map(|leader| leader.pause().release(owner, now));
+        self.remove(owner);
+    }
+
+    fn hold(&mut self, owner: Owner, leader: &mut Leader, step: &mut Step) -> Option<Report> {
+        leader.pause().hold(owner, step.now).then_some(())?;
+        if tessel_host::rules::ImagesCastVotes.kept() {
+            leader.vote_for_cut(step.now);
+        }
+        if let Owner::Snapshot(cut) = owner {
+            // What was displaced until now is no part of this image.
+            self.count_displaced(step.speculative);
+            let clock = leader.participant().last_timestamp();
+            self.snapshots.pinned.open(cut, step.speculative.state(), clock);
+            self.snapshots.leases.entry(cut).or_default();
+            self.count_displaced(step.speculative);
+        }
+        let state = Box::new(step.speculative.state().clone());
+        self.stages.insert(owner, Stage::Held(state, leader.clocks().clone().into()));
+        Some(Report::Done)
+    }
+
+    /// Carries out an order that needs no leader, so that a cut survives a later change of leader.
+    fn use_image(&mut self, owner: Owner, host: HostId, order: Order) -> Option<Report> {
+        match (order, self.stages.get_mut(&owner)?) {
+            (Order::Find(ids), Stage::Held(state, _)) => Some(find(state, ids)),
+            (Order::Settle(out), _) => {
+                self.use_image(owner, host, Order::SettleWith(out, Vec::new()))
+            }
+            (Order::SettleWith(out, returns), Stage::Held(state, taken)) => {
+                let (out, taken) = (BTreeSet::from_iter(out), TimerClocks::clone(taken));
+                let image = (std::mem::take(&mut **state), taken.clone());
+                let state = Leader::settle(
+                    host,
+                    image,
+                    |id| !out.contains(&id),
+                    &BTreeMap::from_iter(returns),
+                );
+                let settled = match owner {
+                    Owner::Backup(_) => Stage::Streaming(Box::new(stream(state, taken).fuse())),
+                    Owner::Snapshot(_) => Stage::Readable(Image::new(state.heap().clone()).into()),
+                };
+                self.stages.insert(owner, settled);
+                Some(Report::Done)
+            }
+            (Order::Next, Stage::Streaming(mutations)) => {
+                let part = next_part(mutations);
+                if part.is_empty() {
+                    self.remove(owner);
+                }
+                Some(Report::Mutations(part))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Another cluster has other clocks, so a backup has what is left of each delay and lease.
+fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + Send {
+    state.into_mutations().map(move |mutation| match mutation {
+        Mutation::Create(var, Shape::Timer(cell), version) => {
+            Mutation::Create(var, Shape::Timer(taken.stop(var, &cell)), version)
+        }
+        other => other,
+    })
+}
+
+/// Which of these transactions an image lacks, and the results that it has of the others.
+fn find(state: &State, mut ids: Vec<TxId>) -> Report {
+    let returns = Vec::from_iter(ids.iter().filter_map(|&id| match state.outcome(id)? {
+        Outcome::Returned(returns) => Some((id, returns.clone())),
+        _ => None,
+    }));
+    ids.retain(|&id| matches!(state.outcome(id), None | Some(Outcome::Fenced)));
+    if returns.is_empty() { Report::Lacks(ids) } else { Report::Found(ids, returns) }
+}
+
+fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
+    let prepared = state.outcomes().filter_map(|(id, outcome)| match outcome {
+        Outcome::Prepared(proposal) => Some((id, proposal.hosts.clone())),
+        _ => None,
+    });
+    prepared.collect()
+}
+
+fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
+    let (mut part, mut bytes) = (Vec::new(), 0);
+    for mutation in mutations.filter(is_data) {
+        bytes += frame::encoded_len(&mutation);
+        part.push(mutation);
+        if bytes >= PART_BYTES {
+            break;
+        }
+    }
+    part
+}
+
+/// Whether a backup includes this mutation. It includes the variables, and a timestamp bound over
+/// their versions. The rest of a state describes this cluster's nodes, workers and transactions,
+/// which a restored cluster must not wait for.
+fn is_data(mutation: &Mutation) -> bool {
+    matches!(
+        mutation,
+        Mutation::Create(..)
+            | Mutation::Cell(..)
+            | Mutation::Cells(..)
+            | Mutation::Item(..)
+            | Mutation::TimestampBound(_)
+    )
+}

@@ -1,0 +1,155 @@
+//! What each snapshot's image **pins**: the memory and the references that it has, and that the live
+//! state has given up since the cut.
+//!
+//! A displaced cell belongs to the images whose clocks are at or above its version. So a busy key
+//! counts once for each image, however often it is written.
+//!
+//! The memory is an estimate. A cell's first write also copies the page around it, but all such
+//! copies together are no larger than the collections that they are part of.
+
+use rustc_hash::FxHashSet;
+use tessel_state::{Displaced, Heap, State, VarSet, Variable};
+use tessel_wire::log::Outcome;
+use tessel_wire::snapshot::CutId;
+use tessel_wire::{Cell, Timestamp, VarId};
+
+/// About the size of an array's page, or of a node in a tree.
+const PAGE_BYTES: usize = 3 << 10;
+/// About what a single variable takes, besides its value.
+const SINGLE_BYTES: usize = 48;
+
+/// The accounts of a replica's images, oldest first.
+#[derive(Default)]
+pub struct Pinned {
+    accounts: Vec<Account>,
+    last_number: u64,
+}
+
+pub struct Account {
+    cut: CutId,
+    number: u64,
+    clock: Timestamp,
+    heap: Heap,
+    refs: VarSet,
+    value_bytes: usize,
+    cells: usize,
+    /// The size of the collections that have been written.
+    collection_bytes: usize,
+    /// The collections that were written while this image was the newest, and so are counted by the
+    /// older ones too. `None` stands for all the single variables.
+    written: FxHashSet<Option<VarId>>,
+    /// What the image pins and no newer image does.
+    own_bytes: usize,
+}
+
+impl Account {
+    fn bytes(&self) -> usize {
+        self.value_bytes + self.collection_bytes.min(self.cells * PAGE_BYTES)
+    }
+}
+
+impl Pinned {
+    /// Opens the account of an image of `state`, in which no version is above `clock`.
+    pub fn open(&mut self, cut: CutId, state: &State, clock: Timestamp) {
+        // The image may come to include these transactions, which get later versions here.
+        let undecided = state.outcomes().filter_map(|(_, outcome)| match outcome {
+            Outcome::Prepared(proposal) => Some(proposal.part.refs()),
+            _ => None,
+        });
+        self.last_number += 1;
+        self.accounts.push(Account {
+            cut,
+            number: self.last_number,
+            clock,
+            heap: state.heap().clone(),
+            refs: undecided.flatten().collect(),
+            value_bytes: 0,
+            cells: 0,
+            collection_bytes: 0,
+            written: FxHashSet::default(),
+            own_bytes: 0,
+        });
+    }
+
+    /// Closes an account, and returns it to be dropped elsewhere.
+    pub fn close(&mut self, cut: CutId) -> Option<Account> {
+        let at = self.accounts.iter().position(|it| it.cut == cut)?;
+        let closed = self.accounts.remove(at);
+        if let Some(older) = self.accounts[..at].last_mut() {
+            older.own_bytes = older.bytes().min(older.own_bytes + closed.own_bytes);
+            older.written.extend(&closed.written);
+        }
+        Some(closed)
+    }
+
+    pub fn len(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// A number for a cut's image, which no other image of this replica has had.
+    pub fn number(&self, cut: CutId) -> Option<u64> {
+        self.accounts.iter().find(|it| it.cut == cut).map(|it| it.number)
+    }
+
+    pub fn cut(&self, number: u64) -> Option<CutId> {
+        self.accounts.iter().find(|it| it.number == number).map(|it| it.cut)
+    }
+
+    /// The oldest image, if the images together pin more than `limit` bytes.
+    pub fn oldest_if_over(&self, limit: usize) -> Option<CutId> {
+        let bytes: usize = self.accounts.iter().map(|it| it.own_bytes).sum();
+        self.accounts.first().filter(|_| bytes > limit).map(|it| it.cut)
+    }
+
+    /// The variables that some image refers to in a place where the live state may not.
+    pub fn refs(&self) -> impl Iterator<Item = VarId> {
+        let blocks = self.accounts.iter().flat_map(|it| it.refs.blocks(..));
+        blocks.flat_map(|(block, bitmap)| block.vars(bitmap))
+    }
+
+    /// Counts memory that one image has taken for itself.
+    pub fn add_own(&mut self, cut: CutId, bytes: usize) {
+        for account in self.accounts.iter_mut().filter(|it| it.cut == cut) {
+            account.value_bytes += bytes;
+            account.own_bytes += bytes;
+        }
+    }
+
+    pub fn add(&mut self, displaced: Displaced) {
+        let Some(before) = self.accounts.last().map(Account::bytes) else { return };
+        match displaced {
+            Displaced::Cell(var, cell) => self.add_cell(var, &cell),
+            Displaced::Variable(var, bytes) => {
+                let keepers = self.accounts.iter_mut().filter(|it| it.heap.live(var).is_some());
+                keepers.for_each(|account| account.value_bytes += bytes);
+            }
+        }
+        let newest = self.accounts.last_mut().expect("there was one above");
+        newest.own_bytes += newest.bytes() - before;
+    }
+
+    fn add_cell(&mut self, var: VarId, cell: &Cell) {
+        let Some(newest) = self.accounts.last().filter(|it| cell.version <= it.clock) else {
+            return;
+        };
+        let collection = match newest.heap.live(var) {
+            Some(Variable::One(_) | Variable::Timer(_)) | None => None,
+            Some(_) => Some(var),
+        };
+        let unaware = |it: &&mut Account| !it.written.contains(&collection);
+        for Account { heap, collection_bytes, .. } in
+            self.accounts.iter_mut().rev().take_while(unaware)
+        {
+            *collection_bytes += match collection {
+                Some(var) => heap.live(var).map_or(0, |it| it.weight()),
+                None => heap.live_count() * SINGLE_BYTES,
+            };
+        }
+        self.accounts.last_mut().map(|newest| newest.written.insert(collection));
+        for account in self.accounts.iter_mut().rev().take_while(|it| cell.version <= it.clock) {
+            account.cells += 1;
+            account.value_bytes += cell.content.weight();
+            account.refs.extend(cell.content.refs().iter().copied());
+        }
+    }
+}

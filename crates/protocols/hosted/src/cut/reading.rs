@@ -1,0 +1,96 @@
+//! Answering a read from an image. An answer is small, since commits wait while it is made.
+
+use tessel_state::{Image, Variable};
+use tessel_wire::snapshot::{Contents, Page, Read, Reply};
+use tessel_wire::{Content, Found, Key, Seen, Timestamp, Value, VarId, Want};
+
+/// An answer ends once it has this many bytes.
+pub const ANSWER_BYTES: usize = 128 << 10;
+/// The most values that a page covers. Each is likely to miss the processor's cache.
+const PAGE_VALUES: usize = 1024;
+const PAGE_COUNTS: usize = ANSWER_BYTES / size_of::<i64>();
+
+/// Answers a read, or returns the dormant variables that must be fetched first.
+pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
+    let mut on_disk = match read {
+        Read::Keys(wants) => wants.iter().map(|(key, _)| key.var).collect(),
+        Read::Scan(from) => vec![from.var],
+    };
+    on_disk.retain(|&var| image.is_on_disk(var));
+    if !on_disk.is_empty() {
+        on_disk.sort_unstable();
+        on_disk.dedup();
+        return Err(on_disk);
+    }
+    Ok(match read {
+        Read::Keys(wants) => Reply::Seen(look_up(image, wants)),
+        Read::Scan(from) => match image.variable(from.var) {
+            Some(variable) => Reply::Page(scan(&variable, from.index)),
+            None => Reply::Seen(vec![seen(Found::Missing, Timestamp::NEVER)]),
+        },
+    })
+}
+
+fn look_up(image: &Image, wants: &[(Key, Want)]) -> Vec<Seen> {
+    let (mut all, mut bytes) = (Vec::new(), 0);
+    for (key, want) in wants {
+        let found = image.variable(key.var).and_then(|variable| find(&variable, key.index, want));
+        let seen = found.unwrap_or(seen(Found::Missing, Timestamp::NEVER));
+        // A listing may pass over many emptied cells, and have little to show for it.
+        bytes += seen.weight().max(if want.is_page() { ANSWER_BYTES / 4 } else { 0 });
+        all.push(seen);
+        if bytes >= ANSWER_BYTES {
+            break;
+        }
+    }
+    all
+}
+
+fn find(variable: &Variable, index: u64, want: &Want) -> Option<Seen> {
+    let cell = variable.cell(index)?;
+    let found = match (want, &cell.content, variable.items()) {
+        (Want::Exact, Content::Value(value), _) => Found::Value(value.clone()),
+        (Want::Exact | Want::Within(_), &Content::Count(count), _) => Found::Count(count),
+        (&Want::Listing(from), ..) => {
+            variable.list(from).map_or(Found::WrongKind, |it| Found::Listing(it.into()))
+        }
+        // Items are given in order, so the next is the one after the last that was given.
+        (Want::Item { taken }, &Content::Count(len), Some(items)) => {
+            let after = taken.last().map_or(0, |last| last.saturating_add(1));
+            let item = |(&index, value): (_, &Value)| Found::Item { index, value: value.clone() };
+            items.items.get_next(&after).map_or(Found::Count(len), item)
+        }
+        _ => Found::WrongKind,
+    };
+    Some(seen(found, cell.version))
+}
+
+fn seen(found: Found, version: Timestamp) -> Seen {
+    Seen { found, version, since: Timestamp::NEVER, durable: true }
+}
+
+fn scan(variable: &Variable, from: u64) -> Page {
+    let count = |index| match variable.cell(index)?.content {
+        Content::Count(count) => Some(count),
+        Content::Value(_) => None,
+    };
+    if let Some(items) = variable.items() {
+        page_of(items.items.range(from..).map(|(&index, item)| (index, item)), |_| true)
+    } else if variable.table().is_some() {
+        page_of(variable.values_from(from), |value| !value.bytes().is_empty())
+    } else if count(from).is_some() {
+        let counts: Vec<_> = (from..).map_while(count).take(PAGE_COUNTS).collect();
+        let next = Some(from + counts.len() as u64).filter(|&next| count(next).is_some());
+        Page { contents: Contents::Counts(counts), next }
+    } else {
+        page_of(variable.values_from(from), |_| true)
+    }
+}
+
+fn page_of<'a>(
+    values: impl Iterator<Item = (u64, &'a Value)>,
+    is_wanted: impl Fn(&Value) -> bool,
+) -> Page {
+    let (page, next) = tessel_state::page(values, (PAGE_VALUES, ANSWER_BYTES), is_wanted);
+    Page { contents: Contents::Values(page.into_iter().map(|(_, value)| value).collect()), next }
+}

@@ -1,0 +1,198 @@
+//! A node's three parts in snapshots.
+//!
+//! - For its own workers, it asks for cuts, passes on reads and renews leases (`readers`, `reads`).
+//! - For any node's readers, it makes [cuts](tessel_hosted::cut) (`cutter`). Readers turn to the node
+//!   that leads the first of their hosts, so those that wait together share one cut.
+//! - It answers reads from its replicas' images, a little in each turn of the event loop (this file).
+//!
+//! An image stays at the node that took it, so these messages go to nodes, and not through the
+//! gateway's search for leaders.
+
+mod cutter;
+mod post;
+mod readers;
+mod reads;
+
+use std::collections::VecDeque;
+
+use tessel_base::{ConnId, Time};
+use tessel_gateway::Outgoing;
+use tessel_host::Owner;
+use tessel_wire::host::{self, FromHost, ToHost};
+use tessel_wire::snapshot::{CutId, Failure, Message, Read, Reply, Request};
+use tessel_wire::worker::{self, FromWorker};
+use tessel_wire::{Format, HostId, NodeId};
+
+use self::cutter::Cutter;
+pub use self::post::is_for_snapshots;
+use self::post::{Asker, Caller, Ids, Post};
+use self::readers::Readers;
+use self::reads::Reads;
+use super::Node;
+
+/// A turn answers no further read once its answers have this many bytes.
+const BYTES_PER_TURN: usize = 64 << 10;
+/// What each answer counts as, at the least.
+const MIN_ANSWER_BYTES: usize = 1 << 10;
+
+/// See the [module](self).
+pub struct Snapshots {
+    ids: Ids,
+    parts: Parts,
+    /// The messages that the node has yet to pass on.
+    pub out: Vec<Outgoing>,
+    /// The reads of this node's images that wait for a turn, and those that wait for the disk.
+    asked: VecDeque<Asked>,
+    stalled: Vec<Asked>,
+}
+
+#[derive(Default)]
+struct Parts {
+    readers: Readers,
+    reads: Reads,
+    cutter: Cutter,
+}
+
+type Asked = (Asker, CutId, Read);
+
+impl Snapshots {
+    pub fn new(seed: u64) -> Self {
+        let (parts, out, asked, stalled) = Default::default();
+        Self { ids: Ids::new(seed), parts, out, asked, stalled }
+    }
+
+    pub fn handle_left(&mut self, conn: ConnId) {
+        self.parts.readers.on_left(conn);
+        self.parts.reads.on_left(conn);
+    }
+
+    pub fn handle_broken_path(&mut self, peer: NodeId, now: Time) {
+        self.parts.readers.on_broken_path(peer);
+        self.parts.reads.on_broken_path(peer, now);
+        self.parts.cutter.on_broken_path(peer, now);
+    }
+
+    pub fn handle_fetched(&mut self) {
+        self.asked.extend(self.stalled.drain(..));
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let Parts { readers, reads, cutter } = &self.parts;
+        let serve_at = if self.asked.is_empty() { Time::NEVER } else { Time(0) };
+        serve_at.min(readers.next_timer()).min(reads.next_timer()).min(cutter.next_timer())
+    }
+}
+
+impl Node {
+    /// Takes in a worker's [`worker::Request::Snapshot`].
+    pub(super) fn handle_reader(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        if !self.gateway.check(conn, &message, now) {
+            return;
+        }
+        let worker::Request::Snapshot(reader, request) = message.request else { return };
+        let (caller, format) = (Caller { conn, id: message.id }, self.map().formats.in_use);
+        let (Parts { readers, reads, .. }, mut post) = self.snapshot_parts(now);
+        match *request {
+            _ if format < Format::V0_3 => post.respond(caller, Reply::Failed(Failure::OldFormat)),
+            Request::Open { scope, life_ms } => {
+                readers.open(caller, reader, (scope, life_ms), &mut post)
+            }
+            Request::Resume { cut, life_ms } => {
+                readers.resume((conn, reader), (cut, life_ms), &mut post)
+            }
+            Request::Close => readers.close((conn, reader), &mut post),
+            Request::Read(cut, at, read) => {
+                reads.add(caller, at, Message::Read(cut, reader, read), &mut post)
+            }
+        }
+    }
+
+    /// Takes in a node's [`host::Request::Snapshot`]. Commits may be waiting for it, so it does not
+    /// queue behind other requests.
+    pub(super) fn handle_snapshot_message(&mut self, from: NodeId, message: ToHost, now: Time) {
+        let ToHost { host, id, request: host::Request::Snapshot(message), .. } = message else {
+            return;
+        };
+        let asker = Asker { node: from, host, id };
+        if let Message::Open(reader, scope) = *message {
+            let (parts, mut post) = self.snapshot_parts(now);
+            parts.cutter.add(asker, reader, scope, &mut post);
+        } else if let Some(reply) = self.tell_replica(asker, *message, now) {
+            self.snapshot_parts(now).1.reply(asker, reply);
+        }
+    }
+
+    pub(super) fn handle_snapshot_reply(&mut self, from: NodeId, message: FromHost, now: Time) {
+        let (Parts { readers, reads, cutter }, mut post) = self.snapshot_parts(now);
+        match message.reply {
+            reply if cutter.awaits(message.id) => cutter.on_reply(message.id, reply, &mut post),
+            host::Reply::Snapshot(reply) if readers.awaits(message.id) => {
+                readers.on_reply(message.id, *reply, &mut post)
+            }
+            host::Reply::Snapshot(reply) => reads.on_reply(from, message.id, *reply, &mut post),
+            // The link had no room for a large request, and sent a probe in its place.
+            _ => reads.on_handed_back(from, message.id, now),
+        }
+    }
+
+    pub(super) fn poll_snapshots(&mut self, now: Time) {
+        if now < self.snapshots.next_timer() {
+            return;
+        }
+        self.answer_reads(now);
+        let (Parts { readers, reads, cutter }, mut post) = self.snapshot_parts(now);
+        readers.poll(&mut post);
+        reads.poll(&mut post);
+        cutter.poll(&mut post);
+    }
+
+    fn tell_replica(&mut self, asker: Asker, message: Message, now: Time) -> Option<Reply> {
+        let until = now + self.gateway.holds().pace.snapshot_lease();
+        let Some(hosted) = self.replicas.get_mut(&asker.host) else {
+            return is_for_snapshots(asker.id).then_some(lost(asker.host));
+        };
+        match message {
+            Message::Pace => return Some(hosted.pace(now)),
+            Message::Order(cut, order) => {
+                let report = hosted.obey(Owner::Snapshot(cut), order, now, &mut self.from_leaders);
+                hosted.images().keep_for_cutter(cut, until);
+                return Some(Reply::Report(report));
+            }
+            Message::Abandon(cut) => hosted.abandon_cut(Owner::Snapshot(cut), now),
+            Message::Keep(cut, readers) => hosted.images().keep(cut, &readers, until),
+            Message::End(cut, reader) => hosted.images().end_lease(cut, reader),
+            Message::Read(cut, reader, read) => {
+                hosted.images().keep(cut, &[reader], until);
+                self.snapshots.asked.push_back((asker, cut, read));
+            }
+            Message::Open(..) => {}
+        }
+        None
+    }
+
+    fn answer_reads(&mut self, now: Time) {
+        let mut bytes = 0;
+        while bytes < BYTES_PER_TURN
+            && let Some((asker, cut, read)) = self.snapshots.asked.pop_front()
+        {
+            let reply = match self.replicas.get_mut(&asker.host) {
+                Some(hosted) => hosted.images().read(asker.host, cut, &read),
+                None => Some(lost(asker.host)),
+            };
+            bytes += MIN_ANSWER_BYTES + reply.as_ref().map_or(0, Reply::weight);
+            match reply {
+                Some(reply) => self.snapshot_parts(now).1.reply(asker, reply),
+                None => self.snapshots.stalled.push((asker, cut, read)),
+            }
+        }
+    }
+
+    fn snapshot_parts(&mut self, now: Time) -> (&mut Parts, Post<'_>) {
+        let Snapshots { ids, parts, out, .. } = &mut self.snapshots;
+        (parts, Post { node: self.id, gateway: &mut self.gateway, ids, out, now })
+    }
+}
+
+fn lost(host: HostId) -> Reply {
+    Reply::Failed(Failure::Lost(host))
+}

@@ -1,0 +1,80 @@
+//! What a cut keeps from being reclaimed, and for how long.
+
+use tessel_sim::history::End;
+
+use crate::*;
+
+/// Starts a slow call of worker 2, and returns once its rerun has begun on a cut. Two minutes later
+/// that takes a handle from `A`, which has been overwritten since the cut.
+fn grab_from_a_cut(world: &mut World) -> Verdict<usize> {
+    plant(world, 0, 2, A)?;
+    let call = world.call(2, [Read(B), Sleep(2 * MINUTE), Grab(A)]);
+    world.run_for(ms(100));
+    transact(world, 0, [Set(B)])?;
+    world.run_for(2 * MINUTE);
+    assert!(world.history().calls[call].attempts[1].is_on_cut);
+    transact(world, 0, [Set(A)]).map(|()| call)
+}
+
+#[test]
+fn images_keep_references() {
+    needs(rules::ImagesKeepReferences, 3, |world| {
+        let call = grab_from_a_cut(world)?;
+        world.run_for(2 * MINUTE + PROMISED);
+        assert_eq!(world.history().calls[call].attempts.len(), 2);
+        transact(world, 2, [Visit(0)])
+    });
+}
+
+/// Host 1's next leader knows nothing of the image, and lets the variable go.
+#[test]
+fn reruns_adopt_from_cuts() {
+    needs(rules::RerunsAdoptFromCuts, 3, |world| {
+        grab_from_a_cut(world)?;
+        world.hold(|packet| {
+            matches!(packet.message, PeerMessage::Replica(HostId(1), _))
+                && [packet.from, packet.to].contains(&ONE)
+        });
+        world.run_for(MINUTE * 3 / 2);
+        world.release();
+        world.run_for(4 * MINUTE);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_keeps_what_it_refers_to_until_its_reader_ends_or_dies() {
+    for dies in [false, true] {
+        let world = &mut World::ready(3, 3, 0).unwrap();
+        let var = plant(world, 0, 2, A).unwrap();
+        let call = world.snapshot(2, [Sleep(2 * MINUTE), Trace(A)]);
+        world.run_for(ms(100));
+        transact(world, 0, [Set(A)]).unwrap();
+        let cycle = litter(world, 0, [1, 2]).unwrap();
+        world.run_for(MINUTE * 19 / 10);
+        assert_eq!(
+            [var, cycle[0]].map(|it| world.residence(it)),
+            [Residence::Live, Residence::Gone]
+        );
+        if dies {
+            world.inflict(Fault::KillWorker(2));
+        }
+        world.run_for(2 * MINUTE);
+        assert_eq!(world.residence(var), Residence::Gone);
+        assert_eq!(matches!(world.history().calls[call].end, Some((_, End::Done))), !dies);
+    }
+}
+
+#[test]
+fn a_snapshot_reads_a_dormant_variable_off_the_event_loop_and_leaves_it_dormant() {
+    holds(3, |world| {
+        let var = make(world, 0, 2)?;
+        world.inflict(Fault::PauseWorker(0));
+        world.run_for(PROMISED);
+        let call = world.snapshot(2, [Read(var.head())]);
+        world.run_for(ms(500));
+        assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+        assert_eq!((world.residence(var), world.dormant_stalls()), (Residence::Dormant, 0));
+        Ok(())
+    });
+}
