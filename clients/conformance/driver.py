@@ -97,7 +97,17 @@ async def unawaited(tx, expression):
     operate(tx, name, *[await evaluate(tx, arg) for arg in args])
 
 
+async def snapshot(_, expression, lifetime=None):
+    async with Driver.t.snapshot(lifetime=lifetime) as s:
+        return await evaluate(s, expression)
+
+
+async def scan(tx, collection):
+    return [item async for item in tessel.aio.Snapshot.scan(tx, collection)]
+
+
 FORMS = {
+    "snapshot": snapshot,
     "atomically": lambda _, body, timeout=None: Driver.t.atomically(branch(body), timeout=timeout),
     "other_code": lambda _, body: Driver.t.atomically(lambda tx: evaluate(tx, body)),
     "or_else": lambda tx, *branches: tx.or_else(*map(branch, branches)),
@@ -208,6 +218,7 @@ FUNCTIONS = {
     "increase": lambda tx, var, amount: var.modify(tx, lambda value: value + amount),
     "wrap": lambda tx, var: var.modify(tx, lambda value: [value]),
     "older": older,
+    "scan": scan,
     "wait_out": lambda tx, delay: delay.wait(tx),
     "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),
     "read_vars": lambda tx, *cells: tx.read_many(cells),

@@ -114,21 +114,22 @@ func Import[V Variable](ctx context.Context, c *Client, text string) (v V, err e
 // ends, or the client is closed, while a commit is on its way, or if an operator has declared this
 // process gone.
 func (c *Client) Atomically(ctx context.Context, body func(tx *Tx) error) error {
-	return c.atomically(ctx, codeOf(body), body)
+	return c.run(ctx, body, "begin", codeOf(body))
 }
 
 // codeOf identifies a body's code. Under overload, the calls of different bodies take turns.
 func codeOf(body any) uintptr { return reflect.ValueOf(body).Pointer() }
 
-func (c *Client) atomically(ctx context.Context, code uintptr, body func(tx *Tx) error) error {
-	if outer, ok := ctx.Value(bodyKey{}).(*attempt); ok && !outer.ended.Load() {
+// run runs body for each attempt of the transaction or snapshot that verb starts.
+func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, argument any) error {
+	if outer, ok := ctx.Value(bodyKey{}).(*attempt); ok && outer.mayRerun && !outer.ended.Load() {
 		return fmt.Errorf("%w: a transaction was started inside another; use its tx", ErrMisuse)
 	}
 	next := &attempt{}
-	call, stop, err := c.start(ctx, next.fields(), "begin", code)
+	call, stop, err := c.start(ctx, next.fields(), verb, argument)
 	defer stop()
 	for err == nil {
-		next.client, next.call, next.ctx = c, call, ctx
+		next.client, next.call, next.ctx, next.mayRerun = c, call, ctx, verb == "begin"
 		tx := &Tx{attempt: next, scope: next.scope, actions: &actions{}}
 		outcome, failure := tx.run(body)
 		if ctx.Err() != nil {
@@ -148,7 +149,7 @@ func (c *Client) atomically(ctx context.Context, code uintptr, body func(tx *Tx)
 // Atomically is [Client.Atomically] for a body that has a result.
 func Atomically[T any](ctx context.Context, c *Client, body func(tx *Tx) (T, error)) (T, error) {
 	var result, zero T
-	if err := c.atomically(ctx, codeOf(body), into(&result, body)); err != nil {
+	if err := c.run(ctx, into(&result, body), "begin", codeOf(body)); err != nil {
 		return zero, err
 	}
 	return result, nil

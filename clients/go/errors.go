@@ -9,18 +9,19 @@ import (
 // The kinds of error, for use with [errors.Is]. Each means that the transaction applied nothing.
 // So do [context.DeadlineExceeded] and [context.Canceled], which report the end of its context.
 var (
-	ErrUnreachable = errors.New("tessel: unreachable")
-	ErrClosed      = errors.New("tessel: closed")
-	ErrNotFound    = errors.New("tessel: not found")
-	ErrNameTaken   = errors.New("tessel: name taken")
-	ErrTooLarge    = errors.New("tessel: too large")
-	ErrBadValue    = errors.New("tessel: bad value")
-	ErrWrongType   = errors.New("tessel: wrong type")
-	ErrOverflow    = errors.New("tessel: overflow")
-	ErrFull        = errors.New("tessel: full")
-	ErrLeaseLost   = errors.New("tessel: lease lost")
-	ErrMisuse      = errors.New("tessel: misuse")
-	ErrFolder      = errors.New("tessel: unusable folder")
+	ErrUnreachable  = errors.New("tessel: unreachable")
+	ErrClosed       = errors.New("tessel: closed")
+	ErrNotFound     = errors.New("tessel: not found")
+	ErrNameTaken    = errors.New("tessel: name taken")
+	ErrTooLarge     = errors.New("tessel: too large")
+	ErrBadValue     = errors.New("tessel: bad value")
+	ErrWrongType    = errors.New("tessel: wrong type")
+	ErrOverflow     = errors.New("tessel: overflow")
+	ErrFull         = errors.New("tessel: full")
+	ErrLeaseLost    = errors.New("tessel: lease lost")
+	ErrSnapshotLost = errors.New("tessel: snapshot lost")
+	ErrMisuse       = errors.New("tessel: misuse")
+	ErrFolder       = errors.New("tessel: unusable folder")
 )
 
 // ErrRetry is what an operation returns once its attempt has retried or met a conflict. The body
@@ -47,6 +48,7 @@ var errorKinds = map[string]error{
 	"WrongType": ErrWrongType, "Overflow": ErrOverflow, "Misuse": ErrMisuse, "Folder": ErrFolder,
 	"Timeout": context.DeadlineExceeded, "Cancelled": context.Canceled, "Forgotten": ErrForgotten,
 	"LeaseLost": ErrLeaseLost, "Full": ErrFull,
+	"SnapshotLost": ErrSnapshotLost,
 }
 
 func replyError(kind, message string) error {

@@ -34,6 +34,8 @@ type attempt struct {
 	reason string
 	ended  atomic.Bool
 	writes writeLocks
+	// mayRerun is false for a snapshot, whose function may therefore run transactions.
+	mayRerun bool
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
 use pyo3::prelude::*;
-use tessel::Dynamic;
-use tessel_ffi::GaveUp;
+use tessel::{Dynamic, Tessel};
+use tessel_ffi::{GaveUp, Limit};
 
 use crate::local::Local;
 use crate::task::{Caller, Reply, Task};
@@ -45,9 +45,12 @@ impl Call {
 }
 
 impl Call {
-    pub fn new(caller: Caller, code: u64) -> PyResult<Self> {
+    pub fn new(
+        caller: Caller,
+        start: impl FnOnce(Tessel, Limit) -> tessel_ffi::Call,
+    ) -> PyResult<Self> {
         let tessel = caller.session.tessel()?.as_async().clone();
-        let call = tessel_ffi::Call::new(tessel, caller.limit.clone(), code);
+        let call = start(tessel, caller.limit.clone());
         Ok(Self(Local::new((caller, Arc::new(Mutex::new(call))))))
     }
 }

@@ -121,7 +121,15 @@ impl Connection {
 
     /// `code` identifies the body's code.
     fn call(&self, timeout: Option<f64>, code: u64) -> PyResult<Call> {
-        Call::new(Caller::new(self.session()?, timeout)?, code)
+        Call::new(Caller::new(self.session()?, timeout)?, |tessel, limit| {
+            tessel_ffi::Call::new(tessel, limit, code)
+        })
+    }
+
+    fn snapshot(&self, timeout: Option<f64>, lifetime: Option<f64>) -> PyResult<Call> {
+        let lifetime = lifetime.map(tessel_ffi::span).transpose().map_err(exception)?;
+        let start = |tessel, limit| tessel_ffi::Call::snapshot(tessel, limit, lifetime);
+        Call::new(Caller::new(self.session()?, timeout)?, start)
     }
 
     /// Has the cluster log that this connection holds variables, if it holds any.

@@ -21,7 +21,7 @@ hand them to `tx.after_commit`. `tessel.aio` is the same for asyncio.
 
 from __future__ import annotations
 
-from ._blocking import Tessel, Tx, connect, open, use_identity
+from ._blocking import Snapshot, Tessel, Tx, connect, open, use_identity
 from ._client import transactional
 from ._errors import (
     BadValue,
@@ -36,6 +36,7 @@ from ._errors import (
     NotFound,
     Overflow,
     Retry,
+    SnapshotLost,
     Timeout,
     TooLarge,
     Unreachable,
@@ -83,6 +84,8 @@ __all__ = [
     "NotFound",
     "Overflow",
     "Retry",
+    "Snapshot",
+    "SnapshotLost",
     "TArray",
     "TBag",
     "TChan",

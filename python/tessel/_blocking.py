@@ -5,7 +5,8 @@ from __future__ import annotations
 import os
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager
 
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
@@ -13,9 +14,22 @@ from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._handle import Handle
 from ._jobs import Target
-from ._kinds import TBag, TBoundedBag, TChan, TCopied, TCounter, TMap, TMVar, TQueue, TVar
+from ._kinds import (
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCopied,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSpreadArray,
+    TVar,
+)
 from ._lending import pauses
 from ._running import is_from_signal, running
+from ._snapshot import admit_any_thread, next_page, revive_and_forget
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
 from ._values.overwriting import Loss
@@ -176,6 +190,36 @@ class Tx(Attempt):
         return then(result) if then else result
 
 
+class Snapshot(Tx):
+    """One state of the whole cluster, from `Tessel.snapshot`. Any thread may read it."""
+
+    __slots__ = ()
+
+    @overload
+    def scan(self, collection: TMap[K, T]) -> Iterator[tuple[K, T]]: ...
+    @overload
+    def scan(
+        self, collection: TArray[TVar[T]] | TSpreadArray[TVar[T]]
+    ) -> Iterator[tuple[int, T]]: ...
+    @overload
+    def scan(
+        self, collection: TArray[TCounter] | TSpreadArray[TCounter]
+    ) -> Iterator[tuple[int, int]]: ...
+    @overload
+    def scan(self, collection: TBag[T] | TBoundedBag[T] | TQueue[T]) -> Iterator[T]: ...
+    def scan(self, collection: Handle) -> Iterator[Any]:
+        """Yields a map's keys with their values, an array's indexes with their contents, or items.
+
+        The hosts of a spread collection are read side by side, so it comes in no useful order.
+        """
+        position = None
+        while page := next_page(self, collection, position):
+            items, position = page
+            yield from items
+
+    _admit_thread, _revive_at = admit_any_thread, revive_and_forget
+
+
 class Tessel(Client):
     """A connection to a cluster, which any number of threads may use at once."""
 
@@ -222,6 +266,30 @@ class Tessel(Client):
         except BaseException as stop:
             give_up(call, stop)
             raise
+
+    @contextmanager
+    def snapshot(
+        self, *, lifetime: float | None = None, timeout: float | None = None
+    ) -> Iterator[Snapshot]:
+        """One state of the whole cluster, which has every commit that returned before this call.
+
+        Any function that only reads can take it for its `tx`. It takes no locks, never reruns and
+        has no limit of size. Reads raise `SnapshotLost` after `lifetime` seconds (300 unless
+        given, and 3,600 at most), if a node that has part of the snapshot fails, or if it keeps
+        too much memory that has since been overwritten. `timeout` covers the whole block.
+        """
+        call = self._outside_body().snapshot(timeout, lifetime)
+        try:
+            snapshot = Snapshot(_block(call.advance(None)))
+            try:
+                yield snapshot
+            except Exception:
+                _block(call.advance(False))  # This turns a retry into an error.
+                raise
+            _block(call.advance(True))
+        finally:
+            call.give_up()
+        _run_actions(snapshot)
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of

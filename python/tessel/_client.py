@@ -110,9 +110,12 @@ class Client(Variables):
             self._open.pop().close()
 
     def _call(self, body: Callable[..., Any], timeout: float | None) -> _native.Call:
+        return self._outside_body().call(timeout, _code_of(body))
+
+    def _outside_body(self) -> _native.Connection:
         if in_body():
             raise Misuse("a connection was used inside a transaction; use its `tx` instead")
-        return self._connection().call(timeout, _code_of(body))
+        return self._connection()
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         return self.atomically(Attempt._create, kind, host, args, *types)

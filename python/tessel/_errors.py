@@ -49,6 +49,10 @@ class LeaseLost(Error):
     """A lease has run out or been ended, so its job may be another worker's by now."""
 
 
+class SnapshotLost(Error):
+    """A snapshot has passed its lifetime or a limit, or has lost a node. Take another."""
+
+
 class Misuse(Error, ValueError):
     """A mistake in the program, such as a nested `atomically` or a retry that read nothing."""
 

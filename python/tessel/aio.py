@@ -21,8 +21,9 @@ import asyncio
 import inspect
 import sys
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
 from concurrent.futures import Future
+from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import tessel
@@ -35,15 +36,28 @@ from ._deferred import Deferred
 from ._errors import InDoubt
 from ._handle import Handle
 from ._jobs import Target
-from ._kinds import TBag, TBoundedBag, TChan, TCopied, TCounter, TMap, TMVar, TQueue, TVar
+from ._kinds import (
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCopied,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSpreadArray,
+    TVar,
+)
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
+from ._snapshot import next_page, revive_and_forget
 from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_anyio
 from ._tracing import Trace
 from ._values.overwriting import Loss
 
-__all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
+__all__ = ["Cancelled", "Snapshot", "Tessel", "Tx", "connect", "open", "transactional"]
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -281,6 +295,34 @@ class Tx(Attempt):
             self._scopes.leave(scope)
 
 
+class Snapshot(Tx):
+    """See `tessel.Snapshot`."""
+
+    __slots__ = ()
+
+    @overload
+    def scan(self, collection: TMap[K, T]) -> AsyncIterator[tuple[K, T]]: ...
+    @overload
+    def scan(
+        self, collection: TArray[TVar[T]] | TSpreadArray[TVar[T]]
+    ) -> AsyncIterator[tuple[int, T]]: ...
+    @overload
+    def scan(
+        self, collection: TArray[TCounter] | TSpreadArray[TCounter]
+    ) -> AsyncIterator[tuple[int, int]]: ...
+    @overload
+    def scan(self, collection: TBag[T] | TBoundedBag[T] | TQueue[T]) -> AsyncIterator[T]: ...
+    async def scan(self, collection: Handle) -> AsyncIterator[Any]:
+        """See `tessel.Snapshot.scan`. Use it with `async for`."""
+        position = None
+        while page := await next_page(self, collection, position):
+            items, position = page
+            for item in items:
+                yield item
+
+    _revive_at = revive_and_forget
+
+
 class Tessel(Client):
     """A connection to a cluster, which any number of tasks may use at once."""
 
@@ -341,6 +383,24 @@ class Tessel(Client):
                 unsettled.add(InDoubt)
                 watch_anyio()
             unsettled.remove(id(call))
+
+    @asynccontextmanager
+    async def snapshot(
+        self, *, lifetime: float | None = None, timeout: float | None = None
+    ) -> AsyncIterator[Snapshot]:
+        """See `tessel.Tessel.snapshot`. Use it with `async with`."""
+        call = self._outside_body().snapshot(timeout, lifetime)
+        try:
+            snapshot = Snapshot(await complete(call.advance(None)))
+            try:
+                yield snapshot
+            except Exception:
+                await complete(call.advance(False))  # This turns a retry into an error.
+                raise
+            await complete(call.advance(True))
+        finally:
+            call.give_up()
+        await _run_actions(snapshot)
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""

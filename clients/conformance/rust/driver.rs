@@ -89,6 +89,13 @@ impl<'a> Place<'a> {
     async fn form(self, name: &str, args: &[Json]) -> Attempt<Dynamic> {
         match name {
             "atomically" => self.atomically(&args[0], args.get(1).and_then(Json::as_f64)).await,
+            "snapshot" => {
+                let seconds = args.get(1).and_then(Json::as_f64);
+                let lifetime = seconds.map_or(tessel::SNAPSHOT_LIFETIME, Duration::from_secs_f64);
+                Ok(tessel()
+                    .snapshot_for(lifetime, async |s| self.eval_in(s, &args[0]).await)
+                    .await?)
+            }
             "other_code" => {
                 Ok(tessel().atomically(async |tx| self.eval_in(tx, &args[0]).await).await?)
             }
@@ -255,6 +262,17 @@ impl<'a> Place<'a> {
             }
             "read_vars" | "read_counters" => {
                 operations::read_many(self.tx(), &args.rest(Arguments::handle)?).await?
+            }
+            "scan" => {
+                let (collection, mut items, mut position) = (args.handle()?, Vec::new(), NIL);
+                loop {
+                    let page =
+                        operations::apply(self.tx(), &collection, "scan", vec![position].into())
+                            .await?;
+                    let Some(more) = page[0].as_array() else { break items.into() };
+                    items.extend_from_slice(more);
+                    position = page[1][2].clone();
+                }
             }
             "lookup_bag" => {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()

@@ -40,6 +40,8 @@ const branch = (place: Place, expression: unknown) => (tx: Tx) =>
 const forms: Table = {
   atomically: (place, body, seconds) =>
     tessel.atomically(branch(place, body), { ...place, timeout: seconds && 1000 * seconds }),
+  snapshot: (place, read, seconds) =>
+    tessel.snapshot(branch(place, read), { lifetime: seconds && 1000 * seconds }),
   other_code: (place, body) => tessel.atomically((tx) => branch(place, body)(tx)),
   or_else: (place, first, ...others) =>
     place.tx.orElse(branch(place, first), ...others.map((other) => branch(place, other))),
@@ -128,6 +130,11 @@ const functions: Table = {
   keep_older: async ({ tx }, from) => void (keptStock = await readStock(tx, from)),
   store_kept: ({ tx }, to, more) => storeStock(tx, to, keptStock, more),
   wait_out: ({ tx }, delay) => delay.wait(tx),
+  async scan({ tx }, collection) {
+    const items = [];
+    for await (const item of tx.scan(collection)) items.push(item);
+    return items;
+  },
   read_vars: ({ tx }, ...cells) => tx.readMany(cells),
   read_counters: ({ tx }, ...cells) => tx.readMany(cells),
   lookup_bag: ({ tx }, name) => tx.lookup(name, TBag),

@@ -2,6 +2,7 @@ import { Call, refuseNesting } from "./call.js";
 import { TesselError } from "./errors.js";
 import { type Handle, type Kind, ofKind } from "./kinds.js";
 import { Connection, askProcess } from "./native.js";
+import { runs } from "./run.js";
 import type { Body } from "./tx.js";
 
 /** When a call is to stop waiting. */
@@ -66,6 +67,30 @@ export class Tessel {
    * process gone. Every other error applied nothing.
    */
   atomically<T>(body: Body<T>, options?: Options): Promise<T> {
+    return this.#run(body, options, "begin", codeOf(body));
+  }
+
+  /**
+   * Runs `read` once, on one state of the whole cluster. That state has every commit that returned
+   * before this call.
+   *
+   * Any function that only reads can take the snapshot for its `tx`. It takes no locks and has no
+   * limit of size, and can `scan` whole collections. Since `read` never runs again, it may have side
+   * effects. Reads fail with `SnapshotLost` after `lifetime` milliseconds (five minutes unless given,
+   * and an hour at most), if a node that has part of the snapshot fails, or if the snapshot keeps too
+   * much memory that has since been overwritten.
+   */
+  snapshot<T>(read: Body<T>, options?: Options & { lifetime?: number }): Promise<T> {
+    const outsideAnyRun: Body<T> = (snapshot) => runs.exit(read, snapshot);
+    return this.#run(outsideAnyRun, options, "snapshot", seconds({ timeout: options?.lifetime }));
+  }
+
+  #run<T>(
+    body: Body<T>,
+    options: Options | undefined,
+    verb: string,
+    argument: unknown,
+  ): Promise<T> {
     return new Promise((resolve, reject) => {
       const token = this.#connection.newToken();
       refuseNesting();
@@ -75,7 +100,7 @@ export class Tessel {
         reject: (error: unknown) => (stopWatching?.(), reject(withCause(error, options))),
       };
       const call = new Call(this.#connection, token, body, caller, options);
-      this.#connection.start(["begin", seconds(options), codeOf(body)], call, token);
+      this.#connection.start([verb, seconds(options), argument], call, token);
     });
   }
 

@@ -12,6 +12,7 @@ export type ErrorCode =
   | "Overflow"
   | "LeaseLost"
   | "Full"
+  | "SnapshotLost"
   | "Misuse"
   | "Folder";
 

@@ -16,6 +16,7 @@ type Cell = TVar<any> | TCounter;
 type Contents<C extends readonly Cell[]> = {
   -readonly [I in keyof C]: C[I] extends TVar<infer T> ? T : number;
 };
+type Page = [items: any[], place: [first: number, step: number, next: unknown]];
 type Result<B extends Body<unknown>[]> = Awaited<ReturnType<B[number]>>;
 
 /**
@@ -101,6 +102,27 @@ export class Tx {
     const check = (value: any, i: number) =>
       cells[i] instanceof TCounter ? safeCount(value) : value;
     return this.scope.ask("read_many", cells, (values) => values.map(check));
+  }
+
+  /**
+   * Goes through a whole collection in a snapshot: `for await (const [key, value] of s.scan(map))`.
+   * The hosts of a spread collection are read side by side, so it comes in no useful order.
+   */
+  scan<K, V>(map: TMap<K, V>): AsyncIterable<[key: K, value: V]>;
+  scan<C extends Cell>(
+    array: TArray<C> | TSpreadArray<C>,
+  ): AsyncIterable<[index: number, content: Contents<[C]>[0]]>;
+  scan<T>(items: TBag<T> | TBoundedBag<T> | TQueue<T>): AsyncIterable<T>;
+  async *scan(collection: Handle): AsyncIterable<unknown> {
+    const isArray = collection.kind.endsWith("array");
+    const hasCounts = askProcess<[string]>("describe", collection)[0].includes("counter");
+    let page: Page | null = null;
+    while ((page = await this.scope.ask<Page | null>("scan", [collection, page?.[1][2] ?? null]))) {
+      const [items, [first, step]]: Page = page;
+      for (let i = 0; i < items.length; i++) {
+        yield isArray ? [first + i * step, hasCounts ? safeCount(items[i]) : items[i]] : items[i];
+      }
+    }
   }
 
   /** The same attempt, but making its variables on `host`: `tx.on(host).var(0)`. */

@@ -6,11 +6,12 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tessel::{Abort, DoubtId, Error, Failure, Tessel, Tx, binding};
+use tessel::{Abort, Attempt, DoubtId, Error, Failure, Tessel, Tx, binding};
 
 use crate::{Fault, Limit};
 
@@ -64,6 +65,14 @@ impl Call {
         Self { limit, handover, running: Some(running), ending: GaveUp::NotApplied }
     }
 
+    /// A snapshot, which is a call that has exactly one attempt.
+    pub fn snapshot(tessel: Tessel, limit: Limit, lifetime: Option<Duration>) -> Self {
+        let handover = Arc::<Mutex<Handover>>::default();
+        let lifetime = lifetime.unwrap_or(tessel::SNAPSHOT_LIFETIME);
+        let running = run_snapshot(tessel, limit.clone(), lifetime, handover.clone()).boxed();
+        Self { limit, handover, running: Some(running), ending: GaveUp::NotApplied }
+    }
+
     /// When its waits must end.
     pub fn limit(&self) -> &Limit {
         &self.limit
@@ -111,12 +120,29 @@ async fn run(
     code: u64,
     handover: Arc<Mutex<Handover>>,
 ) -> Result<(), Failure> {
-    let body = async move |tx: &Tx| {
-        handover.lock().attempt = Some(binding::share(tx));
-        // The client polls again after `end_body`, so no waker is needed.
-        let ended =
-            poll_fn(|_| handover.lock().succeeded.take().map_or(Poll::Pending, Poll::Ready));
-        if ended.await { Ok(()) } else { Err(Abort::new("the body failed")) }
-    };
+    let body = async move |tx: &Tx| hand_over(tx, &handover).await;
     binding::atomically(&tessel, code, limit.reached(), body).await
+}
+
+async fn run_snapshot(
+    tessel: Tessel,
+    limit: Limit,
+    lifetime: Duration,
+    handover: Arc<Mutex<Handover>>,
+) -> Result<(), Failure> {
+    tokio::select! {
+        biased;
+        result = tessel.snapshot_for(lifetime, async move |tx: &Tx| hand_over(tx, &handover).await) => result?,
+        () = limit.reached() => return Err(Error::Cancelled.into()),
+    }
+    // A client that is interrupted now has no commit to report, so this ends as a failed body does.
+    Err(Error::Aborted("a snapshot commits nothing".into()).into())
+}
+
+/// Gives the client an attempt, and waits to hear how its body ended.
+async fn hand_over(tx: &Tx, handover: &Mutex<Handover>) -> Attempt<()> {
+    handover.lock().attempt = Some(binding::share(tx));
+    // The client polls again after `end_body`, so no waker is needed.
+    let ended = poll_fn(|_| handover.lock().succeeded.take().map_or(Poll::Pending, Poll::Ready));
+    if ended.await { Ok(()) } else { Err(Abort::new("the body failed")) }
 }

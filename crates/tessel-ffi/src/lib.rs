@@ -22,6 +22,7 @@ pub mod holds;
 mod limit;
 pub mod operations;
 pub mod reply;
+mod scan;
 
 #[cfg(feature = "c-abi")]
 pub mod abi;

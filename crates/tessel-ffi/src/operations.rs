@@ -79,6 +79,7 @@ pub fn prefix(kind: Kind) -> &'static str {
 /// Acts on a variable.
 pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> Attempt<Dynamic> {
     match target.kind() {
+        _ if verb == "scan" => Box::pin(crate::scan::scan(tx, target, args)).await,
         Kind::Var => var(tx, target.cast()?, verb, args).await,
         Kind::Counter => counter(tx, target.cast()?, verb, args).await,
         Kind::Bag => bag(tx, target.cast()?, verb, args).await,

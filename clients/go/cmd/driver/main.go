@@ -64,6 +64,17 @@ func (p place) form(name string, args []any) (result any, err error) {
 			defer cancel()
 		}
 		return tessel.Atomically(p.ctx, client, p.branch(args[0]))
+	case "snapshot":
+		read := func(s *tessel.Tx) (err error) {
+			result, err = p.branch(args[0])(s)
+			return err
+		}
+		if len(args) > 1 {
+			err = client.SnapshotFor(p.ctx, seconds(args[1]), read)
+		} else {
+			err = client.Snapshot(p.ctx, read)
+		}
+		return result, err
 	case "other_code":
 		return tessel.Atomically(p.ctx, client, func(tx *tessel.Tx) (any, error) { return p.branch(args[0])(tx) })
 	case "or_else":
@@ -198,6 +209,14 @@ func (p place) functions() map[string]any {
 		"max_tries":       func(queue any) (any, error) { return property(queue, "MaxTries") },
 		"dead_letters":    func(queue any) (any, error) { return property(queue, "DeadLetters") },
 		"spread-array.at": func(array any, index int) (any, error) { return property(array, "At", p.tx, index) },
+		"scan": func(collection any) (items []any, err error) {
+			scan, _ := property(collection, "Scan", p.tx)
+			for item, failure := range reflect.ValueOf(scan).Seq2() {
+				items = append(items, item.Interface())
+				err, _ = failure.Interface().(error)
+			}
+			return items, err
+		},
 		"timer.arm": func(timer tessel.Timer, target, item any, due tessel.Due) error {
 			target, _ = typed(untyped(target).Kind(), target)
 			return tessel.Arm(p.tx, timer, target.(tessel.Target[any]), item, due)
@@ -447,7 +466,8 @@ var errorKinds = map[error]string{
 	tessel.ErrNotFound: "NotFound", tessel.ErrNameTaken: "NameTaken", tessel.ErrTooLarge: "TooLarge",
 	tessel.ErrBadValue: "BadValue", tessel.ErrWrongType: "WrongType", tessel.ErrOverflow: "Overflow",
 	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten", tessel.ErrLeaseLost: "LeaseLost",
-	tessel.ErrFull: "Full",
+	tessel.ErrFull:         "Full",
+	tessel.ErrSnapshotLost: "SnapshotLost",
 }
 
 func describe(err error) (kind, message string) {

@@ -110,6 +110,12 @@ impl Client {
                 let job = self.add_job(token, limit.clone())?;
                 self.drive(&job, |job| job.begin(Call::new(tessel, limit, code)))
             }
+            "snapshot" => {
+                let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
+                let lifetime = args.optional(Arguments::seconds)?;
+                let job = self.add_job(token, limit.clone())?;
+                self.drive(&job, |job| job.begin(Call::snapshot(tessel, limit, lifetime)))
+            }
             "connect" | "hosts" | "resolve" | "export" | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = self.question(verb, args)?;

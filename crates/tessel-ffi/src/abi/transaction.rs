@@ -135,6 +135,10 @@ impl Transaction {
                 let tx = tx.on(host.map_or(tx.home(), HostId));
                 Step::Done(operations::create(&tx, &kind, args)?.to_dynamic())
             }
+            "scan" => {
+                let target = args.handle()?;
+                wait(async move { crate::scan::scan(&tx, &target, args).await })
+            }
             "read_many" => {
                 let cells = args.rest(Arguments::handle)?;
                 wait(async move { operations::read_many(&tx, &cells).await })

@@ -74,9 +74,7 @@ public final class Tessel implements AutoCloseable {
    * Under overload, calls take turns by {@code code}, which is the class of the caller's lambda.
    */
   private <T, X extends Exception> T atomically(Class<?> code, Body<T, X> body) throws X {
-    if (IN_BODY.get()) {
-      throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
-    }
+    refuseNesting();
     long call = newJob();
     long start = System.nanoTime();
     List<Object> next =
@@ -116,6 +114,45 @@ public final class Tessel implements AutoCloseable {
           body.run(tx);
           return null;
         });
+  }
+
+  /**
+   * Runs {@code read} once, on one state of the whole cluster. That state has every commit that
+   * returned before this call.
+   *
+   * <p>Any method that only reads can take the snapshot for its {@code tx}. It takes no locks and
+   * has no limit of size, and can {@link Tx#scan(TMap) scan} whole collections. Since {@code read}
+   * never runs again, it may have side effects. Reads fail with {@link
+   * TesselException.Kind#SNAPSHOT_LOST} after five minutes, if a node that has part of the snapshot
+   * fails, or if the snapshot keeps too much memory that has since been overwritten.
+   */
+  public <T, X extends Exception> T snapshot(Body<T, X> read) throws X {
+    return snapshot(null, read);
+  }
+
+  /** As {@link #snapshot(Body)}, with a {@code lifetime} of up to an hour. */
+  public <T, X extends Exception> T snapshot(Duration lifetime, Body<T, X> read) throws X {
+    refuseNesting();
+    long call = newJob();
+    List<Object> only =
+        connection.ask(call, call, List.class, "snapshot", seconds(timeout), seconds(lifetime));
+    Attempt attempt = new Attempt(connection, call, only);
+    T result;
+    try {
+      result = read.run(new Tx(attempt, null));
+    } catch (Throwable failure) {
+      attempt.end("failed");
+      throw failure;
+    }
+    attempt.end("returned");
+    attempt.runActions();
+    return result;
+  }
+
+  private static void refuseNesting() {
+    if (IN_BODY.get()) {
+      throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
+    }
   }
 
   /** The host on which variables are made, unless {@link Tx#on} names another. */

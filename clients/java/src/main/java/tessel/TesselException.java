@@ -30,6 +30,8 @@ public final class TesselException extends RuntimeException {
     LEASE_LOST,
     /** A node is nearly out of disk or memory, and the transaction would store more. */
     FULL,
+    /** A snapshot has passed its lifetime or a limit, or has lost a node. Take another. */
+    SNAPSHOT_LOST,
     /** The program made a mistake, such as a nested transaction or a retry that read nothing. */
     MISUSE,
     /** A folder of certificates cannot be used. */

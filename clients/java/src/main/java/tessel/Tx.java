@@ -292,6 +292,46 @@ public final class Tx {
     return ask(Map.class, "name.names", prefix);
   }
 
+  /** Each entry that a map has in this snapshot, in no order. */
+  public <K, V> Iterable<Map.Entry<K, V>> scan(TMap<K, V> map) {
+    return Scan.ofItems(this, map, TypeOf.generic(Map.Entry.class, map.content(0), map.content(1)));
+  }
+
+  /** Each item that a bag has in this snapshot. */
+  public <T> Iterable<T> scan(TBag<T> bag) {
+    return Scan.ofItems(this, bag, bag.content(0));
+  }
+
+  /** Each item that a bounded bag has in this snapshot. */
+  public <T> Iterable<T> scan(TBoundedBag<T> bag) {
+    return Scan.ofItems(this, bag, bag.content(0));
+  }
+
+  /** Each item that a queue has in this snapshot, in order. */
+  public <T> Iterable<T> scan(TQueue<T> queue) {
+    return Scan.ofItems(this, queue, queue.content(0));
+  }
+
+  /** Each index of an array with its value in this snapshot, in order. */
+  public <T> Iterable<Map.Entry<Long, T>> scanVars(TArray<TVar<T>> array) {
+    return Scan.ofElements(this, array);
+  }
+
+  /** The same for a spread array, in no order. */
+  public <T> Iterable<Map.Entry<Long, T>> scanVars(TSpreadArray<TVar<T>> array) {
+    return Scan.ofElements(this, array);
+  }
+
+  /** Each index of an array with its count in this snapshot, in order. */
+  public Iterable<Map.Entry<Long, Long>> scanCounters(TArray<TCounter> array) {
+    return Scan.ofElements(this, array);
+  }
+
+  /** The same for a spread array, in no order. */
+  public Iterable<Map.Entry<Long, Long>> scanCounters(TSpreadArray<TCounter> array) {
+    return Scan.ofElements(this, array);
+  }
+
   <T> T decode(byte[] reply, Type result) {
     return attempt.decode(reply, result);
   }

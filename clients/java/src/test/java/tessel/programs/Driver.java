@@ -87,6 +87,10 @@ public final class Driver {
     return switch (name) {
       case "atomically" ->
           (args.length > 1 ? tessel.within(seconds(args[1])) : tessel).atomically(branch(args[0]));
+      case "snapshot" ->
+          args.length > 1
+              ? tessel.snapshot(seconds(args[1]), branch(args[0]))
+              : tessel.snapshot(branch(args[0]));
       case "other_code" -> tessel.atomically(t -> eval(t, args[0]));
       case "or_else" ->
           tx.<Object, RuntimeException>orElse(
@@ -179,6 +183,7 @@ public final class Driver {
       case "retry" -> tx.retry();
       case "attempt" -> (long) tx.attempt();
       case "reason" -> tx.reason();
+      case "scan" -> scan(tx, (Handle) first);
       case "read_vars" -> tx.readVars((List) Arrays.asList(args));
       case "read_counters" -> tx.readCounters((List) Arrays.asList(args));
       case "lookup_bag" -> tx.lookup((String) first, new TypeOf<TBag<Object>>() {});
@@ -249,6 +254,24 @@ public final class Driver {
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }
     return null;
+  }
+
+  static List<Object> scan(Tx snapshot, Handle collection) {
+    Iterable scan =
+        switch (collection) {
+          case TMap map -> snapshot.scan(map);
+          case TBag bag -> snapshot.scan(bag);
+          case TBoundedBag bag -> snapshot.scan(bag);
+          case TArray array when array.id().contains("counter") -> snapshot.scanCounters(array);
+          case TArray array -> snapshot.scanVars(array);
+          case TSpreadArray array when array.id().contains("counter") ->
+              snapshot.scanCounters(array);
+          case TSpreadArray array -> snapshot.scanVars(array);
+          default -> snapshot.scan((TQueue) collection);
+        };
+    List<Object> items = new ArrayList<>();
+    scan.forEach(items::add);
+    return items;
   }
 
   /** The record that {@code older} reads. */

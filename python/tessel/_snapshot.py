@@ -1,0 +1,48 @@
+"""The part of a snapshot that the blocking and asyncio forms share."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from functools import partial
+from itertools import count
+
+from ._attempt import Attempt
+from ._errors import WrongType
+from ._handle import Handle
+from ._kinds import TArray, TBag, TBoundedBag, TMap, TQueue, TSpreadArray
+from ._typing import Any
+from ._values import frozen, revive
+from ._values.hints import split
+
+
+def next_page(snapshot: Attempt, collection: Handle, position: Any) -> Any:
+    """A scan's next items and its new position, or None at its end. Start from None."""
+    if not isinstance(collection, TMap | TArray | TSpreadArray | TBag | TBoundedBag | TQueue):
+        raise WrongType(f"{collection!r} is not a map, an array, a bag or a queue")
+    return snapshot._ask(collection, "scan", position, then=partial(_revived, collection))
+
+
+def admit_any_thread(self: Attempt) -> None:
+    """A snapshot has no commit for another thread's work to miss."""
+
+
+def revive_and_forget(self: Attempt, place: object, stored: Any, hint: Any) -> Any:
+    """A snapshot replaces no value, so it need not remember how each was stored."""
+    return revive(stored, hint)
+
+
+def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
+    if page is None:
+        return None
+    items, (first, step, position) = page
+    hint = collection._type()
+    if isinstance(collection, TMap):
+        of_values = collection._type(1)
+        items = ((frozen(revive(key, hint)), revive(value, of_values)) for key, value in items)
+        return items, position
+    is_array = isinstance(collection, TArray | TSpreadArray)
+    if is_array and hint is not None:
+        hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.
+    if hint is not None:
+        items = (revive(item, hint) for item in items)
+    return zip(count(first, step), items) if is_array else items, position
