@@ -13,6 +13,7 @@ from ._kinds import TArray, TBag, TBoundedBag, TMap, TQueue, TSpreadArray
 from ._typing import Any
 from ._values import frozen, revive
 from ._values.hints import split
+from ._values.reading import reader_of
 
 
 def next_page(snapshot: Attempt, collection: Handle, position: Any) -> Any:
@@ -37,12 +38,11 @@ def _revived(collection: Handle, page: Any) -> tuple[Iterable[Any], Any] | None:
     items, (first, step, position) = page
     hint = collection._type()
     if isinstance(collection, TMap):
-        of_values = collection._type(1)
-        items = ((frozen(revive(key, hint)), revive(value, of_values)) for key, value in items)
-        return items, position
+        read_key, read = reader_of(hint).read, reader_of(collection._type(1)).read
+        return ((frozen(read_key(key)), read(value)) for key, value in items), position
     is_array = isinstance(collection, TArray | TSpreadArray)
     if is_array and hint is not None:
         hint = next(iter(split(hint)[1]), None)  # It is `TCounter`, or a `TVar` of some type.
     if hint is not None:
-        items = (revive(item, hint) for item in items)
+        items = map(reader_of(hint).read, items)
     return zip(count(first, step), items) if is_array else items, position

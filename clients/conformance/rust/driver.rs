@@ -270,7 +270,16 @@ impl<'a> Place<'a> {
                         operations::apply(self.tx(), &collection, "scan", vec![position].into())
                             .await?;
                     let Some(more) = page[0].as_array() else { break items.into() };
-                    items.extend_from_slice(more);
+                    let [first, step] = [0, 1].map(|at| page[1][at].as_u64().unwrap());
+                    items.extend(more.iter().cloned().zip(0..).map(|(item, nth)| {
+                        use tessel::Kind::*;
+                        match collection.kind() {
+                            VarArray | CounterArray | SpreadVarArray | SpreadCounterArray => {
+                                Dynamic::Array(vec![(first + nth * step).into(), item])
+                            }
+                            _ => item,
+                        }
+                    }));
                     position = page[1][2].clone();
                 }
             }

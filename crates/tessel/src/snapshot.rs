@@ -81,6 +81,7 @@ impl Tx {
             Kind::SpreadMap | Kind::SpreadVarArray | Kind::SpreadCounterArray => {
                 self.parts_of(collection).await?.to_vec()
             }
+            Kind::RecordMap => self.layout_of(collection).await?.parts.clone(),
             _ => vec![self.admit(collection)?],
         })
     }
@@ -118,7 +119,7 @@ impl<C: Collection> Scan<'_, C> {
             let step = parts.len() as u64;
             let first = from.wrapping_mul(step).wrapping_add(place as u64);
             let page = Page { contents: page.contents, part: parts[place], from, first, step };
-            let items = C::decode(tx, page)?;
+            let items = collection.decode(tx, page).await?;
             left.pop_front();
             next.inspect(|&next| left.insert(left.len().min(PARTS_AT_ONCE - 1), next));
             Ok(Some(items))
@@ -132,14 +133,14 @@ pub trait Collection: Handle {
     type Item;
 
     #[doc(hidden)]
-    fn decode(tx: &Tx, page: Page) -> Result<Vec<Self::Item>>;
+    fn decode(&self, tx: &Tx, page: Page) -> impl Future<Output = Attempt<Vec<Self::Item>>>;
 }
 
 /// A page of one part of a collection.
 #[doc(hidden)]
 pub struct Page {
     contents: Contents,
-    part: Id,
+    pub(crate) part: Id,
     /// For an array, the index of the first element in its part and in the whole collection, and how far
     /// apart the elements are in the latter.
     from: u64,
@@ -161,7 +162,7 @@ impl Page {
         self.values()?.iter().zip(self.from..).map(|(it, index)| tx.decode(it, id(index))).collect()
     }
 
-    fn values(&self) -> Result<&[Value]> {
+    pub(crate) fn values(&self) -> Result<&[Value]> {
         match &self.contents {
             Contents::Values(values) => Ok(values),
             Contents::Counts(_) => Err(Error::Mislabelled(self.part.var.head())),
@@ -197,8 +198,8 @@ macro_rules! collections {
         impl<$($param: $bound + Serialize),+> Collection for $kind<$($param),+> {
             type Item = $item;
 
-            fn decode(tx: &Tx, page: Page) -> Result<Vec<$item>> {
-                $decode(page, tx)
+            async fn decode(&self, tx: &Tx, page: Page) -> Attempt<Vec<$item>> {
+                Ok($decode(page, tx)?)
             }
         }
     )+};

@@ -139,3 +139,27 @@ async fn a_handle_from_a_snapshot_reads_the_old_value_there_and_the_new_one_outs
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_snapshot_has_records_counts_and_copied_variables_as_they_were() {
+    type Record = std::collections::BTreeMap<String, i64>;
+    on_one_host_and_two(async |here, _| {
+        let bins = here.spread_record_map::<u64, Record>(&["count"]).await.unwrap();
+        let price = here.copied(1).await.unwrap();
+        let record = Record::from([("count".into(), 5)]);
+        here.atomically(async |tx| bins.insert(tx, 7, &record).await).await.unwrap();
+        let current_price = async || here.atomically(async |tx| price.read(tx).await).await;
+        let change = async |tx: &Tx| {
+            bins.add(tx, 7, "count", 1).await?;
+            price.write(tx, 2).await
+        };
+        let read = here.snapshot(async |s| {
+            here.atomically(change).await?;
+            assert_eq!(current_price().await?, 2);
+            Ok((all(s, &bins).await?, price.read(s).await?))
+        });
+        assert_eq!(read.await.unwrap(), (vec![(7, record)], 1));
+        assert_eq!(current_price().await.unwrap(), 2);
+    })
+    .await;
+}

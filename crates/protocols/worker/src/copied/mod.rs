@@ -99,10 +99,18 @@ impl Copied {
 
     /// The variable's value.
     pub async fn read(self, tx: &Tx) -> Result<Value, Stop> {
+        if tx.is_on_cut() {
+            return Box::pin(self.read_from_cut(tx)).await;
+        }
         match tx.assume(self)? {
             Some(value) => Ok(value),
             None => Box::pin(self.read_from_hosts(tx)).await,
         }
+    }
+
+    /// The cache is neither used nor filled, since it may be older or newer than the cut.
+    async fn read_from_cut(self, tx: &Tx) -> Result<Value, Stop> {
+        tx.read(self.copies(tx).await?.nearest([self.0.host], tx.home()).value).await
     }
 
     async fn read_from_hosts(self, tx: &Tx) -> Result<Value, Stop> {

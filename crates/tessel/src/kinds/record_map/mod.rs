@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Shape};
+use tessel_wire::{Content, HostId, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
@@ -19,7 +19,7 @@ use self::slot::{Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Dynamic, Error, Kind, Result, Tessel, Tx, value};
+use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel, Tx, value};
 
 /// A map of records, on one host or spread over several, in which some fields are counters.
 ///
@@ -211,16 +211,32 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
             let table = parts[place].var;
             let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
             let cells = Vec::from_iter(listing.indexes.iter().map(|&index| table.at(index)));
-            let mut entries = Vec::with_capacity(cells.len());
-            for stored in tx.core.read_many(&cells).await? {
-                entries.append(&mut entries_in(&stored, self.id())?);
-            }
-            fill_counts(tx, table, &mut entries).await?;
-            let typed = |(key, record): &_| Ok((self.typed(tx, key)?, self.typed(tx, record)?));
+            let entries = self.whole_entries(tx, table, &tx.core.read_many(&cells).await?).await?;
             let next = listing.next.map(RecordLayout::first_hash_at);
             let next = next.or_else(|| first_index(place + 1, parts.len()));
-            Ok((entries.iter().map(typed).collect::<Result<_>>()?, next.map(Cursor)))
+            Ok((entries, next.map(Cursor)))
         })
+    }
+
+    /// The entries in these cells of `table`, with their counts.
+    async fn whole_entries(&self, tx: &Tx, table: VarId, cells: &[Value]) -> Attempt<Vec<(K, V)>> {
+        let mut entries = Vec::with_capacity(cells.len());
+        for stored in cells {
+            entries.append(&mut entries_in(stored, self.id())?);
+        }
+        fill_counts(tx, table, &mut entries).await?;
+        let typed = |(key, record): &_| Ok((self.typed(tx, key)?, self.typed(tx, record)?));
+        entries.iter().map(typed).collect()
+    }
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collection
+    for TRecordMap<K, V>
+{
+    type Item = (K, V);
+
+    async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
+        self.whole_entries(tx, page.part.var, page.values()?).await
     }
 }
 
@@ -247,7 +263,7 @@ impl Tx {
         self.create(Kind::RecordMap, 0, Shape::One(Content::Value(layout)))
     }
 
-    async fn layout_of(&self, map: &AnyHandle) -> Attempt<Arc<RecordLayout>> {
+    pub(crate) async fn layout_of(&self, map: &AnyHandle) -> Attempt<Arc<RecordLayout>> {
         let var = self.admit(map)?.var;
         if let Some(layout) = self.directories.layouts.get(var) {
             return Ok(layout);
