@@ -151,6 +151,11 @@ fn dispatch_with_records() {
 }
 
 #[test]
+fn dispatch_with_a_stock_take() {
+    passes_alone("dispatch --bins 5000 --seconds 2 --stock-take", "stock_take_s stock_takes");
+}
+
+#[test]
 fn real_dispatch_across_a_kill() {
     let flags = "dispatch --bins 5000 --seconds 4 --real --kill-at 1.5";
     let result = passes_alone(flags, "setting_write_max_ms rush_p99_ms failover_ms");

@@ -13,6 +13,7 @@ mod orders;
 mod queue;
 mod request;
 mod setting;
+mod stock_take;
 mod versions;
 mod work;
 
@@ -24,6 +25,7 @@ use self::orders::Orders;
 use self::queue::Queue;
 use self::setting::Setting;
 pub use self::setting::SettingKind;
+use self::stock_take::StockTaker;
 use self::versions::Versions;
 pub(crate) use self::work::Work;
 use crate::body_set::BodySet;
@@ -54,8 +56,15 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     ensure!(leaves_time, "--burst must end before --seconds do, to leave time for the recovery");
     let mut dispatch = Dispatch::start(options, observer).await?;
     let load = Load { kill_at, restart_at, burst, ..Load::of(common) };
+    let stock_taker =
+        options.stock_take.then(|| StockTaker::start(&dispatch.harness.testbed, &dispatch.bins));
     let tally = dispatch.harness.round(load).await?;
+    let stock_takes = match stock_taker {
+        Some(taker) => Some(taker.finish(START * options.bins as i64, kill_at.is_some()).await?),
+        None => None,
+    };
     let mut report = dispatch.finish("dispatch", &tally, common.rate).await?;
+    stock_takes.into_iter().for_each(|add_to| add_to(&mut report));
     if let Some((burst, rate)) = burst.zip(common.rate) {
         burst.report(rate, tally.p99_of_first_ms(burst.from), &tally.calls_waiting(), &mut report);
     }

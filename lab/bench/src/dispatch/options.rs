@@ -47,6 +47,9 @@ pub struct Options {
     /// With --leases, how many workers in 1,000 are killed each second
     #[arg(long, default_value_t = 1, value_name = "N", requires = "leases")]
     pub deaths: u32,
+    /// Add a client that sums all the bins from one snapshot, again and again
+    #[arg(long)]
+    pub stock_take: bool,
     /// Kill the busiest node this far into the measured time
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
+use tessel::{AnyHandle, Attempt, Collection, Kind, TArray, TCounter, TVar, Tessel, Tx};
 
 use super::records::{Map, Records};
 use super::shape::Shape;
@@ -85,6 +85,22 @@ impl Bins {
         }
     }
 
+    /// The stock of all the bins in a snapshot.
+    pub async fn sum(&self, snapshot: &Tx) -> Attempt<i64> {
+        let sums = match self {
+            Self::Plain(arrays) => {
+                try_join_all(arrays.iter().map(|it| sum_of(snapshot, it, |it| it.1))).await
+            }
+            Self::Counters { arrays, .. } => {
+                try_join_all(arrays.iter().map(|it| sum_of(snapshot, it, |it| it.1))).await
+            }
+            Self::Records(Records(maps)) => {
+                try_join_all(maps.iter().map(|it| it.sum(snapshot))).await
+            }
+        };
+        Ok(sums?.iter().sum())
+    }
+
     /// Like `read`, but also describes any damage to what the bins hold beside their stock.
     pub async fn audit(&self, tx: &Tx, bins: &[Bin]) -> Attempt<(Vec<i64>, Vec<String>)> {
         match self {
@@ -125,4 +141,17 @@ impl Bins {
         let change = async |tx: &Tx| self.change(tx, changes).await.map(|()| Outcome::Done);
         tx.or_else(change, async |_| Ok(Outcome::Short)).await
     }
+}
+
+/// Scans one host's bins, and adds up their `units`.
+pub(super) async fn sum_of<C: Collection>(
+    snapshot: &Tx,
+    bins: &C,
+    units: impl Fn(C::Item) -> i64,
+) -> Attempt<i64> {
+    let (mut scan, mut sum) = (snapshot.scan(bins), 0);
+    while let Some(page) = scan.next_page().await? {
+        sum += page.into_iter().map(&units).sum::<i64>();
+    }
+    Ok(sum)
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessel::{AnyHandle, Attempt, Error, Id, TMap, TRecordMap, Tessel, Tx};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bins::sum_of;
 use super::shape::Shape;
 use crate::record::{Bin, Change, HostIndex};
 use crate::testbed::{Host, Testbed};
@@ -79,6 +80,13 @@ impl Map {
         match self {
             Self::Plain(map) => map.id(),
             Self::Counted(map) => map.id(),
+        }
+    }
+
+    pub(super) async fn sum(&self, snapshot: &Tx) -> Attempt<i64> {
+        match self {
+            Self::Plain(map) => sum_of(snapshot, map, |(_, record)| record.count).await,
+            Self::Counted(map) => sum_of(snapshot, map, |(_, record)| record.count).await,
         }
     }
 
