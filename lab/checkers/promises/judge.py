@@ -611,6 +611,10 @@ def errors(record):
             faults = record.faults_during(call.began - 3, call.ended)
             if any(re.match("full|fill", it) for fault in faults for it in fault["details"]):
                 allowed.add("Full")
+        if call.kind == "snapshot":
+            promise = "S22"
+            if record.faults_during(call.began - 1, call.ended) or record.was_paused(call):
+                allowed.add("SnapshotLost")
         record.examined[promise] += 1
         if call.outcome not in allowed and (call.outcome != "ok" or call.kind == "oversized"):
             yield (

@@ -308,6 +308,29 @@ def measure(a):
     )
 
 
+def take_stock(a: Attempt, tasks: list[int]) -> None:
+    """Reads a snapshot by scans, and by the bodies that also run as transactions."""
+    for place, array in enumerate(a.world.arrays):
+        for index, (token, _) in a.tx.scan(array):
+            a.note("read", f"element{3 * index + place}", token)
+    keyed = dict(a.tx.scan(a.world.keyed))
+    for key in range(8):
+        a.note("read", f"key{key}", keyed.get(key, ["0"])[0])
+    slots = len(list(a.tx.scan(a.world.slots)))
+    a.note("same", "a map's scan and counter", slots, a.world.counters["filled"].get(a.tx))
+    audit(a)
+    measure(a)
+    look(a, tasks)
+
+
+def ponder(a: Attempt) -> None:
+    """Only reads, and so slowly that it is rerun on a cut."""
+    a.read("hot0")
+    time.sleep(0.06)
+    a.read("hot1")
+    audit(a)
+
+
 def join_crowd(a):
     """Changes the bystander's half of the variable that a crowd of calls is changing."""
     by_crowd, by_bystander = a.world.crowded.read(a.tx)

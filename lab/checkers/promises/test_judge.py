@@ -376,6 +376,12 @@ PLANTED = [
     ),
     (
         "errors",
+        "S22",
+        "a snapshot is lost with no fault",
+        lambda bad: call(1, 1, 2, kind="snapshot", outcome="SnapshotLost" if bad else "ok"),
+    ),
+    (
+        "errors",
         "R1",
         "a variable in use is gone",
         lambda bad: call(1, 1, 2, kind="walk", outcome="NotFound" if bad else "ok"),

@@ -62,7 +62,9 @@ class Task:
         self.rng = random.Random(f"{seed} {self.slot}")
 
     def call(self, body, *args, hurried=0.15, via=None, kind=None, **labels):
-        """Returns what the body did if the call succeeded, and otherwise None."""
+        """Returns what the body did if the call succeeded, and otherwise None. A call of the kind
+        `snapshot` runs its body on one.
+        """
         t, call, call_seed, hooks = (
             via or self.t,
             f"{number}.{next(serials)}",
@@ -106,7 +108,11 @@ class Task:
             **labels,
         )
         try:
-            token, value = t.atomically(run, timeout=timeout)
+            if kind == "snapshot":
+                with t.snapshot(timeout=timeout) as snapshot:
+                    token, value = run(snapshot)
+            else:
+                token, value = t.atomically(run, timeout=timeout)
             record("end", call=call, outcome="ok", token=token, hooks=hooks)
             return value
         except tessel.InDoubt as doubt:
@@ -160,7 +166,12 @@ class Task:
         def look():
             return self.call(load.look, [some_task() for _ in range(self.rng.randrange(3))])
 
+        def snapshot() -> None:
+            self.call(load.take_stock, [some_task() for _ in range(4)], kind="snapshot")
+
         mix = {
+            snapshot: 1,
+            calls(load.ponder): 0.5,
             calls(load.transfer): 20,
             calls(load.audit): 4,
             calls(load.hot): 12,
