@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tessel::HostId;
 use tessel::status::Role;
-use tessel_launch::{Cluster, Probe};
+use tessel_launch::Cluster;
 
 use super::proxy::End;
 use super::schedule::{Fault, Injector, sleep_ms};
@@ -197,25 +197,14 @@ impl NodeFaults<'_> {
         Ok(())
     }
 
-    /// Each restarted node would wait for the dead one. Its disk is intact, so an operator can
-    /// override that wait, and nothing may be lost.
+    /// The first stop has the dead node logged out, so each of the others must come back by itself.
     fn stop_with_one_dead(&mut self, victims: &[usize], rng: &mut StdRng) -> Result<()> {
-        let map = self.cluster.survey()?.map;
-        let gone = self.cluster.node(victims[0]).id();
         self.kill(victims[0]);
         for &node in &victims[1..] {
             sleep_ms(rng, ANY_MS);
             self.cluster.node_mut(node).stop();
             sleep_ms(rng, 0..600);
             self.cluster.node_mut(node).restart()?;
-            let (address, id) = (self.cluster.node(node).address(), self.cluster.node(node).id());
-            let probe = Probe { address, cluster: map.cluster, node: id, timeout: HEALED_TIMEOUT };
-            let deadline = Instant::now() + HEALED_TIMEOUT;
-            while map.replicas_on(id).any(|host| probe.stop_waiting(host, gone).is_err())
-                && Instant::now() < deadline
-            {
-                thread::sleep(Duration::from_millis(10));
-            }
             if let Err(why) = self.cluster.wait_until_settled(HEALED_TIMEOUT) {
                 let what = format!("node {} did not come back from a clean stop: {why}", node + 1);
                 self.injector.log().violations.push(Violation::new(Promise::P6, what));
