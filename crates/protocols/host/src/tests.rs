@@ -1,5 +1,6 @@
 //! A leader on its own, and readers that meet its intents.
 
+mod consumers;
 mod timers;
 mod wide;
 

@@ -156,14 +156,14 @@ impl Tx {
         })
     }
 
-    /// An attempt's first take also asks the bags and queues that the session tried next when this
+    /// An attempt's first take at a host also asks the bags and queues that the session tried next when this
     /// one was last empty.
     fn add_speculative_takes(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
         let [Ask { key, want: Want::Item { ref taken }, .. }, ..] = asks[..] else { return Ok(()) };
         let others = self.worker().session().take_history.after(key).to_vec();
         if taken.is_empty() && !others.is_empty() {
             asks.extend(self.with(|State { locks, asked, .. }| {
-                Ok(if asked.takes() == [key] {
+                Ok(if asked.runs().next_back() == Some(&[key]) {
                     locks.speculative_takes(&others)
                 } else {
                     Vec::new()

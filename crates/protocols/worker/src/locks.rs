@@ -84,6 +84,9 @@ impl Locks {
     /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
     /// batch can answer its pop. If the consumers of a failed batch each went alone, the queue would
     /// move at a fraction of its pace.
+    ///
+    /// So may one that passed over another host's empty queue. Its lock on that would hold up puts, and
+    /// each put that waits makes more such consumers lose.
     pub fn try_pop_again(&mut self) -> bool {
         self.pops_lost += 1;
         self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST

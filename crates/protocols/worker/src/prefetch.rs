@@ -33,12 +33,7 @@ impl Prefetch {
     pub fn note(&mut self, key: Key, want: &Want) {
         if !matches!(want, Want::Item { .. }) {
             self.asks.entry(key).or_insert_with(|| want.clone());
-        } else if self.takes.len() < TAKES
-            && !self.takes.contains(&key)
-            && self.takes.first().is_none_or(|first| first.host() == key.host())
-        {
-            // If a consumer asked two hosts at once, it could hold an item on one while waiting at
-            // the other for an item whose holder was waiting for the first. That would deadlock.
+        } else if self.takes.len() < TAKES && !self.takes.contains(&key) {
             self.takes.push(key);
         }
     }
@@ -52,13 +47,21 @@ impl Prefetch {
         &self.takes
     }
 
+    /// The takes, split wherever the body turned to another host.
+    ///
+    /// Only one of these runs is asked for at a time. Otherwise a consumer could hold an item on one host,
+    /// while it waited at another for an item whose holder was waiting for the first.
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &[Key]> {
+        self.takes.chunk_by(|a, b| a.host() == b.host())
+    }
+
     /// The asks for an attempt with these locks. Speculative takes go last, since the answer may
     /// stop there.
     pub fn asks(&self, locks: &mut Locks) -> Vec<Ask> {
         let asks = self.asks.iter().map(|(&key, want)| locks.ask(key, want.clone()));
         let mut asks: Vec<_> = asks.collect();
         locks.cover(&self.changes, &mut asks);
-        asks.extend(locks.speculative_takes(&self.takes));
+        asks.extend(locks.speculative_takes(self.runs().next_back().unwrap_or_default()));
         if self.may_batch && self.takes.is_empty() {
             locks.offer_to_batch(&mut asks);
         }

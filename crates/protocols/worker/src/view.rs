@@ -148,7 +148,7 @@ impl View {
         let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
         let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
         for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
-            short.entry(condition.key().host()).or_default().push(condition);
+            short.entry(condition.key().host()).or_default().push(self.weaken(condition));
         }
         if short.is_empty() || !rules::IntervalsOverlap.kept() {
             return None;
@@ -261,8 +261,8 @@ impl View {
         self.hosts.keys().copied()
     }
 
-    /// What a commit needs of a condition. A bag or queue that was empty need only be empty again,
-    /// however many items have passed through it meanwhile.
+    /// What a commit or an extension needs of a condition. A bag or queue that was empty need only be
+    /// empty again, however many items have passed through it meanwhile.
     pub fn weaken(&self, condition: ReadCondition) -> ReadCondition {
         let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
         match condition {

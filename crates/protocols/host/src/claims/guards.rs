@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tessel_base::Time;
 use tessel_wire::deferred::{Look, Sight, TakeFirst, Unmet};
 use tessel_wire::host::Reply;
-use tessel_wire::{NodeId, Part, Timestamp, VarId, Write};
+use tessel_wire::{Key, NodeId, Part, Timestamp, VarId, Write};
 
 use super::lines::Ticket;
 use super::promises::len_of;
@@ -28,6 +28,9 @@ use crate::{Leader, Step, rules, timing};
 
 /// After this many looks that others have made useless, a claim is to have its guard prepared.
 const MAX_DISTURBANCES: u32 = 3;
+/// Likewise if it has this often found a writer at a key that it has read. That commit will most likely
+/// hand the claim back, and a setting's writer would otherwise send every claim to the guard's host.
+const MAX_WAITS: u32 = 100;
 
 /// A look that may find the guard empty.
 #[derive(Clone, Debug)]
@@ -249,7 +252,10 @@ impl Leader {
                     served.push(plain);
                     self.claims.remove(ticket);
                 }
-                None | Some(Err(Obstacle::Wait(_))) => self.on_disturbed(ticket, step),
+                None => self.on_disturbed(ticket, None, step),
+                Some(Err(Obstacle::Wait(wait))) => {
+                    self.on_disturbed(ticket, Some(wait.key()), step)
+                }
                 Some(Err(obstacle)) => {
                     self.claims.remove(ticket);
                     self.participant.refuse(asker, commit.proposal.id, obstacle, step);
@@ -258,10 +264,13 @@ impl Leader {
         }
     }
 
-    fn on_disturbed(&mut self, ticket: Ticket, step: &mut Step) {
+    fn on_disturbed(&mut self, ticket: Ticket, busy: Option<Key>, step: &mut Step) {
         let claim = self.claims.lines.get_mut(ticket).expect("the claim still stands");
-        claim.disturbances += 1;
-        if claim.disturbances == MAX_DISTURBANCES {
+        match claim.commit.proposal.part.conditions.iter().any(|it| Some(it.key()) == busy) {
+            true => claim.waits += 1,
+            false => claim.disturbances += 1,
+        }
+        if claim.disturbances == MAX_DISTURBANCES || claim.waits == MAX_WAITS {
             self.turn_away(ticket, Unmet::Disturbed, step);
         }
     }

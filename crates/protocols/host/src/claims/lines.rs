@@ -29,6 +29,8 @@ pub struct Standing {
     pub fingerprint: u64,
     /// How many looks at its guard have been of no use to it, because others had used its keys.
     pub disturbances: u32,
+    /// How many more have been, because a key that it has read was about to change.
+    pub waits: u32,
 }
 
 impl Standing {

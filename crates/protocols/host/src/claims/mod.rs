@@ -245,6 +245,7 @@ impl Leader {
             until: if is_impatient { step.now + timing::COMMIT_WAIT_TIMEOUT } else { until },
             fingerprint: fingerprint(part, step.state()),
             disturbances: 0,
+            waits: 0,
         });
         let take = part.claim().expect("only a claim stands");
         let after = commit.proposal.id.born.max(commit.votes.unwrap_or_default());

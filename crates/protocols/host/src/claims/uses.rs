@@ -14,8 +14,16 @@ const MIN_PRUNED: usize = 4096;
 struct LastUse {
     read: u64,
     written: u64,
-    /// A put, or a reliance on there being room for one. Both commute with a take of an older item.
+    /// A put, and a reliance on a count being at most some number. Both commute with a take of an
+    /// older item.
     put: u64,
+    bounded: u64,
+}
+
+impl LastUse {
+    fn of_any_kind(&self) -> u64 {
+        self.read.max(self.written).max(self.put).max(self.bounded)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,7 +49,7 @@ impl Uses {
         self.in_force.remove(&mark);
         let Some(&oldest) = self.in_force.first() else { return self.keys.clear() };
         if self.keys.len() > self.prune_at.max(MIN_PRUNED) {
-            self.keys.retain(|_, it| it.read.max(it.written).max(it.put) >= oldest);
+            self.keys.retain(|_, it| it.of_any_kind() >= oldest);
             self.prune_at = 2 * self.keys.len();
         }
     }
@@ -76,7 +84,7 @@ impl Uses {
     fn note_condition(&mut self, condition: ReadCondition) {
         let last = self.keys.entry(condition.key()).or_default();
         match condition {
-            ReadCondition::Within(_, bounds) if bounds.min <= 0 => last.put = self.latest,
+            ReadCondition::Within(_, bounds) if bounds.min <= 0 => last.bounded = self.latest,
             _ => last.read = self.latest,
         }
     }
@@ -118,10 +126,7 @@ impl Uses {
         };
         let is_clear_to_write = |write: &Write| match write {
             Write::Take(item) => is_clear(write.cell(), true) && is_clear(*item, true),
-            _ => self
-                .keys
-                .get(&write.cell())
-                .is_none_or(|it| it.read.max(it.written).max(it.put) < mark),
+            _ => self.keys.get(&write.cell()).is_none_or(|it| it.of_any_kind() < mark),
         };
         part.conditions.iter().all(|condition| is_clear(condition.key(), false))
             && part.creates.iter().all(|(var, _)| is_clear(var.head(), true))

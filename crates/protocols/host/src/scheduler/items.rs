@@ -14,6 +14,7 @@ use tessel_wire::host::Proposal;
 use tessel_wire::*;
 
 use super::Scheduler;
+use super::read::requested_lock;
 use crate::participant::View;
 use crate::request::{Commit, Wait, Work};
 use crate::timing;
@@ -169,7 +170,7 @@ impl Scheduler {
     }
 
     /// Where to wait, if `ask` is for an item and every item that it could get is reserved for
-    /// someone else.
+    /// someone else, or has yet to be put.
     pub(super) fn wait_for_free_item(
         &mut self,
         priority: Priority,
@@ -180,7 +181,18 @@ impl Scheduler {
         let (Want::Item { .. } | Want::SpeculativeTake, var) = (&ask.want, ask.key.var) else {
             return None;
         };
-        let items = view.state.variable(var)?.items().filter(|it| !it.items.is_empty())?;
+        let items = view.state.variable(var)?.items()?;
+        if items.items.is_empty() {
+            // An earlier attempt may have locked it to keep it empty. If this one waited with that
+            // lock, it would hold up a put, for which the holder of its item may be waiting.
+            if requested_lock(ask, Access::READ).is_none() {
+                self.release_key(priority, ask.key);
+            }
+            // A commit that relied on "empty" would have to give way to the older put.
+            let is_doomed = patience == Patience::ForAll
+                && self.locks.has_older(ask.key, Access::READ, priority);
+            return is_doomed.then_some(Wait::Queued(ask.key, Access::READ));
+        }
         if items.is_queue() {
             // Only for a moment does it wait for a younger holder, which may be waiting for it.
             let is_free = match patience {

@@ -265,7 +265,7 @@ impl Call {
             return Box::pin(self.finish_on_cut(reader, &attempt, noted)).await;
         }
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        let may_pop_in_batch = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
+        let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -284,7 +284,7 @@ impl Call {
         };
         if finish == Finish::Rerun {
             self.consider_cut(&attempt, stopwatch);
-            self.plan_rerun(&attempt, noted.is_none(), may_pop_in_batch);
+            self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer;
         } else if finish == Finish::Done {
             self.on_done(&attempt, succeeded);
@@ -333,10 +333,10 @@ impl Call {
         }
     }
 
-    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_in_batch: bool) {
+    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_again: bool) {
         self.reason = Reason::Conflict;
         if (mem::take(&mut self.was_interrupted) && self.locks().try_again_after_interruption())
-            || (may_pop_in_batch && self.locks().try_pop_again())
+            || (may_pop_again && self.locks().try_pop_again())
         {
             self.prefetch = Prefetch::default();
             return;
@@ -359,7 +359,7 @@ impl Call {
     }
 
     /// Tells the session what to expect of the calls that follow this one. Returns whether the
-    /// attempt was a pop that a batch can answer.
+    /// attempt was a take that [may try again](Locks::try_pop_again) without locks.
     fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) -> bool {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
         let mut pattern = session.patterns.of(self.kind);
@@ -374,12 +374,16 @@ impl Call {
             pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
         }
         session.patterns.learn(self.kind, pattern);
-        if let [first, rest @ ..] = self.prefetch.takes()
-            && view.known(*first).is_some_and(|known| known.had_no_item)
-        {
-            session.take_history.learn(*first, rest);
+        let was_empty = |key: &Key| view.known(*key).is_some_and(|known| known.had_no_item);
+        for (&first, rest) in self.prefetch.runs().filter_map(<[Key]>::split_first) {
+            // A body that has found an item has not shown what else it would have tried.
+            let is_cut_short =
+                !rest.iter().all(was_empty) && session.take_history.after(first).starts_with(rest);
+            if was_empty(&first) && !is_cut_short {
+                session.take_history.learn(first, rest);
+            }
         }
-        has_popped && !pattern.pops_alone
+        (has_popped && !pattern.pops_alone) || self.prefetch.runs().count() > 1
     }
 
     fn locks(&mut self) -> &mut Locks {

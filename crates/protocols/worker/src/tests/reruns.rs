@@ -142,6 +142,31 @@ fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
 }
 
 #[test]
+fn a_take_that_tries_another_host_first_asks_each_host_once_and_loses_without_locks() {
+    async fn rush_first(tx: &Tx) -> Result<Value, Stop> {
+        tx.or_else(tx.pop(Items::Bag(Y.var)), take_from_either(tx)).await
+    }
+    let (empty, first) = ((Found::Count(0), 3), Want::Item { taken: Default::default() });
+    let item = (Found::Item { index: 11, value: value("job") }, 11);
+    let mut s = start!(rush_first);
+    s.serve(Y, first.clone(), found([empty.clone()], 10));
+    s.serve(X, first.clone(), found([empty.clone()], 12));
+    s.serve(Z, first.clone(), found([item.clone()], 12));
+    // A rush job that has come and gone meanwhile is no conflict.
+    let conditions = vec![ReadCondition::Within(Y, Bounds::exactly(0))];
+    assert_eq!(s.queries(), [(B, Query::Extend { conditions, at: Timestamp(11) })]);
+    s.answer([holds(12)]);
+    for _ in 0..2 {
+        s.parts();
+        s.respond(CONFLICT);
+        s.serve(Y, first.clone(), found([empty.clone()], 20));
+        let both = [ask(X, first.clone(), Lock::None), ask(Z, Want::SpeculativeTake, Lock::None)];
+        assert_eq!(s.asks(), both);
+        s.answer([found([empty.clone(), item.clone()], 20)]);
+    }
+}
+
+#[test]
 fn a_refusal_becomes_an_error_only_once_the_reads_behind_it_are_confirmed() {
     let mut s = start!(async |tx| tx.write(Y, tx.read(X).await?));
     s.serve(X, Want::Exact, text("x", 5, 10));

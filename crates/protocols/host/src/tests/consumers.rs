@@ -1,0 +1,55 @@
+//! Consumers that pass over an empty bag, and the puts that they meet there.
+
+use super::*;
+
+const RUSH: Key = VarId { host: HOST, maker: 1, serial: 3 }.head();
+
+/// `RUSH` is empty, and `BAG` has one item.
+fn with_two_bags() -> Bench {
+    let mut b = Bench::new();
+    for bag in [RUSH, BAG] {
+        b.speculative.begin_transaction(0);
+        b.speculative.mutation(Mutation::Create(bag.var, Shape::Bag, Timestamp(1)));
+    }
+    put(&mut b, 2, BAG);
+    b
+}
+
+fn put(b: &mut Bench, n: u64, bag: Key) {
+    let part = Part { writes: vec![Write::Put(bag.var, Value::default())], ..Part::default() };
+    let (id, priority) = (TxId::new(Timestamp(n), SessionId(1), [HOST]), priority(n));
+    let proposal = Proposal { id, priority, hosts: vec![HOST], part, members: Vec::new() };
+    b.send(n, Request::Commit(proposal.into()));
+}
+
+fn take_from_either(b: &mut Bench, request: u64, call: u64) {
+    let wants = [(RUSH, Want::Item { taken: Taken::default() }), (BAG, Want::SpeculativeTake)];
+    let asks = wants.map(|(key, want)| Ask { key, want, lock: Lock::None }).into();
+    b.send(
+        request,
+        Request::Query(priority(call), Query::Read { asks, at: Timestamp::NEVER }.into()),
+    );
+}
+
+#[test]
+fn a_consumer_waits_for_an_older_put_rather_than_see_an_empty_bag() {
+    let mut b = with_two_bags();
+    take_from_either(&mut b, 10, 10);
+    put(&mut b, 11, RUSH);
+    b.ask(12, RUSH, Want::Item { taken: Taken::default() }, Lock::None);
+    assert_eq!([11, 12].map(|n| b.reply(n)), [None; 2]);
+    b.send(0, Request::Leave(priority(10)));
+    assert!(matches!(b.count_read_by(12), Some(Found::Item { .. })));
+}
+
+#[test]
+fn a_consumer_that_asks_again_no_longer_keeps_a_bag_empty() {
+    let mut b = with_two_bags();
+    take_from_either(&mut b, 10, 10);
+    put(&mut b, 11, RUSH);
+    assert_eq!(b.reply(11), None);
+    let asks =
+        vec![Ask { key: RUSH, want: Want::Item { taken: Taken::default() }, lock: Lock::None }];
+    b.send(12, Request::Query(priority(10), Query::Read { asks, at: Timestamp::NEVER }.into()));
+    assert!(matches!(b.reply(11), Some(Reply::Vote(Vote::Committed(_)))));
+}
