@@ -156,9 +156,21 @@ async def found(operation):
     return [] if (value := await operation) is None else [value]
 
 
+def plain(it):
+    return [it.lease, it.tries, it.job] if isinstance(it, tessel.Claim) else it
+
+
 async def claim(tx, queue, seconds):
-    claimed = await queue.claim(tx, seconds)
-    return [claimed.lease, claimed.tries, claimed.job]
+    return plain(await queue.claim(tx, seconds))
+
+
+async def only_claim(_, queue, seconds, timeout):
+    return plain(await Driver.t.atomically(queue.claim, seconds, timeout=timeout))
+
+
+async def resolved(_, id):
+    results = await Driver.t.resolve_with_results(id)
+    return results and [plain(it.get()) for it in results]
 
 
 def frozen(key):
@@ -228,6 +240,18 @@ FUNCTIONS = {
     "timer.due": lambda tx, timer: found(timer.due(tx)),
     "lease.expires": lambda tx, lease: found(lease.expires(tx)),
     "work-queue.claim": claim,
+    "only_claim": only_claim,
+    "take_later": lambda tx, *sources: tx.take_later(*sources),
+    "take_stock_later": lambda tx, bag: tx.take_later(bag.of(Stock)),
+    "claim_later": lambda tx, seconds, *queues: tx.claim_later(*queues, seconds=seconds),
+    "add_later": lambda tx, var, amount, path, min, max: var.add_later(
+        tx, amount, field=path, min=min, max=max
+    ),
+    "job_of": lambda _, claim: claim,
+    "result": lambda _, later: plain(later.get()),
+    "keep_result": lambda _, later: later.get() and None,
+    "untyped": lambda _, later: later.of().get(),
+    "resolved": resolved,
     "map.entries": lambda tx, map: map.items(tx),
     "map.get": lambda tx, map, key: found(map.get(tx, key)),
     "map.insert": lambda tx, map, key, value: found(map.insert(tx, key, value)),
@@ -254,7 +278,7 @@ def render(value):
             return ["handle", value.id]
         case datetime():
             return value.timestamp()
-        case tessel.Delay():
+        case tessel.Delay() | tessel.Later():
             return None
     return value
 

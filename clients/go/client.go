@@ -138,6 +138,7 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 		next = &attempt{}
 		if err = tx.do(next.fields(), "end", outcome); err == nil && next.number == 0 {
 			if failure == nil {
+				tx.slots.fill(next.results)
 				tx.actions.run()
 			}
 			return failure

@@ -18,6 +18,9 @@ type tuple []any
 
 // decode reads the reply's next value into what result points to.
 func (e *exchange) decode(result any) error {
+	if found, ok := result.(*results); ok {
+		return found.decode(e)
+	}
 	if parts, ok := result.(tuple); ok {
 		count, err := e.decoder.DecodeArrayLen()
 		if count >= 0 && count != len(parts) {

@@ -33,7 +33,8 @@ func NewTimer(tx *Tx) (Timer, error) {
 	return create[Timer](tx, "timer")
 }
 
-// A Target is a [Bag], a [BoundedBag] or a [Queue] of T: what a [Timer] can put an item in.
+// A Target is a [Bag], a [BoundedBag] or a [Queue] of T: what a [Timer] can put an item in, and
+// what [TakeLater] can take one from.
 type Target[T any] interface {
 	Variable
 	accepts(T)

@@ -152,7 +152,7 @@ func (tx *Tx) readReply(reply []byte, result any) error {
 	if err := e.read(reply, result); err != nil {
 		return err
 	}
-	return tx.report(e)
+	return report(e, tx.tell)
 }
 
 // askProcess makes a request that needs no connection.

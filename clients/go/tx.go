@@ -36,10 +36,13 @@ type attempt struct {
 	writes writeLocks
 	// mayRerun is false for a snapshot, whose function may therefore run transactions.
 	mayRerun bool
+	slots    slots
+	// The reply that ends a call has no attempt, but may have the results of the last.
+	results results
 }
 
 // fields are what a reply fills in, unless it is nil because no further attempt is needed.
-func (a *attempt) fields() tuple { return tuple{&a.scope, &a.number, &a.reason} }
+func (a *attempt) fields() tuple { return tuple{&a.scope, &a.number, &a.reason, &a.results} }
 
 // bodyKey marks the context of a running body.
 type bodyKey struct{}
@@ -228,7 +231,7 @@ func (tx *Tx) do(result any, verb string, arguments ...any) error {
 	err := c.exchange(e, c.tokens.Add(1), nil, result, verb, []uint64{tx.call, tx.scope}, arguments)
 	// An insert that cannot decode the value which it replaces has stored its own all the same.
 	if err == nil || errors.Is(err, ErrWrongType) {
-		return cmp.Or(tx.report(e), err)
+		return cmp.Or(report(e, tx.tell), err)
 	}
 	return err
 }

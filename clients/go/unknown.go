@@ -39,15 +39,18 @@ func (tx *Tx) DropUnknownFields() {
 	_ = tx.do(nil, "drop_unknown_fields") // If this fails, so does any write through tx.
 }
 
+// A teller makes a request whose own structs are not reported.
+type teller func(verb string, arguments ...any) error
+
 // report tells the native library what a request has read, and then what it has stored.
 // It follows the request because an insert reads the value that it replaces.
-func (tx *Tx) report(e *exchange) error {
+func report(e *exchange, tell teller) error {
 	if len(e.losses) == 0 && lossy.count.Load() == 0 {
 		return nil
 	}
 	for _, record := range e.whole {
 		if name, ok := lossy.names.Load(record.Type()); ok {
-			if err := tx.tellOfRead(name, record, nil); err != nil {
+			if err := tell.ofRead(name, record, nil); err != nil {
 				return err
 			}
 		}
@@ -60,13 +63,13 @@ func (tx *Tx) report(e *exchange) error {
 		}
 		why := fmt.Sprintf("this would drop the stored field %q, which a %v does not have; keep it in a "+
 			"map[string]any with the tag `tessel:\"*\"`, or call tx.DropUnknownFields() first", it.field, t)
-		if err := tx.tellOfRead(name, it.record, why); err != nil {
+		if err := tell.ofRead(name, it.record, why); err != nil {
 			return err
 		}
 	}
 	for _, record := range e.written {
 		if name, ok := lossy.names.Load(record.Type()); ok {
-			if err := tx.tell("stores", name, reflected{record}); err != nil {
+			if err := tell("stores", name, reflected{record}); err != nil {
 				return err
 			}
 		}
@@ -74,15 +77,15 @@ func (tx *Tx) report(e *exchange) error {
 	return nil
 }
 
-func (tx *Tx) tellOfRead(name any, record reflect.Value, objection any) error {
-	err := tx.tell("has_read", name, reflected{record}, objection)
+func (tell teller) ofRead(name any, record reflect.Value, objection any) error {
+	err := tell("has_read", name, reflected{record}, objection)
 	if errors.Is(err, ErrBadValue) || errors.Is(err, ErrTooLarge) {
-		return tx.tell("has_read", name, nil, objection) // It can be stored only once it has been changed.
+		return tell("has_read", name, nil, objection) // It can be stored only once it has been changed.
 	}
 	return err
 }
 
-// tell makes a request whose own structs are not reported.
+// tell is the teller for this scope.
 func (tx *Tx) tell(verb string, arguments ...any) error {
 	c := tx.client
 	return c.request(c.tokens.Add(1), nil, nil, verb, []uint64{tx.call, tx.scope}, arguments)

@@ -5,36 +5,78 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
 use pyo3::prelude::*;
-use tessel::{Dynamic, Tessel};
+use tessel::{Dynamic, Tessel, blocking};
 use tessel_ffi::{GaveUp, Limit};
+use tokio::task::coop::unconstrained;
 
 use crate::local::Local;
 use crate::task::{Caller, Reply, Task};
-use crate::{lock, with_thread_locals};
+use crate::{lock, values, with_thread_locals};
 
 #[pyclass(frozen, module = "tessel._native")]
-pub struct Call(Local<(Caller, Arc<Mutex<tessel_ffi::Call>>)>);
+pub struct Call(Local<(Caller, Arc<Mutex<State>>)>);
+
+struct State {
+    call: tessel_ffi::Call,
+    /// Kept while the call may have a claim at a host, so that it can withdraw that after `close`.
+    connection: Option<blocking::Tessel>,
+}
 
 #[pymethods]
 impl Call {
     /// Continues the call, given how the last body ended. The task's result is the next attempt, or
     /// none if that body's result stands.
     fn advance(&self, succeeded: Option<bool>) -> PyResult<Task> {
-        let (caller, call) = self.0.get()?.clone();
-        succeeded.into_iter().for_each(|succeeded| lock(&call).end_body(succeeded));
+        let (caller, state) = self.0.get()?.clone();
+        if let Some(succeeded) = succeeded {
+            let state = &mut *lock(&state);
+            state.connection = Some(caller.session.tessel()?);
+            state.call.end_body(succeeded);
+        }
         let reply = |attempt: Option<_>| attempt.map_or(Reply::Value(Dynamic::Nil), Reply::Attempt);
-        Ok(Task::new(caller, poll_fn(move |cx| lock(&call).poll_attempt(cx).map_ok(reply)).boxed()))
+        let work = poll_fn(move |cx| {
+            let State { call, connection } = &mut *lock(&state);
+            let poll = call.poll_attempt(cx);
+            connection.take_if(|_| poll.is_ready() || !call.has_operations());
+            poll.map_ok(reply)
+        });
+        Ok(Task::new(caller, work.boxed()))
     }
 
-    /// Ends the call now. Returns the id of a commit that is left in doubt, or else whether a
-    /// commit has just succeeded.
-    fn give_up(&self) -> (Option<String>, bool) {
-        let Ok((caller, call)) = self.0.get() else { return (None, false) };
-        let give_up = || lock(call).give_up();
-        // Through the connection, if it is open, so that the node hears of it at once.
-        let ended = match caller.session.tessel() {
-            Ok(tessel) => with_thread_locals(|| tessel.block_on(async { give_up() })),
-            Err(_) => give_up(),
+    /// See [`tessel_ffi::later::Results::to_dynamic`].
+    fn results<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let results = lock(&self.0.get()?.1).call.results();
+        values::to_python(py, results.to_dynamic())
+    }
+
+    /// Ends the call, for a caller that must not block while its claim is withdrawn.
+    fn withdraw(&self) -> PyResult<Option<Task>> {
+        let (caller, state) = self.0.get()?.clone();
+        let may_stand = lock(&state).connection.is_some();
+        let work = poll_fn(move |cx| lock(&state).call.poll_give_up(cx));
+        Ok(may_stand
+            .then(|| Task::new(caller, work.map(|_| Ok(Reply::Value(Dynamic::Nil))).boxed())))
+    }
+
+    /// Ends the call. Returns the id of a commit that is left in doubt, or else whether a commit has
+    /// just succeeded.
+    fn give_up(&self, py: Python) -> (Option<String>, bool) {
+        let Ok((caller, state)) = self.0.get() else { return (None, false) };
+        let ending = unconstrained(poll_fn(|cx| lock(state).call.poll_give_up(cx)));
+        let kept = lock(state).connection.take();
+        let ended = match (kept, caller.session.tessel()) {
+            (Some(tessel), _) => py.detach(|| {
+                with_thread_locals(move || {
+                    let ended = tessel.block_on(ending);
+                    if caller.session.closed.is_cancelled() {
+                        tessel.close();
+                    }
+                    ended
+                })
+            }),
+            // Through the connection, if it is open, so that the node hears of it at once.
+            (None, Ok(tessel)) => with_thread_locals(|| tessel.block_on(ending)),
+            (None, Err(_)) => ending.now_or_never().expect("it has no claim to wait for"),
         };
         match ended {
             GaveUp::InDoubt(id) => (Some(id.to_string()), false),
@@ -51,6 +93,6 @@ impl Call {
     ) -> PyResult<Self> {
         let tessel = caller.session.tessel()?.as_async().clone();
         let call = start(tessel, caller.limit.clone());
-        Ok(Self(Local::new((caller, Arc::new(Mutex::new(call))))))
+        Ok(Self(Local::new((caller, Arc::new(Mutex::new(State { call, connection: None }))))))
     }
 }

@@ -166,6 +166,14 @@ impl Connection {
         })
     }
 
+    fn resolve_with_results(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
+        let id: DoubtId = id.parse().map_err(exception)?;
+        self.ask(timeout, |tessel| async move {
+            let results = operations::resolve_with_results(&tessel, &id).await?;
+            Ok(results.map_or(Reply::Value(Dynamic::Nil), Reply::Results))
+        })
+    }
+
     fn export(&self, reference: &Reference, seconds: f64) -> PyResult<Task> {
         let (handle, life) = (reference.handle.clone(), span(seconds).map_err(exception)?);
         self.ask(None, |tessel| async move {

@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tessel::{AnyHandle, Dynamic, binding};
+use tessel_ffi::later::Results;
 use tessel_ffi::{Fault, Limit, span};
 use tokio::time::timeout;
 
@@ -28,6 +29,7 @@ pub enum Reply {
     /// Any handles in it are held by the attempt that read it.
     Value(Dynamic),
     Handle(AnyHandle),
+    Results(Results),
     /// An attempt whose body is to be run.
     Attempt(tessel::Tx),
 }
@@ -130,6 +132,7 @@ impl Task {
         match reply.map_err(exception)? {
             Reply::Value(value) => values::to_python(py, value)?.into_py_any(py),
             Reply::Handle(handle) => Reference::new(handle).into_handle(py)?.into_py_any(py),
+            Reply::Results(results) => values::to_python(py, results.to_dynamic())?.into_py_any(py),
             Reply::Attempt(tx) => Tx::new(tx, self.caller()?.clone()).into_py_any(py),
         }
     }

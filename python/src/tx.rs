@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::FutureExt;
 use pyo3::prelude::*;
 use tessel::{Attempt, Dynamic, HostId, Reason, binding};
-use tessel_ffi::{Arguments, operations, span};
+use tessel_ffi::{Arguments, later, operations, span};
 
 use crate::errors::exception;
 use crate::local::Local;
@@ -71,6 +71,12 @@ impl Tx {
         let work = operations::apply(self.tx()?, &target.handle, verb, args);
         let result = with_thread_locals(|| work.now_or_never());
         result.expect("this operation sends no message").map(drop).map_err(exception)
+    }
+
+    /// See [`later::take`].
+    fn take(&self, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+        let args = arguments(&args)?;
+        self.task(|tx| async move { later::take(&tx, &verb, args).await })
     }
 
     /// See [`operations::name`].

@@ -60,12 +60,14 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
+from ._later import Later
 from ._tracing import use_tracer
 from ._values.codecs import register_codec
 
 __all__ = [
     "BadValue",
     "Claim",
+    "Later",
     "Lease",
     "LeaseLost",
     "TBoundedBag",

@@ -12,6 +12,8 @@ from types import CoroutineType, FunctionType, MethodType
 from . import _native
 from ._errors import BadValue, Error, Misuse, Retry, WrongType
 from ._handle import Handle, reference_of
+from ._jobs import _seconds
+from ._later import Later, expect, type_of_items
 from ._typing import TYPE_CHECKING, Any, Literal, NoReturn, TypeVar
 from ._values import check_write, revive, unchanged
 from ._values.checking import stored_form
@@ -65,6 +67,7 @@ class Attempt(Variables):
         "_ended",
         "_inexact",
         "_is_lent",
+        "_laters",
         "_lent",
         "_native",
         "_read_with_unknown",
@@ -91,6 +94,8 @@ class Attempt(Variables):
         self._read_with_unknown: dict[type, list[Any]] = twin._read_with_unknown if twin else {}
         #: The stored value of each variable or entry whose reading was inexact.
         self._inexact: dict[object, Any] = twin._inexact if twin else {}
+        #: The results that its commit will give, by number.
+        self._laters: dict[int, Later[Any]] = twin._laters if twin else {}
 
     def unchecked(self: A) -> A:
         """The same `tx`, for an object that outlives the body, such as a service or a mock.
@@ -161,6 +166,25 @@ class Attempt(Variables):
         insert = _forward("insert")
         remove = _forward("remove")
         items = _forward("items")
+
+        def take_later(self, *sources):
+            """Takes from the first of these bags and queues that has an item, or else retries.
+
+            Their host chooses the item as it commits, so takers never conflict. See `Later`. The
+            first few may be on another host than the rest, as a rush queue for all workers is.
+            """
+            return self._take("take_later", sources)
+
+        def claim_later(self, *queues, seconds):
+            """As `take_later`, but claims a job as `TWorkQueue.claim` does.
+
+            To store the result is to store the job.
+            """
+            return self._take("claim_later", queues, _seconds(seconds))
+
+    def _take(self, verb: str, sources: tuple[Handle, ...], *args: Any) -> Any:
+        task = self._native.take(verb, [*args, *map(reference_of, sources)])
+        return self._wait(task, verb, expect(self, type_of_items(sources)))
 
     def _read_many(self, cells: Iterable[Handle]) -> Any:
         cells = list(cells)

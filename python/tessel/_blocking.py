@@ -10,10 +10,10 @@ from contextlib import contextmanager
 
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
-from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes
+from ._client import Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse
 from ._handle import Handle
-from ._jobs import Target
+from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
     TArray,
     TBag,
@@ -27,12 +27,16 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
+from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._snapshot import admit_any_thread, next_page, revive_and_forget
 from ._tracing import Trace
 from ._typing import TYPE_CHECKING, Any, TypeVar, overload
 from ._values.overwriting import Loss
+
+if TYPE_CHECKING:
+    from ._jobs import Span
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -108,6 +112,8 @@ class Tx(Attempt):
         @overload
         def get(self, map: TMap[K, T], /, key: K, default: D) -> T | D: ...
         def get(self, *args: Any, **options: Any) -> Any: ...
+        def take_later(self, *sources: TBag[T] | TBoundedBag[T] | TQueue[T]) -> Later[T]: ...
+        def claim_later(self, *queues: TWorkQueue[T], seconds: Span) -> Later[Claim[T]]: ...
         def pop(self, queue: TQueue[T], /) -> T: ...
         def peek(self, source: TQueue[T] | TChan[T], /) -> T: ...
         def len(self, of: Target[Any] | TMap[Any, Any], /) -> int: ...
@@ -242,7 +248,7 @@ class Tessel(Client):
         way. A body that is running by then gets `Timeout` from its next operation. Without a
         timeout this waits for as long as the outcome is unknown.
         """
-        call = self._call(body, timeout)
+        call, faster = self._call(body, timeout), as_claim_later(body)
         try:
             with Trace(body) as trace:
                 try:
@@ -250,7 +256,7 @@ class Tessel(Client):
                     while attempt is not None:
                         tx = Tx(attempt)
                         trace.start_attempt(tx)
-                        result, error = _run(body, tx, args, kwargs)
+                        result, error = _run(faster or body, tx, args, kwargs)
                         trace.end_attempt(error)
                         attempt = _block(call.advance(error is None))
                 except BaseException as stop:
@@ -261,8 +267,10 @@ class Tessel(Client):
                         raise error
                     finally:
                         del error  # Its traceback holds this frame, and so the handles in it.
+            if tx._laters:
+                deliver(call, tx)
             _run_actions(tx)
-            return result
+            return result.get() if faster else result
         except BaseException as stop:
             give_up(call, stop)
             raise
@@ -297,7 +305,21 @@ class Tessel(Client):
 
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """
-        return id == COMMITTED or _block(self._connection().resolve(id, timeout))
+        return results_of_committed(id) is not None or _block(
+            self._connection().resolve(id, timeout)
+        )
+
+    def resolve_with_results(
+        self, id: str, *, timeout: float | None = None
+    ) -> list[Later[Any]] | None:
+        """As `resolve`, but gives None if the commit was not applied, and otherwise its `Later`s.
+
+        They are in the order in which the body made them, and `of` gives each its type. Ask the
+        connection that made the commit: any other may get an empty list.
+        """
+        if (results := results_of_committed(id)) is None:
+            results = _block(self._connection().resolve_with_results(id, timeout))
+        return untyped(results)
 
     def close(self) -> None:
         """Ends the connection, and this program's node if it has one. Waits raise `Closed`."""

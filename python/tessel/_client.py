@@ -21,6 +21,7 @@ from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Misuse, Stopped
 from ._handle import Handle, reference_of
 from ._kinds import Delay
+from ._later import id_of_committed
 from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
 from ._variables import Variables
@@ -30,9 +31,6 @@ R = TypeVar("R")
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
-
-#: The id of a commit that succeeded just as its caller stopped waiting. No host remembers it.
-COMMITTED = "committed"
 
 #: After this long a child connects and enrols, to hold its handles itself. Those that fork only to
 #: exec, or to fork again, are gone before. A forked child's handles are safe however long it takes.
@@ -182,7 +180,7 @@ def give_up(call: _native.Call, stop: BaseException) -> None:
     """Ends a call that `stop` has cut short. If its commit may have been applied, raises an
     `InDoubt` that still stops the program if `stop` would have."""
     id, committed = call.give_up()
-    id = COMMITTED if committed else id
+    id = id_of_committed(call) if committed else id
     # A coroutine that is being closed may raise nothing else, and has no caller to tell.
     if id is None or isinstance(stop, GeneratorExit) or getattr(stop, "id", None) == id:
         return

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 from . import _native
 from ._errors import Misuse
 from ._handle import Handle
-from ._jobs import Lease, Target, TTimer, TWorkQueue
+from ._jobs import Claim, Lease, Target, TTimer, TWorkQueue
+from ._later import Later, expect, number_of
 from ._native import Key
 from ._running import in_body
 from ._signatures import operation, operation_with_default
@@ -91,6 +92,30 @@ class TVar(_Cell, Generic[T]):
 
         return tx._ask(self, "read", then=write)
 
+    @operation
+    def add_later(
+        self,
+        tx: Attempt,
+        amount: int = 1,
+        *,
+        field: str | Sequence[str] = (),
+        min: int | None = None,
+        max: int | None = None,
+    ) -> Later[int]:
+        """Adds to its integer and gives the sum, or retries if that is outside `min` to `max`.
+
+        Its host adds as it commits, so such transactions never conflict. See `Later`. If it holds a
+        record, `field` is the integer's stored name, or the names that lead to it. No validator
+        sees the sum. A sum that needs more than 64 bits raises `Overflow`.
+        """
+        path = [field] if isinstance(field, str) else list(field)
+        return tx._ask(self, "add_later", amount, path, min, max, then=expect(tx, None))
+
+    @operation
+    def write_result(self, tx: Attempt, result: Later[T] | Later[Claim[Any]]) -> None:
+        """Sets it to the result of one of this attempt's operations, as it is stored."""
+        return tx._ask(self, "write_result", number_of(result))
+
 
 class TCopied(_Cell, Generic[T]):
     """A variable for a setting, which many transactions read and few write.
@@ -169,6 +194,11 @@ class TBag(_Holder, Target[T]):
         return tx._do(self, "put", self._checked(item))
 
     @operation
+    def put_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
+        """Puts the result of one of this attempt's operations, as it is stored."""
+        return tx._ask(self, "put_result", number_of(item))
+
+    @operation
     def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
         return self._fetch(tx, "take")
@@ -203,6 +233,11 @@ class TBoundedBag(_Holder, Target[T]):
         return tx._ask(self, "put", self._checked(item))
 
     @operation
+    def put_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
+        """Puts the result of one of this attempt's operations, as it is stored."""
+        return tx._ask(self, "put_result", number_of(item))
+
+    @operation
     def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
         return self._fetch(tx, "take")
@@ -234,6 +269,11 @@ class TQueue(_Holder, Target[T]):
     def push(self, tx: Attempt, item: T) -> Any:
         """Adds an item at the back, or retries if it is full."""
         return (tx._ask if self.capacity else tx._do)(self, "push", self._checked(item))
+
+    @operation
+    def push_result(self, tx: Attempt, item: Later[T] | Later[Claim[Any]]) -> None:
+        """Pushes the result of one of this attempt's operations, as it is stored."""
+        return tx._ask(self, "push_result", number_of(item))
 
     @operation
     def pop(self, tx: Attempt) -> T:

@@ -31,11 +31,11 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import COMMITTED, Addresses, Client, Folder, give_up, routes, transactional
+from ._client import Addresses, Client, Folder, give_up, routes, transactional
 from ._deferred import Deferred
-from ._errors import InDoubt
+from ._errors import Closed, InDoubt
 from ._handle import Handle
-from ._jobs import Target
+from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
     TArray,
     TBag,
@@ -49,6 +49,7 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
+from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
 from ._running import is_from_signal, running
 from ._scope import Scopes
@@ -57,12 +58,15 @@ from ._timeouts import Cancelled, refuse_anyio_3, show_doubts, unsettled, watch_
 from ._tracing import Trace
 from ._values.overwriting import Loss
 
+if TYPE_CHECKING:
+    from ._jobs import Span
+
 __all__ = ["Cancelled", "Snapshot", "Tessel", "Tx", "connect", "open", "transactional"]
 
 T = TypeVar("T")
 K = TypeVar("K")
 D = TypeVar("D")
-Later = Coroutine[Any, Any, T]
+Soon = Coroutine[Any, Any, T]
 Branch = Callable[["Tx"], Awaitable[T] | T]
 
 
@@ -135,55 +139,57 @@ class Tx(Attempt):
 
     if TYPE_CHECKING:
 
-        def modify(self, var: TVar[T], /, change: Callable[[T], T]) -> Later[T]: ...
+        def modify(self, var: TVar[T], /, change: Callable[[T], T]) -> Soon[T]: ...
         @overload
-        def take(self, source: TBag[T] | TBoundedBag[T] | TMVar[T], /) -> Later[T]: ...
+        def take(self, source: TBag[T] | TBoundedBag[T] | TMVar[T], /) -> Soon[T]: ...
         @overload
-        def take(self, counter: TCounter, /, amount: int = 1) -> Later[None]: ...
+        def take(self, counter: TCounter, /, amount: int = 1) -> Soon[None]: ...
         def take(self, *args: Any, **options: Any) -> Any: ...
         @overload
-        def get(self, counter: TCounter, /) -> Later[int]: ...
+        def get(self, counter: TCounter, /) -> Soon[int]: ...
         @overload
-        def get(self, map: TMap[K, T], /, key: K) -> Later[T | None]: ...
+        def get(self, map: TMap[K, T], /, key: K) -> Soon[T | None]: ...
         @overload
-        def get(self, map: TMap[K, T], /, key: K, default: D) -> Later[T | D]: ...
+        def get(self, map: TMap[K, T], /, key: K, default: D) -> Soon[T | D]: ...
         def get(self, *args: Any, **options: Any) -> Any: ...
-        def pop(self, queue: TQueue[T], /) -> Later[T]: ...
-        def peek(self, source: TQueue[T] | TChan[T], /) -> Later[T]: ...
-        def len(self, of: Target[Any] | TMap[Any, Any], /) -> Later[int]: ...
-        def insert(self, map: TMap[K, T], /, key: K, value: T) -> Later[T | None]: ...
+        def take_later(self, *sources: TBag[T] | TBoundedBag[T] | TQueue[T]) -> Soon[Later[T]]: ...
+        def claim_later(self, *queues: TWorkQueue[T], seconds: Span) -> Soon[Later[Claim[T]]]: ...
+        def pop(self, queue: TQueue[T], /) -> Soon[T]: ...
+        def peek(self, source: TQueue[T] | TChan[T], /) -> Soon[T]: ...
+        def len(self, of: Target[Any] | TMap[Any, Any], /) -> Soon[int]: ...
+        def insert(self, map: TMap[K, T], /, key: K, value: T) -> Soon[T | None]: ...
         @overload
-        def remove(self, map: TMap[K, T], /, key: K) -> Later[T | None]: ...
+        def remove(self, map: TMap[K, T], /, key: K) -> Soon[T | None]: ...
         @overload
-        def remove(self, map: TMap[K, T], /, key: K, default: D) -> Later[T | D]: ...
+        def remove(self, map: TMap[K, T], /, key: K, default: D) -> Soon[T | D]: ...
         def remove(self, *args: Any, **options: Any) -> Any: ...
-        def items(self, map: TMap[K, T], /) -> Later[list[tuple[K, T]]]: ...
+        def items(self, map: TMap[K, T], /) -> Soon[list[tuple[K, T]]]: ...
 
     @overload
-    def read(self, cell: TVar[T] | TCopied[T] | TMVar[T] | TChan[T]) -> Later[T]: ...
+    def read(self, cell: TVar[T] | TCopied[T] | TMVar[T] | TChan[T]) -> Soon[T]: ...
     @overload
-    def read(self, cell: TCounter) -> Later[int]: ...
+    def read(self, cell: TCounter) -> Soon[int]: ...
     def read(self, cell: Any) -> Any:
         """The same as `cell.read(tx)`."""
         return self._read(cell)
 
     @overload
-    def read_many(self, cells: Iterable[TVar[T]]) -> Later[list[T]]: ...
+    def read_many(self, cells: Iterable[TVar[T]]) -> Soon[list[T]]: ...
     @overload
-    def read_many(self, cells: Iterable[TCounter]) -> Later[list[int]]: ...
+    def read_many(self, cells: Iterable[TCounter]) -> Soon[list[int]]: ...
     @overload
-    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Later[list[Any]]: ...
-    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Later[list[Any]]:
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Soon[list[Any]]: ...
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Soon[list[Any]]:
         """See `tessel.Tx.read_many`."""
         return self._read_many(cells)
 
     @overload
     def or_else(
         self, first: Callable[[Tx], Awaitable[T]], *others: Callable[[Tx], Awaitable[T]]
-    ) -> Later[T]: ...
+    ) -> Soon[T]: ...
     @overload
-    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Later[Any]: ...
-    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Later[Any]:
+    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Soon[Any]: ...
+    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Soon[Any]:
         """See `tessel.Tx.or_else`."""
         return self._finish(self._scopes.start("`or_else`"), self._or_else, first, *others)
 
@@ -192,7 +198,7 @@ class Tx(Attempt):
         body: Branch[T],
         handler: Callable[[Tx, Any], Awaitable[T] | T],
         errors: type[Exception] | tuple[type[Exception], ...] = Exception,
-    ) -> Later[T]:
+    ) -> Soon[T]:
         """See `tessel.Tx.catch`."""
         return self._finish(self._scopes.start("`catch`"), self._catch, body, handler, errors)
 
@@ -352,7 +358,7 @@ class Tessel(Client):
         `asyncio.wait_for` and `asyncio.timeout` then raise an `InDoubt`, not a `TimeoutError`.
         """
         refuse_anyio_3()
-        call = self._call(body, timeout)
+        call, faster = self._call(body, timeout), as_claim_later(body)
         unsettled.add(id(call))
         try:
             with Trace(body) as trace:
@@ -361,10 +367,12 @@ class Tessel(Client):
                     while attempt is not None:
                         tx = Tx(attempt)
                         trace.start_attempt(tx)
-                        result, error = await _run(body, tx, args, kwargs)
+                        result, error = await _run(faster or body, tx, args, kwargs)
                         trace.end_attempt(error)
                         attempt = await complete(call.advance(error is None))
                 except BaseException as stop:
+                    if isinstance(stop, asyncio.CancelledError):
+                        await _withdraw(call)
                     give_up(call, stop)  # The trace must see the doubt.
                     raise
                 if error is not None:
@@ -372,9 +380,11 @@ class Tessel(Client):
                         raise error
                     finally:
                         del error  # Its traceback holds this frame, and so the handles in it.
+            if tx._laters:
+                deliver(call, tx)
             if tx._actions:
                 await _run_actions(tx)
-            return result
+            return result.get() if faster else result
         except BaseException as stop:
             give_up(call, stop)
             raise
@@ -404,7 +414,17 @@ class Tessel(Client):
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
-        return id == COMMITTED or await complete(self._connection().resolve(id, timeout))
+        return results_of_committed(id) is not None or await complete(
+            self._connection().resolve(id, timeout)
+        )
+
+    async def resolve_with_results(
+        self, id: str, *, timeout: float | None = None
+    ) -> list[Later[Any]] | None:
+        """See `tessel.Tessel.resolve_with_results`."""
+        if (results := results_of_committed(id)) is None:
+            results = await complete(self._connection().resolve_with_results(id, timeout))
+        return untyped(results)
 
     async def close(self) -> None:
         """See `tessel.Tessel.close`."""
@@ -422,6 +442,15 @@ class Tessel(Client):
 
     def _wait(self, task: _native.Task) -> Any:
         return complete(task)
+
+
+async def _withdraw(call: _native.Call) -> None:
+    """Waits a moment for a claim to leave its host. If this is cut short, `give_up` blocks."""
+    try:
+        if task := call.withdraw():
+            await complete(task)
+    except (asyncio.CancelledError, Closed):
+        return
 
 
 async def _run_actions(tx: Tx) -> None:

@@ -12,10 +12,10 @@ use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 use tessel::binding::Mark;
 use tessel::{
-    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, Kind, TBag, TCounter, TMVar,
-    TMap, TVar, Tessel, Tx, binding,
+    Abort, AnyHandle, AnyResult, Attempt, Delay, Dynamic, Error, Failure, HostId, Kind, Later,
+    TBag, TCounter, TMVar, TMap, TVar, Tessel, Tx, binding,
 };
-use tessel_ffi::{Arguments, Fault, operations, reply};
+use tessel_ffi::{Arguments, Fault, later, operations, reply};
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
@@ -42,6 +42,9 @@ struct Driver {
     variables: HashMap<String, (Dynamic, Vec<AnyHandle>)>,
     stock: Stock,
     delays: Vec<Delay>,
+    /// A result is known by its number, as it is to a client of the ABI.
+    results: HashMap<u64, Later<Dynamic>>,
+    stock_result: Option<Later<Stock>>,
     notes: Vec<Dynamic>,
     kept_tx: Option<Tx>,
     commands: HashMap<u64, CancellationToken>,
@@ -72,6 +75,13 @@ struct Place<'a> {
 impl<'a> Place<'a> {
     fn tx(self) -> &'a Tx {
         self.tx.expect("this expression belongs in a transaction")
+    }
+
+    fn keep(self, number: Dynamic) -> Attempt<Dynamic> {
+        let key = number.as_u64().unwrap();
+        let result = binding::numbered_result(self.tx(), key)?;
+        driver(|it| it.results.insert(key, result));
+        Ok(number)
     }
 
     async fn eval_in(self, tx: &Tx, expression: &Json) -> Attempt<Dynamic> {
@@ -192,7 +202,9 @@ impl<'a> Place<'a> {
             }
             "note" => nil(driver(|it| it.notes.push(args.value()))),
             "notes" => driver(|it| it.notes.clone()).into(),
-            "reset" => nil(driver(|it| (it.notes.clear(), it.variables.clear()))),
+            "reset" => {
+                nil(driver(|it| (it.notes.clear(), it.variables.clear(), it.results.clear())))
+            }
             "cancel" => nil(driver(|it| it.commands[&values[0].as_u64().unwrap()].cancel())),
 
             "use_identity" => nil(tessel::use_identity(args.text()?.as_ref())?),
@@ -224,6 +236,40 @@ impl<'a> Place<'a> {
                 let job = reply::decode_job(claim[2].as_slice().unwrap())?;
                 Dynamic::Array(vec![claim[0].clone(), claim[1].clone(), job])
             }
+            "only_claim" => {
+                let queue: tessel::TWorkQueue<Dynamic> = args.handle()?.cast()?;
+                let (duration, timeout) = (args.seconds()?, args.seconds()?);
+                let body = async |tx: &Tx| queue.claim(tx, duration).await;
+                let claim = tessel().atomically_within(timeout, body).await?;
+                self.created.borrow_mut().push(claim.lease.erase());
+                vec![claim.lease.erase().to_dynamic(), claim.tries.into(), claim.job.unwrap()]
+                    .into()
+            }
+            "take_later" | "claim_later" => self.keep(later::take(self.tx(), name, args).await?)?,
+            "add_later" => {
+                self.keep(operations::apply(self.tx(), &args.handle()?, name, args).await?)?
+            }
+            "take_stock_later" => {
+                let bag: TBag<Stock> = args.handle()?.cast()?;
+                let stock = self.tx().take_later(&[&bag]).await?;
+                let number = binding::number_result(&stock);
+                driver(|it| it.stock_result = Some(stock));
+                self.keep(number.into())?
+            }
+            "job_of" => args.value(),
+            "result" | "untyped" => {
+                plain(&driver(|it| it.results[&values[0].as_u64().unwrap()].untyped())?)?
+            }
+            "keep_result" => {
+                let stock = driver(|it| it.stock_result.as_ref().unwrap().get())?;
+                nil(driver(|it| it.stock = stock))
+            }
+            "resolved" => match tessel().resolve_with_results(&args.text()?.parse()?).await? {
+                (tessel::Outcome::Committed, results) => {
+                    results.iter().map(plain).collect::<Result<_, _>>()?
+                }
+                _ => NIL,
+            },
             "fail" => Err(Thrown)?,
             "retry" => self.tx().retry()?,
             "check" => nil(self.tx().check(values[0].as_bool().unwrap())?),
@@ -304,6 +350,15 @@ impl<'a> Place<'a> {
 
 fn nil<T>(_: T) -> Dynamic {
     NIL
+}
+
+/// An item, or `[lease, tries, job]`.
+fn plain(result: &AnyResult) -> Result<Dynamic, Error> {
+    let item = result.get()?;
+    Ok(match result.lease() {
+        Some((lease, tries)) => vec![lease.erase().to_dynamic(), tries.into(), item].into(),
+        None => item,
+    })
 }
 
 fn holds_in(value: &Dynamic) -> Vec<AnyHandle> {

@@ -3,7 +3,7 @@
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { Delay, Handle, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
+import { Claim, Delay, Handle, Later, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
 
 /** An error that a body throws itself. */
 class Thrown extends Error {
@@ -64,6 +64,8 @@ const forms: Table = {
 };
 
 const found = async (value: Promise<unknown>) => [await value].filter((it) => it !== undefined);
+
+const plain = (it: unknown) => (it instanceof Claim ? [it.lease, it.tries, it.job] : it);
 
 const functions: Table = {
   do: (_, ...values) => values.at(-1),
@@ -146,10 +148,18 @@ const functions: Table = {
   },
   "timer.due": ({ tx }, timer) => found(timer.due(tx)),
   "lease.expires": ({ tx }, lease) => found(lease.expires(tx)),
-  "work-queue.claim": async ({ tx }, queue, duration) => {
-    const { lease, tries, job } = await queue.claim(tx, duration);
-    return [lease, tries, job];
-  },
+  "work-queue.claim": ({ tx }, queue, duration) => queue.claim(tx, duration).then(plain),
+  only_claim: ({ signal }, queue, duration, timeout) =>
+    tessel.atomically((tx) => queue.claim(tx, duration), { signal, timeout }).then(plain),
+  take_later: ({ tx }, ...sources) => tx.takeLater(sources),
+  take_stock_later: ({ tx }, bag) => tx.takeLater([bag]),
+  claim_later: ({ tx }, duration, ...queues) => tx.claimLater(queues, duration),
+  add_later: ({ tx }, variable, amount, path, min, max) =>
+    variable.addToFieldLater(tx, path, amount, { min, max }),
+  job_of: (_, claim) => claim,
+  result: (_, later) => plain(later.get()),
+  keep_result: (_, later) => void (keptStock = later.get()),
+  resolved: async (_, id) => (await tessel.resolveWithResults(id))?.map((it) => plain(it.get())),
   "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
   "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
   "map.remove": ({ tx }, map, key) => found(map.remove(tx, key)),
@@ -186,6 +196,7 @@ function render(value: any): unknown {
   if (typeof value === "bigint") return ["int", String(value)];
   if (typeof value !== "object" || value === null) return value ?? null;
   if (value instanceof Handle) return ["handle", value.id];
+  if (value instanceof Later) return null;
   if (value instanceof Date) return value.getTime() / 1000;
   if (value instanceof Uint8Array) return ["bytes", Buffer.from(value).toString("hex")];
   if (Array.isArray(value)) return ["list", ...value.map(render)];

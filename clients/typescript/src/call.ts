@@ -3,6 +3,7 @@
 import { AsyncResource } from "node:async_hooks";
 import { inspect } from "node:util";
 import { TesselError } from "./errors.js";
+import { type Results, received } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
 import { Run, runs } from "./run.js";
 import { type Ending, Scope } from "./scope.js";
@@ -25,7 +26,7 @@ export function refuseNesting(): void {
 export class Call<T> implements Waiter {
   /** Bodies and actions see the caller's `AsyncLocalStorage`, and not that of whoever woke them. */
   readonly #context = new AsyncResource("tessel");
-  #last?: { ending: Ending<T>; actions: (() => unknown)[] };
+  #last?: { ending: Ending<T>; scope: Scope };
   /** When its timeout ends, by `performance.now`. */
   readonly #deadline: number;
   #mayWait: boolean;
@@ -42,9 +43,15 @@ export class Call<T> implements Waiter {
     this.#mayWait = !options?.signal;
   }
 
-  resolve(next: [scope: number, attempt: number, reason: Reason] | null): void {
-    if (next) return this.#context.runInAsyncScope(this.#attempt, this, ...next);
-    const { ending, actions } = this.#last!;
+  resolve(
+    next: [scope: number, attempt: number, reason: Reason, results: Results | null] | null,
+  ): void {
+    if (next && !next[3]) {
+      return this.#context.runInAsyncScope(this.#attempt, this, next[0], next[1], next[2]);
+    }
+    const { ending, scope } = this.#last!;
+    const { actions } = scope;
+    if (next?.[3]) scope.deliver(received(next[3]));
     if (ending.outcome !== "returned") return this.caller.reject(ending.error);
     if (actions.length === 0) return this.caller.resolve(ending.value);
     const acting = this.#context.runInAsyncScope(runActions, null, actions);
@@ -59,7 +66,7 @@ export class Call<T> implements Waiter {
     const scope = new Scope(this.connection, this.token, number);
     const run = new Run();
     const end = (ending: Ending<T>) => {
-      this.#last = { ending, actions: scope.actions };
+      this.#last = { ending, scope };
       this.connection.start(["end", this.token, number, ending.outcome], this);
     };
     scope.run(

@@ -1,6 +1,7 @@
 import { Call, refuseNesting } from "./call.js";
 import { TesselError } from "./errors.js";
-import { type Handle, type Kind, ofKind } from "./kinds.js";
+import { type Handle, type Kind, claimOf, ofKind } from "./kinds.js";
+import { Later, type Results, itemOf, received } from "./later.js";
 import { Connection, askProcess } from "./native.js";
 import { runs } from "./run.js";
 import type { Body } from "./tx.js";
@@ -115,6 +116,17 @@ export class Tessel {
    */
   resolve(id: string, options?: Options): Promise<boolean> {
     return this.#ask(options, "resolve", id);
+  }
+
+  /**
+   * As `resolve`, but gives `null` if the commit was not applied, and otherwise its `Later`s, in the
+   * order in which the body made them. Ask the connection that made the commit: any other may get none.
+   */
+  async resolveWithResults(id: string, options?: Options): Promise<Later<unknown>[] | null> {
+    const results = await this.#ask<Results | null>(options, "resolve_with_results", id);
+    return (
+      results && received(results).map((it) => new Later<unknown>(0, it[2] ? claimOf : itemOf, it))
+    );
   }
 
   /** A reference as text, which keeps its variable for `milliseconds` whoever else holds it. */

@@ -6,4 +6,5 @@ export { Handle, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar 
 export { Claim, Lease, TBoundedBag, TSpreadArray, TTimer, TWorkQueue } from "./kinds.js";
 export { TCopied, TRecordMap } from "./kinds.js";
 export type { CounterOf, Cursor, Due, Kind, Target } from "./kinds.js";
+export { type Guard, Later } from "./later.js";
 export { type Body, Delay, type Reason, Tx } from "./tx.js";

@@ -3,6 +3,7 @@
 // An operation that returns a promise must be awaited. Any other takes effect when it is called.
 
 import { TesselError } from "./errors.js";
+import { type Guard, type Later, type Result, askLater, itemOf, numberOf } from "./later.js";
 import { packed } from "./msgpack.js";
 import { askProcess, decoding, readReply } from "./native.js";
 import { scopeOf } from "./scope.js";
@@ -103,6 +104,54 @@ export class TVar<T> extends Handle {
     const write = () => this.write(tx, change(scope.now("var.reread", this)));
     return scope.track(this.read(tx).then(write));
   }
+
+  /** Sets it to the result of one of this attempt's operations. For a claim, that is its job. */
+  writeResult(tx: Tx, result: Later<T> | Later<Claim<T>>): Promise<void> {
+    return scopeOf(tx).ask("var.write_result", [this, numberOf(result)]);
+  }
+
+  /**
+   * Adds to its integer and gives the sum, or retries if `guard` does not allow that. Its host adds as
+   * it commits, so such transactions never conflict. See `Later`.
+   *
+   * The sum has the type of `amount`. One that is not a safe integer, or for a `bigint` that needs more
+   * than 64 bits, fails the transaction with `Overflow`.
+   */
+  addLater(tx: Tx, amount: number, guard?: Guard): Promise<Later<number>>;
+  addLater(tx: Tx, amount: bigint, guard?: Guard): Promise<Later<bigint>>;
+  addLater(tx: Tx, amount: number | bigint, guard?: Guard): Promise<Later<number | bigint>> {
+    return this.addToFieldLater(tx, [], amount as number, guard);
+  }
+
+  /**
+   * As `addLater`, for a field of the record that it holds. `path` has the field's name, after those of
+   * any fields that lead to it.
+   */
+  addToFieldLater(
+    tx: Tx,
+    path: readonly string[],
+    amount: number,
+    guard?: Guard,
+  ): Promise<Later<number>>;
+  addToFieldLater(
+    tx: Tx,
+    path: readonly string[],
+    amount: bigint,
+    guard?: Guard,
+  ): Promise<Later<bigint>>;
+  addToFieldLater(
+    tx: Tx,
+    path: readonly string[],
+    amount: number | bigint,
+    guard?: Guard,
+  ): Promise<Later<number | bigint>> {
+    const args = [this, amount, path, guard?.min ?? null, guard?.max ?? null];
+    if (typeof amount === "bigint") {
+      return askLater(scopeOf(tx), "var.add_later", args, (it) => BigInt(itemOf<bigint>(it)));
+    }
+    args.push(Number.MIN_SAFE_INTEGER, Number.MAX_SAFE_INTEGER);
+    return askLater(scopeOf(tx), "var.add_later", args);
+  }
 }
 
 /**
@@ -179,6 +228,11 @@ export class TBag<T> extends Handle {
   size(tx: Tx): Promise<number> {
     return scopeOf(tx).ask("bag.len", [this]);
   }
+
+  /** Puts the result of one of this attempt's operations. For a claim, that is its job. */
+  putResult(tx: Tx, result: Later<T> | Later<Claim<T>>): Promise<void> {
+    return scopeOf(tx).ask("bag.put_result", [this, numberOf(result)]);
+  }
 }
 
 /** A bag that makes producers wait while it is full. */
@@ -208,6 +262,11 @@ export class TBoundedBag<T> extends Handle {
   /** The most items that it can hold. */
   get capacity(): number {
     return this.describe()[3];
+  }
+
+  /** Puts the result of one of this attempt's operations. For a claim, that is its job. */
+  putResult(tx: Tx, result: Later<T> | Later<Claim<T>>): Promise<void> {
+    return scopeOf(tx).ask("bounded-bag.put_result", [this, numberOf(result)]);
   }
 }
 
@@ -243,6 +302,11 @@ export class TQueue<T> extends Handle {
   /** The most items that it can hold. */
   get capacity(): number {
     return this.describe()[3] || Infinity;
+  }
+
+  /** Pushes the result of one of this attempt's operations. For a claim, that is its job. */
+  pushResult(tx: Tx, result: Later<T> | Later<Claim<T>>): Promise<void> {
+    return scopeOf(tx).ask("queue.push_result", [this, numberOf(result)]);
   }
 }
 
@@ -522,8 +586,13 @@ export class TWorkQueue<T> extends Handle {
 
   /** Claims the oldest free job until `milliseconds` after the commit, or retries if there is none. */
   claim(tx: Tx, milliseconds: number): Promise<Claim<T>> {
-    const claimOf = (reply: [Lease, number, Uint8Array]) => new Claim<T>(...reply);
-    return scopeOf(tx).ask("work-queue.claim", [this, milliseconds / 1000], claimOf);
+    const [scope, claim, seconds] = [scopeOf(tx), new Claim<T>(), milliseconds / 1000];
+    const fill = (reply: [Lease, number, Uint8Array]) => claim.fill(...reply);
+    const fillLater = (number: number) => (scope.expect(number, (it) => claimOf(it, claim)), claim);
+    return scope.askEither(
+      ["work-queue.claim", [this, seconds], fill],
+      ["claim_later", [seconds, this], fillLater],
+    );
   }
 
   /** How many jobs can be claimed now. This conflicts with every put and claim. */
@@ -545,25 +614,24 @@ export class TWorkQueue<T> extends Handle {
 /** A job that has been claimed. */
 export class Claim<T> {
   /** The right to finish it. */
-  readonly lease: Lease;
+  readonly lease!: Lease;
   /** How many times the job has been claimed, this time included. */
-  readonly tries: number;
+  readonly tries!: number;
   /**
    * Why the job could not be decoded, if it could not. It is claimed all the same: leave its lease
    * to run out, and it goes to another worker or the dead letters.
    */
   readonly error?: TesselError;
-  readonly #job?: T;
+  #job?: T;
 
   /** @internal */
-  constructor(lease: Lease, tries: number, job: Uint8Array) {
-    this.lease = lease;
-    this.tries = tries;
+  fill(lease: Lease, tries: number, job: Uint8Array): this {
     try {
       this.#job = readReply(Buffer.from(job), 0) as T;
     } catch (error) {
-      this.error = error as TesselError;
+      Object.assign(this, { error });
     }
+    return Object.assign(this, { lease, tries });
   }
 
   /**
@@ -574,6 +642,11 @@ export class Claim<T> {
     if (this.error) throw this.error;
     return this.#job as T;
   }
+}
+
+/** @internal */
+export function claimOf<T>([, job, tries, [lease]]: Result, claim = new Claim<T>()): Claim<T> {
+  return claim.fill(lease as Lease, tries, job);
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { TesselError } from "./errors.js";
 import { FloatsRead } from "./floats.js";
+import type { Result } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
 import { hideUnwinding, noteUnwinding } from "./unwinding.js";
 
@@ -11,6 +12,9 @@ const LIMITS = ["Timeout", "Cancelled", "Closed"];
 /** How a body or a branch ended, in the native library's words, with its value or error. */
 export type Ending<T> =
   { outcome: "returned"; value: T } | { outcome: "failed" | "unawaited"; error: unknown };
+
+/** A request that may wait, and what to make of its reply. */
+type Request<T> = [verb: string, args: readonly unknown[], convert: (reply: any) => T];
 
 /** One attempt's body, or one branch of it. */
 export class Scope {
@@ -28,6 +32,12 @@ export class Scope {
   #requests = 0;
   #hasFailed = false;
   readonly #floats: FloatsRead;
+  /** What to do with each result of the attempt's commit, by its number. */
+  #expected?: Map<number, (result: Result) => unknown>;
+  /** Whether an attempt's body has been called, and has yet to return or make a request. */
+  #isStarting = false;
+  /** Starts the request that `askEither` has held back. It is given what the body has returned. */
+  #heldBack?: (returned?: unknown) => void;
 
   constructor(
     readonly connection: Connection,
@@ -70,6 +80,33 @@ export class Scope {
     return operation;
   }
 
+  /**
+   * Makes the request `usual`. But if the body only returns this operation, and so cannot look at its
+   * value, it makes the request `alone` instead.
+   */
+  askEither<T>(usual: Request<T>, alone: Request<T>): Promise<T> {
+    if (!this.#isStarting) return this.ask(...usual);
+    let [verb, args, convert] = usual;
+    const operation = this.#begin<T>((reply) => convert(reply));
+    this.#heldBack = (returned) => {
+      this.#heldBack = undefined;
+      if (returned === operation && !operation.isClaimed) [verb, args, convert] = alone;
+      this.connection.start([verb, this.call, this.number, ...args], operation);
+      operation.started();
+    };
+    return operation;
+  }
+
+  /** Has `receive` called with the result that has this number, if the attempt commits. */
+  expect(number: number, receive: (result: Result) => unknown): void {
+    if (this.outer) this.outer.expect(number, receive);
+    else (this.#expected ??= new Map()).set(number, receive);
+  }
+
+  deliver(results: Result[]): void {
+    for (const result of results) this.#expected?.get(result[0])?.(result);
+  }
+
   /** Counts other work as an operation. */
   track<T>(work: Promise<T>): Promise<T> {
     const operation = this.#begin<T>();
@@ -100,13 +137,26 @@ export class Scope {
       });
     };
     try {
-      Promise.resolve(body()).then(returned, failed);
+      Promise.resolve(this.#start(body)).then(returned, failed);
     } catch (error) {
       failed(error);
     }
   }
 
+  #start<T>(body: () => T): T {
+    let returned: T | undefined;
+    this.#isStarting = !this.outer;
+    try {
+      return (returned = body());
+    } finally {
+      this.#isStarting = false;
+      this.#heldBack?.(returned);
+    }
+  }
+
   #count(): void {
+    this.#isStarting = false;
+    this.#heldBack?.();
     this.#requests++;
     this.forgotten ||= this.isLingering;
   }
@@ -154,6 +204,11 @@ class Operation<T> extends Promise<T> implements Waiter {
     this.#convert = convert;
     this.#fulfil = fulfil;
     this.#fail = fail;
+  }
+
+  /** Whether anyone has asked for its result. */
+  get isClaimed(): boolean {
+    return this.#isClaimed;
   }
 
   /**

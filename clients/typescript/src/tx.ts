@@ -1,8 +1,9 @@
 import { Retry, TesselError } from "./errors.js";
-import { TCounter, ofKind, safeCount } from "./kinds.js";
-import type { CounterOf, TCopied, TRecordMap } from "./kinds.js";
+import { TCounter, claimOf, ofKind, safeCount } from "./kinds.js";
+import type { Claim, CounterOf, TCopied, TRecordMap, Target } from "./kinds.js";
 import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } from "./kinds.js";
 import type { TBoundedBag, TSpreadArray, TTimer, TVar, TWorkQueue } from "./kinds.js";
+import { type Later, askLater } from "./later.js";
 import { askProcess } from "./native.js";
 import { type Ending, Scope, scopeOf } from "./scope.js";
 
@@ -95,6 +96,21 @@ export class Tx {
   afterCommit(action: () => unknown): void {
     this.scope.now("admit");
     this.scope.actions.push(action);
+  }
+
+  /**
+   * Takes from the first of `sources` that has an item, or retries if none has.
+   *
+   * Their host chooses the item as it commits, so takers never conflict. See `Later`. The first few
+   * sources may be on another host than the rest, as a rush queue for all workers is.
+   */
+  takeLater<T>(sources: readonly Target<T>[]): Promise<Later<T>> {
+    return askLater(this.scope, "take_later", [...sources]);
+  }
+
+  /** As `takeLater`, but claims a job as `TWorkQueue.claim` does. */
+  claimLater<T>(queues: readonly TWorkQueue<T>[], milliseconds: number): Promise<Later<Claim<T>>> {
+    return askLater(this.scope, "claim_later", [milliseconds / 1000, ...queues], claimOf<T>);
   }
 
   /** Reads variables and counters in one round, whichever hosts they are on. */

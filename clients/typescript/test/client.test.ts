@@ -274,3 +274,22 @@ test("a record's fields are read back whatever their names", async () => {
     assert.deepEqual(await tessel.atomically((tx) => variable.read(tx)), [record, record]);
   }
 });
+
+test("a sum that a number would round is an overflow, unless the amount is a bigint", async () => {
+  const most = await tessel.atomically((tx) => tx.var(Number.MAX_SAFE_INTEGER));
+  await appliesNothing((tx) => most.addLater(tx, 1), "Overflow");
+  assert.equal((await tessel.atomically((tx) => most.addLater(tx, 2n))).get(), 2n ** 53n + 1n);
+});
+
+test("a body that returns its claim, but also uses it or does more, gets an ordinary one", async () => {
+  const jobs = await tessel.atomically((tx) => tx.workQueue<number>(1));
+  await tessel.atomically((tx) => jobs.put(tx, 1));
+  let seen;
+  await tessel.atomically((tx) => {
+    const claim = jobs.claim(tx, 60_000);
+    void claim.then((it) => (seen = it.job));
+    return claim;
+  });
+  assert.equal(seen, 1);
+  await appliesNothing((tx) => (jobs.claim(tx, 60_000), target.add(tx)));
+});

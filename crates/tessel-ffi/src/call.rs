@@ -5,14 +5,15 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tessel::{Abort, Attempt, DoubtId, Error, Failure, Tessel, Tx, binding};
+use tessel::{Abort, Attempt, DoubtId, Dynamic, Error, Failure, Later, Tessel, Tx, binding};
 
+use crate::later::Results;
 use crate::{Fault, Limit};
 
 /// A transaction whose body runs in another language.
@@ -33,6 +34,8 @@ pub struct Call {
 struct Handover {
     attempt: Option<Tx>,
     succeeded: Option<bool>,
+    /// Those of the last attempt, if its body has succeeded.
+    results: Vec<(u64, Later<Dynamic>)>,
 }
 
 /// How a call stood when it was given up.
@@ -90,6 +93,7 @@ impl Call {
         };
         let Poll::Ready(result) = running.poll_unpin(cx) else {
             let attempt = self.handover.lock().attempt.take();
+            attempt.iter().for_each(|tx| self.limit.shorten_standing(tx));
             return attempt.map_or(Poll::Pending, |tx| Poll::Ready(Ok(Some(tx))));
         };
         (self.running, self.ending) = (None, GaveUp::after(&result));
@@ -101,16 +105,26 @@ impl Call {
         })
     }
 
-    /// Ends the call without waiting, unless it has ended already, and says how it stands.
-    pub fn give_up(&mut self) -> GaveUp {
-        if let Some(mut running) = self.running.take() {
+    /// Whether the last body has left operations for its commit.
+    pub fn has_operations(&self) -> bool {
+        !self.handover.lock().results.is_empty()
+    }
+
+    /// The results of those operations, once the call has committed.
+    pub fn results(&self) -> Results {
+        let known = |(number, later): &(u64, Later<_>)| Some((*number, later.untyped().ok()?));
+        Results(self.handover.lock().results.iter().filter_map(known).collect())
+    }
+
+    /// Ends the call, unless it has ended already, and says how it stands. This waits only if the call
+    /// [has operations](Self::has_operations), for a moment, to hear that its claim has been withdrawn.
+    pub fn poll_give_up(&mut self, cx: &mut Context) -> Poll<GaveUp> {
+        if let Some(running) = &mut self.running {
             self.limit.cancel();
-            if let Poll::Ready(result) = running.poll_unpin(&mut Context::from_waker(Waker::noop()))
-            {
-                self.ending = GaveUp::after(&result);
-            }
+            let result = ready!(running.poll_unpin(cx));
+            (self.running, self.ending) = (None, GaveUp::after(&result));
         }
-        self.ending.clone()
+        Poll::Ready(self.ending.clone())
     }
 }
 
@@ -141,8 +155,12 @@ async fn run_snapshot(
 
 /// Gives the client an attempt, and waits to hear how its body ended.
 async fn hand_over(tx: &Tx, handover: &Mutex<Handover>) -> Attempt<()> {
-    handover.lock().attempt = Some(binding::share(tx));
+    *handover.lock() = Handover { attempt: Some(binding::share(tx)), ..Handover::default() };
     // The client polls again after `end_body`, so no waker is needed.
     let ended = poll_fn(|_| handover.lock().succeeded.take().map_or(Poll::Pending, Poll::Ready));
-    if ended.await { Ok(()) } else { Err(Abort::new("the body failed")) }
+    if !ended.await {
+        return Err(Abort::new("the body failed"));
+    }
+    handover.lock().results = binding::numbered_results(tx);
+    Ok(())
 }

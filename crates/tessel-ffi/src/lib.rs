@@ -8,6 +8,7 @@
 //!
 //! - [`Call`] is the library's retry loop, advanced one attempt at a time.
 //! - [`operations`] names every operation on every kind of variable.
+//! - [`later`] has those that a host runs at the commit, and their results.
 //! - [`Limit`] ends a call's waits at its deadline, or when it is cancelled.
 //! - [`holds`] keeps the variables that the client has handles on.
 //! - [`Fault`] sorts errors into the [`ErrorKind`]s that every language has.
@@ -19,6 +20,7 @@ mod arguments;
 mod call;
 mod fault;
 pub mod holds;
+pub mod later;
 mod limit;
 pub mod operations;
 pub mod reply;

@@ -60,6 +60,13 @@ impl Limit {
         Ok(())
     }
 
+    /// Has the attempt's claim, if it finds no item, park before the deadline.
+    pub(crate) fn shorten_standing(&self, tx: &Tx) {
+        if let Some(deadline) = self.0.deadline {
+            binding::park_before(tx, deadline);
+        }
+    }
+
     fn is_late(&self) -> bool {
         self.0.deadline.is_some_and(|deadline| deadline <= Instant::now())
     }

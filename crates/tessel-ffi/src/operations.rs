@@ -13,6 +13,7 @@ use tessel::{
     TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
+use crate::later::{self, Results};
 use crate::{Arguments, ErrorKind, Fault, reply};
 
 /// Makes a variable.
@@ -77,7 +78,15 @@ pub fn prefix(kind: Kind) -> &'static str {
 }
 
 /// Acts on a variable.
-pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> Attempt<Dynamic> {
+pub async fn apply(
+    tx: &Tx,
+    target: &AnyHandle,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    if matches!(verb, "write_result" | "push_result" | "put_result") {
+        return Box::pin(later::store(tx, target, args.number()?)).await;
+    }
     match target.kind() {
         _ if verb == "scan" => Box::pin(crate::scan::scan(tx, target, args)).await,
         Kind::Var => var(tx, target.cast()?, verb, args).await,
@@ -106,6 +115,7 @@ pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> 
 async fn var(tx: &Tx, var: TVar<Dynamic>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
     match verb {
         "read" => var.read(tx).await,
+        "add_later" => Box::pin(later::add(tx, &var, args)).await,
         "reread" => binding::reread(tx, &var.erase()),
         "write" => var.write(tx, args.value()).map(nil),
         _ => unknown(verb),
@@ -375,9 +385,15 @@ pub async fn hosts(tessel: &Tessel) -> Result<Dynamic, Error> {
 /// Whether a commit that was left in doubt was applied. A forgotten outcome is an error, because a
 /// third value could be mistaken for false.
 pub async fn resolve(tessel: &Tessel, id: &DoubtId) -> Result<bool, Fault> {
-    match tessel.resolve(id).await? {
-        Outcome::Committed => Ok(true),
-        Outcome::NotApplied => Ok(false),
+    Ok(resolve_with_results(tessel, id).await?.is_some())
+}
+
+/// As [`resolve`], but gives the commit's results if it was applied. Their numbers are zero.
+pub async fn resolve_with_results(tessel: &Tessel, id: &DoubtId) -> Result<Option<Results>, Fault> {
+    let (outcome, results) = tessel.resolve_with_results(id).await?;
+    match outcome {
+        Outcome::Committed => Ok(Some(Results(results.into_iter().map(|it| (0, it)).collect()))),
+        Outcome::NotApplied => Ok(None),
         Outcome::Forgotten => {
             let message = format!("the cluster no longer knows whether {id} committed");
             Err(Fault::new(ErrorKind::Forgotten, message))

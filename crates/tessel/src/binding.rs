@@ -16,6 +16,9 @@ pub use crate::key::orders::may_lose_key;
 pub use crate::key::{Mark, Placing};
 pub use crate::kinds::record_map::layout::RecordLayout;
 pub use crate::kinds::spread::place_of as part_of_spread_map;
+pub use crate::later::dynamic::{
+    add_later, number_result, numbered_result, numbered_results, park_before,
+};
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
 use crate::unknown::memory;
@@ -72,6 +75,16 @@ pub fn note_record(tx: &Tx, kind: &str, record: &Dynamic, objection: Option<Stri
         Some(objection) => tx.remember_loss(kind, fingerprint, &objection),
         None => tx.forget_loss(fingerprint),
     }
+}
+
+/// As [`note_record`], for a record in a result, which is read after its attempt has ended.
+pub fn note_record_of_result(
+    cluster: ClusterId,
+    kind: &str,
+    record: &Dynamic,
+    objection: Option<String>,
+) {
+    memory::note(memory::fingerprint(cluster, kind, digest(record)), objection.as_deref());
 }
 
 /// Fails the attempt if it has read a record of this `kind` with a loss, or if an earlier attempt

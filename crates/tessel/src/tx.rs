@@ -58,6 +58,8 @@ pub(crate) struct Notes {
     pub(crate) unknown: Unknown,
     /// The values that it has decoded which have handles in them.
     pub(crate) referring: Vec<Value>,
+    /// The results that a binding knows by number, in order.
+    pub(crate) numbered: Vec<(u64, worker::Later, Id)>,
 }
 
 type Action = Box<dyn FnOnce() + Send>;

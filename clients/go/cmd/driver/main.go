@@ -3,11 +3,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"reflect"
 	"runtime"
@@ -222,9 +224,58 @@ func (p place) functions() map[string]any {
 			return tessel.Arm(p.tx, timer, target.(tessel.Target[any]), item, due)
 		},
 		"work-queue.claim": func(queue tessel.WorkQueue[any], duration time.Duration) (any, error) {
-			claim, err := queue.Claim(p.tx, duration)
-			job, _ := claim.Job()
-			return []any{claim.Lease, claim.Tries, job}, err
+			return plain(queue.Claim(p.tx, duration))
+		},
+		"only_claim": func(queue tessel.WorkQueue[any], duration, timeout time.Duration) (any, error) {
+			ctx, cancel := context.WithTimeout(p.ctx, timeout)
+			defer cancel()
+			return plain(tessel.Atomically(ctx, client, func(tx *tessel.Tx) (tessel.Claim[any], error) { return queue.Claim(tx, duration) }))
+		},
+		"take_later": func(handles ...any) (any, error) {
+			var sources []tessel.Target[any]
+			for _, it := range handles {
+				if sources = append(sources, tessel.Bag[any]{Handle: untyped(it)}); untyped(it).Kind() == "queue" {
+					sources[len(sources)-1] = tessel.Queue[any]{Handle: untyped(it)}
+				}
+			}
+			return tessel.TakeLater(p.tx, sources...)
+		},
+		"take_stock_later": func(bag any) (any, error) { return tessel.TakeLater(p.tx, tessel.Bag[stock]{Handle: untyped(bag)}) },
+		"add_later": func(v tessel.Var[any], amount int64, path []string, least, most any) (any, error) {
+			guard := tessel.Between(cmp.Or(least, any(int64(math.MinInt64))).(int64), cmp.Or(most, any(int64(math.MaxInt64))).(int64))
+			return tessel.AddToFieldLater[int64](p.tx, v, path, amount, guard)
+		},
+		"var.write_result": func(v tessel.Var[any], result any) error {
+			if sum, ok := result.(tessel.Later[int64]); ok {
+				return tessel.Var[int64]{Handle: v.Handle}.WriteResult(p.tx, sum)
+			}
+			return v.WriteResult(p.tx, result.(tessel.Later[any]))
+		},
+		"job_of": tessel.JobOf[any],
+		"result": func(later any) (any, error) {
+			if claim, ok := later.(tessel.Later[tessel.Claim[any]]); ok {
+				return plain(claim.Get())
+			}
+			return call(reflect.ValueOf(later).MethodByName("Get"), nil)
+		},
+		"keep_result": func(later tessel.Later[stock]) (err error) {
+			keptStock, err = later.Get()
+			return err
+		},
+		"untyped": func(later tessel.Later[stock]) (any, error) {
+			result, _ := later.Untyped()
+			return decoded(result)
+		},
+		"resolved": func(id string) (any, error) {
+			results, committed, err := client.ResolveWithResults(p.ctx, id)
+			if !committed {
+				return nil, err
+			}
+			values := make([]any, len(results))
+			for i := 0; i < len(results) && err == nil; i++ {
+				values[i], err = decoded(results[i])
+			}
+			return values, err
 		},
 
 		"fail":           func() error { return thrown{} },
@@ -263,6 +314,18 @@ func (p place) functions() map[string]any {
 		"name.unregister": p.tx.Unregister,
 		"name.names":      p.tx.Names,
 	}
+}
+
+func plain(claim tessel.Claim[any], err error) (any, error) {
+	job, _ := claim.Job()
+	return []any{claim.Lease, claim.Tries, job}, err
+}
+
+func decoded(result tessel.Result) (item any, err error) {
+	if err = result.Decode(&item); result.Tries > 0 {
+		item = []any{result.Lease, result.Tries, item}
+	}
+	return item, err
 }
 
 // A stock is the record that older reads.
@@ -312,8 +375,9 @@ var makers = map[string]any{
 	"new.spread_record_map": tessel.NewSpreadRecordMap[any, any], "record-map.field": tessel.Field[any, any, any],
 	"record-map.field_many": tessel.FieldMany[any, any, any],
 	"name.lookup":           tessel.Lookup[tessel.Handle], "name.wait_for": tessel.WaitFor[tessel.Handle],
-	"lookup_bag": tessel.Lookup[tessel.Bag[any]],
-	"read_vars":  tessel.ReadVars[any], "read_counters": tessel.ReadCounters,
+	"claim_later": tessel.ClaimLater[any],
+	"lookup_bag":  tessel.Lookup[tessel.Bag[any]],
+	"read_vars":   tessel.ReadVars[any], "read_counters": tessel.ReadCounters,
 }
 
 var casts = map[string]any{

@@ -116,7 +116,7 @@ impl Client {
                 let job = self.add_job(token, limit.clone())?;
                 self.drive(&job, |job| job.begin(Call::snapshot(tessel, limit, lifetime)))
             }
-            "connect" | "hosts" | "resolve" | "export" | "import" => {
+            "connect" | "hosts" | "resolve" | "resolve_with_results" | "export" | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = self.question(verb, args)?;
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
@@ -143,6 +143,11 @@ impl Client {
             "resolve" => {
                 let id: DoubtId = args.text()?.parse()?;
                 async move { Ok(operations::resolve(&tessel, &id).await?.into()) }.boxed()
+            }
+            "resolve_with_results" => {
+                let id: DoubtId = args.text()?.parse()?;
+                let resolve = async move { operations::resolve_with_results(&tessel, &id).await };
+                resolve.map(|results| Ok(results?.map_or(Dynamic::Nil, process::lend))).boxed()
             }
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
@@ -223,7 +228,14 @@ impl Client {
         }
         self.run_queued(&self.inbox.close());
         let jobs = self.jobs.lock().take().unwrap_or_default();
-        jobs.values().for_each(|job| job.lock(&self.completions).close());
+        // Every call has been woken. Those with claims end as soon as these have been withdrawn.
+        for job in jobs.values() {
+            while !job.lock(&self.completions).close() {
+                self.wakeups.wait().await;
+                self.run_woken();
+                tokio::task::yield_now().await;
+            }
+        }
         let connection = self.connection.lock().take();
         if let Some(Connection { tessel, _holder: enlisted }) = connection {
             drop(enlisted);

@@ -123,8 +123,12 @@ impl Locked<'_> {
         Poll::Ready(reply)
     }
 
-    /// Answers every waiting request, because the client has been closed.
-    pub fn close(&mut self) {
+    /// Answers every waiting request, because the client has been closed. If the job's claim is still being
+    /// withdrawn, this does nothing and returns false.
+    pub fn close(&mut self) -> bool {
+        if self.state.transaction.as_ref().is_some_and(Transaction::may_stand) {
+            return false;
+        }
         for token in self.state.waiting.keys().copied().collect::<Vec<_>>() {
             match self.poll(token) {
                 Poll::Ready(reply) => self.complete(token, reply),
@@ -132,6 +136,7 @@ impl Locked<'_> {
             }
         }
         *self.state = State { closed: true, ..State::default() };
+        true
     }
 
     /// Whether nothing is left of the job. It is true only once, since the token may be used again.

@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessel::{AnyHandle, Delay, Dynamic, Kind};
+use tessel::{AnyHandle, ClusterId, Delay, Dynamic, Kind, binding};
 
 use super::{Reply, unknown};
+use crate::later::Results;
 use crate::{Arguments, ErrorKind, Fault, holds, operations};
 
-static HOLDS: Mutex<BTreeMap<u64, AnyHandle>> = Mutex::new(BTreeMap::new());
+static HOLDS: Mutex<BTreeMap<u64, Box<dyn Send>>> = Mutex::new(BTreeMap::new());
 static NEXT_HOLD: AtomicU64 = AtomicU64::new(1);
 
 /// A delay crosses the ABI as its end, in microseconds since this instant.
@@ -25,6 +26,13 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
         "release" => {
             let released = HOLDS.lock().remove(&arguments.number()?);
             released.map(|_| Dynamic::Nil).ok_or_else(|| Fault::misuse("there is no such hold"))?
+        }
+        "has_read" => {
+            let cluster = ClusterId(arguments.number::<i64>()?.cast_unsigned());
+            let (kind, record) = (arguments.text()?, arguments.value());
+            let objection = arguments.optional(Arguments::text)?;
+            binding::note_record_of_result(cluster, &kind, &record, objection);
+            Dynamic::Nil
         }
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
@@ -42,9 +50,22 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
 
 /// Holds a variable until a `release` request names the number that this returns.
 pub fn hold(handle: &AnyHandle) -> u64 {
-    let (number, hold) = (NEXT_HOLD.fetch_add(1, Ordering::Relaxed), holds::keep(handle));
-    HOLDS.lock().insert(number, hold);
+    keep(holds::keep(handle))
+}
+
+fn keep(keeper: impl Send + 'static) -> u64 {
+    let number = NEXT_HOLD.fetch_add(1, Ordering::Relaxed);
+    HOLDS.lock().insert(number, Box::new(keeper));
     number
+}
+
+/// `[results, cluster, hold]`. No attempt holds the handles in results. So if there are any, the reply
+/// carries a hold for the client to release, and otherwise zero.
+pub fn lend(results: Results) -> Dynamic {
+    let cluster = results.0.first().map_or(0, |it| it.1.cluster().0).cast_signed();
+    let (list, has_handles) = (results.to_dynamic(), results.0.iter().any(|it| it.1.has_handles()));
+    let hold = if has_handles { keep(results) } else { 0 };
+    Dynamic::Array(vec![list, cluster.into(), hold.into()])
 }
 
 /// The delay that a `delay` request answered with `end`.

@@ -16,7 +16,7 @@ use tessel::binding::{self, Branch};
 use tessel::{AnyHandle, Attempt, Dynamic, HostId, Reason, Tx};
 
 use super::{Reply, process, unknown};
-use crate::{Arguments, Call, ErrorKind, Fault, operations};
+use crate::{Arguments, Call, ErrorKind, Fault, later, operations};
 
 const UNAWAITED: &str = "an operation was never awaited, so the transaction was not applied";
 const OUTER_SCOPE: &str = "a `tx` was used while a branch of it was running; a branch must use \
@@ -67,10 +67,12 @@ impl Transaction {
         Self { call, body: None, misuse: None, scopes: 0 }
     }
 
-    /// `[scope, attempt, reason]` for the next attempt, or nil if the last body's result stands.
+    /// `[scope, attempt, reason, nil]` for the next attempt, unless the last body's result stands.
     pub fn poll_attempt(&mut self, cx: &mut Context) -> Poll<Reply> {
         let Some(tx) = ready!(self.call.poll_attempt(cx))? else {
-            return Poll::Ready(self.misuse.map(Fault::misuse).map_or(Ok(Dynamic::Nil), Err));
+            return Poll::Ready(
+                self.misuse.map(Fault::misuse).map_or_else(|| Ok(self.done()), Err),
+            );
         };
         let reason = match tx.reason() {
             Reason::First => "first",
@@ -78,7 +80,8 @@ impl Transaction {
             Reason::Woken => "woken",
         };
         let scope = self.new_scope();
-        let reply = Dynamic::Array(vec![scope.into(), tx.attempt().into(), reason.into()]);
+        let reply =
+            Dynamic::Array(vec![scope.into(), tx.attempt().into(), reason.into(), Dynamic::Nil]);
         let body = Body {
             tx: Arc::new(tx),
             scope,
@@ -89,6 +92,20 @@ impl Transaction {
         };
         (self.body, self.misuse) = (Some(body), None);
         Poll::Ready(Ok(reply))
+    }
+
+    /// The call's last reply: nil, or else attempt zero and the results.
+    fn done(&self) -> Dynamic {
+        let results = self.call.results();
+        if results.is_empty() {
+            return Dynamic::Nil;
+        }
+        Dynamic::Array(vec![0.into(), 0.into(), "done".into(), process::lend(results)])
+    }
+
+    /// Whether it may have a claim at a host, which takes a moment to withdraw.
+    pub fn may_stand(&self) -> bool {
+        self.call.has_operations()
     }
 
     /// Whether the client has an attempt whose body has not ended.
@@ -143,6 +160,8 @@ impl Transaction {
                 let cells = args.rest(Arguments::handle)?;
                 wait(async move { operations::read_many(&tx, &cells).await })
             }
+            "take_later" => wait(async move { later::take(&tx, "take_later", args).await }),
+            "claim_later" => wait(async move { later::take(&tx, "claim_later", args).await }),
             _ => operation(tx, verb, args)?,
         })
     }

@@ -1,14 +1,17 @@
 //! Operations that a host runs at the commit. This is the typed wrapper of the worker's deferred steps.
 
+pub(crate) mod dynamic;
 mod take;
 mod update;
 
+use std::collections::HashMap;
 use std::fmt;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::deferred::Returned;
-use tessel_wire::{HostId, VarId};
+use tessel_wire::{HostId, TxId, VarId};
 use tessel_worker::{self as worker, Items, Resolution, Store};
 
 pub use self::take::Source;
@@ -166,6 +169,16 @@ impl AnyResult {
         holding::decoding_for(&self.worker, || value::decode(&self.result.value, id))
     }
 
+    /// The cluster that it came from.
+    pub fn cluster(&self) -> crate::ClusterId {
+        self.cluster
+    }
+
+    /// Whether it has any handle in it, or a lease.
+    pub fn has_handles(&self) -> bool {
+        !self.result.value.refs().is_empty() || self.result.lease.is_some()
+    }
+
     /// If it is a claimed job, its lease and how many times it has been claimed.
     pub fn lease(&self) -> Option<(Lease, u32)> {
         let (var, tries) = self.result.lease?;
@@ -180,19 +193,30 @@ impl fmt::Debug for AnyResult {
     }
 }
 
+/// For each commit that was left in doubt, the results that the connection had worked out itself.
+pub(crate) type OwnResults = Mutex<HashMap<TxId, Vec<worker::Later>>>;
+
 impl Tessel {
     /// As [`resolve`](Self::resolve). If the commit was applied, it also gives the results of its
     /// [`Later`] operations, in the order in which the body made them.
+    ///
+    /// Ask the connection that made the commit. Any other gets no results if the worker ran the
+    /// operations itself, as it does when a host cannot.
     pub async fn resolve_with_results(&self, id: &DoubtId) -> Result<(Outcome, Vec<AnyResult>)> {
         let worker = &self.link().worker;
         // This is boxed so that it does not enlarge every future that might need it.
-        let (resolution, results) =
+        let (resolution, mut results) =
             Box::pin(worker.resolve_with_results(&id.0)).await.map_err(Error::from_core)?;
         let outcome = match resolution {
             Resolution::Committed(_) => Outcome::Committed,
             Resolution::NotApplied => Outcome::NotApplied,
             Resolution::Forgotten => Outcome::Forgotten,
         };
+        if outcome == Outcome::NotApplied {
+            self.own_results().lock().remove(&id.0.id);
+        } else if outcome == Outcome::Committed && results.is_empty() {
+            results = self.own_results().lock().get(&id.0.id).cloned().unwrap_or_default();
+        }
         let untyped = |later: worker::Later| {
             Some(AnyResult {
                 result: later.get()?,

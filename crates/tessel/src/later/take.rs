@@ -47,7 +47,7 @@ impl Tx {
                 Supply::Items(if kind == Kind::Queue { Items::Queue(var) } else { Items::Bag(var) })
             };
             let supplies = sources.iter().map(|it| id(it).map(supply)).collect::<Result<_>>()?;
-            let core = self.core.take_later(supplies).await?;
+            let core = self.take_first(supplies).await?;
             Ok(Later::plain(self, core, id(&sources[0])?))
         })
     }
@@ -60,10 +60,16 @@ impl Tx {
     ) -> impl Future<Output = Attempt<Later<Claim<T>>>> {
         self.operation("`Tx::claim_later`", async move {
             let supply = |queue: &&TWorkQueue<T>| Ok(Supply::Jobs(queue.core(self)?, duration));
-            let core =
-                self.core.take_later(queues.iter().map(supply).collect::<Result<_>>()?).await?;
+            let core = self.take_first(queues.iter().map(supply).collect::<Result<_>>()?).await?;
             Ok(Later { core, tx: self.share(), from: queues[0].id(), decode: decode_claim })
         })
+    }
+
+    async fn take_first(&self, supplies: Vec<Supply>) -> Attempt<worker::Later> {
+        if let Some(deadline) = self.deadline {
+            super::dynamic::park_before(self, deadline.into_std());
+        }
+        Ok(self.core.take_later(supplies).await?)
     }
 }
 

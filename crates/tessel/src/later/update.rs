@@ -76,6 +76,17 @@ impl<T> TVar<T> {
         guard: impl RangeBounds<N>,
     ) -> impl Future<Output = Attempt<Later<N>>> {
         let (guard, range) = (bounds(&guard), bounds(&(N::RANGE.0..=N::RANGE.1)));
+        self.update_later(tx, path, amount, guard, range)
+    }
+
+    pub(super) fn update_later<N: Serialize + DeserializeOwned>(
+        &self,
+        tx: &Tx,
+        path: &[&str],
+        amount: i64,
+        guard: Bounds,
+        range: Bounds,
+    ) -> impl Future<Output = Attempt<Later<N>>> {
         tx.operation("`TVar::add_later`", async move {
             let (id, path) = (tx.admit(self)?, path.iter().map(|&name| name.into()).collect());
             let update = Update { key: id.key(), path, amount, guard, range };

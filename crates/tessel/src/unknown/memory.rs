@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::Mutex;
 use twox_hash::XxHash64;
 
-use crate::{Result, Tx};
+use crate::{ClusterId, Result, Tx};
 
 /// The process remembers at least this many of the latest records, and at most twice as many.
 const RECORDS: usize = 100_000;
@@ -36,6 +36,21 @@ pub(crate) struct OfAttempt {
 
 pub(crate) fn digest(record: &[u8]) -> u64 {
     XxHash64::oneshot(0, record)
+}
+
+pub(crate) fn fingerprint(cluster: ClusterId, name: &str, digest: u64) -> u64 {
+    XxHash64::oneshot(digest ^ cluster.0, name.as_bytes())
+}
+
+/// Tells later attempts whether there is an objection to storing a record.
+pub(crate) fn note(fingerprint: u64, objection: Option<&str>) {
+    let mut process = PROCESS.lock();
+    if let Some(objection) = objection {
+        process.insert(fingerprint, objection);
+    } else {
+        process.newer.remove(&fingerprint);
+        process.older.remove(&fingerprint);
+    }
 }
 
 impl OfProcess {
@@ -64,9 +79,7 @@ impl Tx {
 
     /// Notes that a record was read with all its fields, so that it can be written back.
     pub(crate) fn forget_loss(&self, fingerprint: u64) {
-        let mut process = PROCESS.lock();
-        process.newer.remove(&fingerprint);
-        process.older.remove(&fingerprint);
+        note(fingerprint, None);
     }
 
     /// Fails the attempt if this record, which it is to store, may be one that has lost a field.
@@ -83,7 +96,7 @@ impl Tx {
     }
 
     pub(crate) fn fingerprint(&self, name: &str, digest: u64) -> u64 {
-        XxHash64::oneshot(digest ^ self.welcome.cluster.0, name.as_bytes())
+        fingerprint(self.welcome.cluster, name, digest)
     }
 }
 

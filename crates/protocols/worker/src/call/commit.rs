@@ -50,11 +50,12 @@ impl Call {
         }
         let enrolled_at = self.protect_commit(attempt, &mut parts).await?;
         add_conditions(attempt, &mut parts);
+        self.stands = operations > 0 && parts.values().any(|it| it.takes().next().is_some());
+        self.own_results = self.worker.copy_results(attempt);
         let hosts = Vec::from_iter(parts.keys().copied());
         let id = self.draw_id(attempt, &hosts);
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let request = Request::Commit { id, priority, parts };
-        self.stands = request.may_stand();
         let connections_lost = self.worker.session().connections_lost;
         let pending = self.worker.submit(request, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);

@@ -95,7 +95,8 @@ impl Call {
         };
         let began = self.worker.0.driver.now();
         let may_stand = !self.locks().may_hold && !steps.iter().any(|step| step.is_in_branch);
-        let until = if may_stand { self.stands_until.min(began + MAX_PATIENCE) } else { began };
+        let patience = attempt.changes.deferred.patience.unwrap_or(MAX_PATIENCE);
+        let until = if may_stand { began + patience.min(MAX_PATIENCE) } else { began };
         let last = Aim::Last { is_guard_prepared: false };
         let was_stocked = guard.is_some() && self.worker.session().stocked_guard == guard;
         let (mut aim, mut conflicts) = (if was_stocked { Aim::Guard } else { last }, 0);
@@ -244,6 +245,18 @@ impl Call {
 }
 
 impl Worker {
+    /// Copies of the results that an attempt has worked out in place, which can outlast it. No host has
+    /// them, so they are kept in case its commit is left in doubt.
+    pub(super) fn copy_results(&self, attempt: &Attempt) -> Vec<Later> {
+        let copy = |result: Returned| {
+            let vars = result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+            let (holds, copy) = (vars.map(|var| self.hold(var)).collect(), Later::default());
+            copy.finalise(result, holds);
+            copy
+        };
+        attempt.results.iter().filter_map(Later::provisional).map(copy).collect()
+    }
+
     /// Gives `later` the result of an operation that has committed. The commit's record keeps what the
     /// result refers to until it is released, and these holds are declared before that.
     pub(super) fn deliver(&self, later: &Later, result: Returned) {

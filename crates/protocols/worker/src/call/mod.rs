@@ -18,9 +18,7 @@ use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
 use std::task::Poll;
-use std::time::Duration;
 
-use tessel_base::Time;
 use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Key, Timestamp};
 
@@ -50,6 +48,8 @@ pub struct Outcome<T, E> {
     pub timestamp: Option<Timestamp>,
     /// See [`Call::is_standing`].
     pub was_standing: bool,
+    /// If it is in doubt, the results that its commit would give, of operations that ran in place.
+    pub own_results: Vec<crate::Later>,
 }
 
 /// What follows an attempt.
@@ -89,11 +89,11 @@ pub struct Call {
     was_interrupted: bool,
     /// Whether the next attempt is to defer nothing.
     runs_in_place: bool,
-    /// The latest time until which a claim of this call may stand at its host.
-    stands_until: Time,
+    /// See [`Outcome::own_results`].
+    own_results: Vec<crate::Later>,
     /// Whether this attempt's deferred steps have been run in place, after a host would not run them.
     has_stood: bool,
-    /// Whether the commit that was last sent may stand.
+    /// Whether the commit that was last sent has a take.
     stands: bool,
     /// The prefetched answers that came with the wakeup.
     handed: Option<(Asks, Vec<Answer>)>,
@@ -129,6 +129,7 @@ impl Worker {
                 attempts: 0,
                 timestamp: None,
                 was_standing: false,
+                own_results: Vec::new(),
             };
         }
         Box::pin(async {
@@ -137,13 +138,14 @@ impl Worker {
             let result = call.run(body, cancel).await;
             let (attempts, timestamp, was_standing) =
                 (call.attempts, call.timestamp, call.is_standing());
+            let own_results = mem::take(&mut call.own_results);
             let result = match result {
                 Err(Failure::Error(Error::Timeout)) => {
                     Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
                 }
                 result => result,
             };
-            Outcome { result, attempts, timestamp, was_standing }
+            Outcome { result, attempts, timestamp, was_standing, own_results }
         })
         .await
     }
@@ -167,7 +169,7 @@ impl Worker {
             retried: false,
             was_interrupted: false,
             runs_in_place: false,
-            stands_until: Time::NEVER,
+            own_results: Vec::new(),
             has_stood: false,
             stands: false,
             commit: None,
@@ -182,13 +184,7 @@ impl Call {
         self.attempts
     }
 
-    /// Has the call's claims stand at their hosts for no longer than this from now. After that they park,
-    /// and so can be given up with no doubt.
-    pub fn stand_at_most(&mut self, span: Duration) {
-        self.stands_until = self.worker.0.driver.now() + span;
-    }
-
-    /// Whether its commit is a claim that may be waiting for an item. Giving up withdraws the claim, so a
+    /// Whether its commit has a take, which may have found no item. Giving up withdraws the take, so a
     /// prompt [`Worker::resolve`] will nearly always find that it was not applied.
     pub fn is_standing(&self) -> bool {
         self.stands && self.commit.is_some()

@@ -104,6 +104,8 @@ impl Action {
 #[derive(Default)]
 pub(crate) struct Deferred {
     pub steps: Vec<Step>,
+    /// See [`Tx::stand_at_most`].
+    pub patience: Option<Duration>,
     /// Whether the body has since done something that must come after them.
     is_overtaken: AtomicBool,
 }
@@ -180,6 +182,9 @@ impl Attempt {
 impl Tx {
     /// Takes an item from the first of `supplies` that has one. Retries while none has.
     pub async fn take_later(&self, supplies: Vec<Supply>) -> Result<Later, Stop> {
+        if supplies.is_empty() {
+            return Err(Error::Invalid("a take needs at least one source".into()).into());
+        }
         self.operate(Action::Take(supplies)).await
     }
 
@@ -202,6 +207,15 @@ impl Tx {
     pub fn stop_deferring(&self) {
         _ = self.with(|state| {
             state.attempt.may_defer = false;
+            Ok(())
+        });
+    }
+
+    /// Has the attempt's claim stand at its host for no longer than this. After that the call parks, and
+    /// so can be given up with no doubt.
+    pub fn stand_at_most(&self, span: Duration) {
+        _ = self.with(|state| {
+            state.attempt.changes.deferred.patience = Some(span);
             Ok(())
         });
     }

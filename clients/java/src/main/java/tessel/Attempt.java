@@ -2,11 +2,14 @@ package tessel;
 
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** One run of a body. Only the body's thread uses it, so there is at most one innermost branch. */
-final class Attempt {
+final class Attempt implements UnknownFields.Teller {
   final int number;
   final String reason;
 
@@ -14,6 +17,7 @@ final class Attempt {
   private final long call;
   private final Thread owner = Thread.currentThread();
   private final List<Runnable> actions = new ArrayList<>();
+  private final Map<Long, AtomicReference<Result>> slots = new HashMap<>();
   private final long bodyScope;
   private long scope;
   private volatile boolean wasRefused;
@@ -45,17 +49,16 @@ final class Attempt {
     return reply;
   }
 
-  /** Makes a request whose own records are not reported. */
-  void tell(String verb, Object... arguments) {
+  @Override
+  public void tell(String verb, Object... arguments) {
     send(new UnknownFields(), Object.class, verb, arguments);
   }
 
-  /** Decodes a reply that came inside another. */
-  <T> T decode(byte[] reply, Type result) {
-    UnknownFields unknown = new UnknownFields();
-    T value = Decoder.reply(reply, result, unknown);
-    unknown.report(this);
-    return value;
+  /** Makes a request whose result comes with the commit. */
+  <T> Later<T> later(Type item, String verb, Object... arguments) {
+    long key = ask(Long.class, verb, arguments);
+    slots.put(key, new AtomicReference<>());
+    return new Later<>(key, slots.get(key), item, verb.equals("claim_later"));
   }
 
   private <T> T send(UnknownFields unknown, Type result, String verb, Object[] arguments) {
@@ -73,7 +76,12 @@ final class Attempt {
     if (owner.isInterrupted()) {
       connection.cancel(call);
     }
-    return ask(List.class, "end", outcome);
+    List<Object> next = ask(List.class, "end", outcome);
+    if (next != null && next.get(3) instanceof List<?> results) {
+      Result.listOf(results).forEach(it -> slots.get(it.number).set(it));
+      return null;
+    }
+    return next;
   }
 
   /**

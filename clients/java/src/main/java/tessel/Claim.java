@@ -1,7 +1,6 @@
 package tessel;
 
-import java.lang.reflect.Type;
-import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A job that has been claimed from a {@link TWorkQueue}.
@@ -14,12 +13,11 @@ public final class Claim<T> {
   private T job;
   private TesselException undecodable;
 
-  /** {@code reply} is the native library's {@code [lease, tries, job]}. */
-  Claim(List<Object> reply, Type type, Tx tx) {
-    lease = (Lease) reply.get(0);
-    tries = (int) Math.min((Long) reply.get(1), Integer.MAX_VALUE);
+  Claim(Lease lease, long tries, Supplier<T> decode) {
+    this.lease = lease;
+    this.tries = (int) Math.min(tries, Integer.MAX_VALUE);
     try {
-      job = tx.decode((byte[]) reply.get(2), type);
+      job = decode.get();
     } catch (TesselException e) {
       undecodable = e;
     }

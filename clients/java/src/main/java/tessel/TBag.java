@@ -27,4 +27,9 @@ public final class TBag<T> extends Handle implements Target<T> {
   public long size(Tx tx) {
     return tx.ask(Long.class, "bag.len", this);
   }
+
+  /** Puts the result of one of this attempt's operations. */
+  public void putResult(Tx tx, Later<? extends T> result) {
+    tx.ask(Object.class, "bag.put_result", this, result.number);
+  }
 }

@@ -32,4 +32,9 @@ public final class TBoundedBag<T> extends Handle implements Target<T> {
   public long capacity() {
     return extent();
   }
+
+  /** Puts the result of one of this attempt's operations. */
+  public void putResult(Tx tx, Later<? extends T> result) {
+    tx.ask(Object.class, "bounded-bag.put_result", this, result.number);
+  }
 }

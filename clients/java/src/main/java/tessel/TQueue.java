@@ -39,4 +39,9 @@ public final class TQueue<T> extends Handle implements Target<T> {
     long capacity = extent();
     return capacity == 0 ? OptionalLong.empty() : OptionalLong.of(capacity);
   }
+
+  /** Pushes the result of one of this attempt's operations. */
+  public void pushResult(Tx tx, Later<? extends T> result) {
+    tx.ask(Object.class, "queue.push_result", this, result.number);
+  }
 }

@@ -1,6 +1,7 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** A variable that holds any value of up to 1 MiB. A write conflicts with a read. */
@@ -25,5 +26,41 @@ public final class TVar<T> extends Handle {
   /** Writes what {@code change} makes of its value. */
   public void modify(Tx tx, UnaryOperator<T> change) {
     write(tx, change.apply(read(tx)));
+  }
+
+  /** Sets it to the result of one of this attempt's operations. */
+  public void writeResult(Tx tx, Later<? extends T> result) {
+    tx.ask(Object.class, "var.write_result", this, result.number);
+  }
+
+  /**
+   * Adds to its integer and gives the sum, or retries if {@code guard} does not allow that.
+   *
+   * <p>Its host adds as it commits, so such transactions never conflict. A sum that a {@code T}
+   * cannot hold fails the transaction with {@code OVERFLOW}.
+   */
+  public Later<T> addLater(Tx tx, long amount, Guard guard) {
+    return add(tx, List.of(), content(0), amount, guard);
+  }
+
+  /**
+   * As {@link #addLater}, for a field of the record that it holds. {@code path} has the field's
+   * stored name, after those of any fields that lead to it.
+   */
+  public <N extends Number> Later<N> addToFieldLater(
+      Tx tx, List<String> path, Class<N> type, long amount, Guard guard) {
+    return add(tx, path, type, amount, guard);
+  }
+
+  private <N> Later<N> add(Tx tx, List<String> path, Type type, long amount, Guard guard) {
+    long most =
+        switch (Decoder.raw(type).getSimpleName()) {
+          case "byte", "Byte" -> Byte.MAX_VALUE;
+          case "short", "Short" -> Short.MAX_VALUE;
+          case "int", "Integer" -> Integer.MAX_VALUE;
+          default -> Long.MAX_VALUE;
+        };
+    return tx.later(
+        type, "var.add_later", this, amount, path, guard.min(), guard.max(), -most - 1, most);
   }
 }

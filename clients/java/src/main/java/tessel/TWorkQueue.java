@@ -29,7 +29,10 @@ public final class TWorkQueue<T> extends Handle {
   /** Claims the oldest free job until {@code duration} after the commit, or retries if none is. */
   public Claim<T> claim(Tx tx, Duration duration) {
     List<Object> reply = tx.ask(List.class, "work-queue.claim", this, Tessel.seconds(duration));
-    return new Claim<>(reply, content(0), tx);
+    return new Claim<>(
+        (Lease) reply.get(0),
+        (Long) reply.get(1),
+        () -> tx.decode((byte[]) reply.get(2), content(0)));
   }
 
   /** How many jobs can be claimed now. This conflicts with every put and claim. */

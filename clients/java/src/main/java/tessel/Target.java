@@ -1,7 +1,7 @@
 package tessel;
 
 /**
- * What a {@link TTimer} can put an item in.
+ * What a {@link TTimer} can put an item in, and what {@link Tx#takeLater} can take one from.
  *
  * @param <T> the type of its items
  */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -172,6 +173,16 @@ public final class Tessel implements AutoCloseable {
    */
   public boolean resolve(String id) {
     return ask(Boolean.class, "resolve", id);
+  }
+
+  /**
+   * As {@link #resolve}, but empty if the commit was not applied. Otherwise it has the results of
+   * the commit's {@link Later} operations, in the order in which the body made them. Ask the
+   * connection that made the commit: any other may get an empty list.
+   */
+  public Optional<List<Result>> resolveWithResults(String id) {
+    List<?> reply = ask(List.class, "resolve_with_results", id);
+    return Optional.ofNullable(reply).map(Result::listOf);
   }
 
   /** A reference as text, which keeps its variable for {@code life} whoever else holds it. */

@@ -1,6 +1,7 @@
 package tessel;
 
 import java.lang.reflect.Type;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -332,8 +333,36 @@ public final class Tx {
     return Scan.ofElements(this, array);
   }
 
+  /**
+   * Takes from the first of the sources that has an item, or retries if none has.
+   *
+   * <p>Their host chooses the item as it commits, so takers never conflict. The first few sources
+   * may be on another host than the rest, as a rush queue for all workers is.
+   */
+  public <T> Later<T> takeLater(List<? extends Target<T>> sources) {
+    return later(itemsOf(sources), "take_later", sources.toArray());
+  }
+
+  /** As {@link #takeLater}, but claims a job as {@link TWorkQueue#claim} does. */
+  public <T> Later<Claim<T>> claimLater(List<TWorkQueue<T>> queues, Duration duration) {
+    List<Object> arguments = new ArrayList<>(queues);
+    arguments.addFirst(Tessel.seconds(duration));
+    return later(itemsOf(queues), "claim_later", arguments.toArray());
+  }
+
+  <T> Later<T> later(Type item, String verb, Object... arguments) {
+    return attempt.later(item, verb, arguments);
+  }
+
+  /** The native library refuses a take that has no sources. */
+  private static Type itemsOf(List<?> sources) {
+    return !sources.isEmpty() && sources.getFirst() instanceof Handle it
+        ? it.content(0)
+        : Object.class;
+  }
+
   <T> T decode(byte[] reply, Type result) {
-    return attempt.decode(reply, result);
+    return UnknownFields.decode(reply, result, attempt);
   }
 
   <T> T ask(Type result, String verb, Object... arguments) {

@@ -19,6 +19,11 @@ final class UnknownFields {
   /** A record that was read without a stored field. */
   record Loss(Record record, String field) {}
 
+  /** Makes a request whose own records are not reported. */
+  interface Teller {
+    void tell(String verb, Object... arguments);
+  }
+
   private static final String OBJECTION =
       "this would drop the stored field \"%s\", which a %s does not have; keep it in a"
           + " @Field(Field.UNKNOWN) Map<String, Object>, or call tx.dropUnknownFields() first";
@@ -38,25 +43,33 @@ final class UnknownFields {
   final List<Loss> losses = new ArrayList<>();
   final List<Record> written = new ArrayList<>();
 
+  /** Decodes a reply that came inside another. */
+  static <T> T decode(byte[] reply, Type result, Teller teller) {
+    UnknownFields unknown = new UnknownFields();
+    T value = Decoder.reply(reply, result, unknown);
+    unknown.report(teller);
+    return value;
+  }
+
   /** This follows the request, because an insert reads the value that it replaces. */
-  void report(Attempt attempt) {
+  void report(Teller teller) {
     for (Loss loss : losses) {
       Class<?> type = loss.record.getClass();
       long number = NUMBERS.get(type).updateAndGet(it -> it > 0 ? it : LOSSY.incrementAndGet());
       String why = OBJECTION.formatted(loss.field, type.getSimpleName());
       try {
-        attempt.tell("has_read", Long.toString(number), identified(loss.record), why);
+        teller.tell("has_read", Long.toString(number), identified(loss.record), why);
       } catch (TesselException e) {
         if (e.kind() != BAD_VALUE && e.kind() != TOO_LARGE) {
           throw e;
         }
         // It can be stored only once it has been changed.
-        attempt.tell("has_read", Long.toString(number), null, why);
+        teller.tell("has_read", Long.toString(number), null, why);
       }
     }
     for (Record record : written) {
       if (numberOf(record) > 0) {
-        attempt.tell("stores", Long.toString(numberOf(record)), identified(record));
+        teller.tell("stores", Long.toString(numberOf(record)), identified(record));
       }
     }
   }

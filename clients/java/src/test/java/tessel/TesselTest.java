@@ -70,6 +70,14 @@ class TesselTest {
   }
 
   @Test
+  void aSumMustFitItsType() {
+    TVar<Integer> number = tessel.atomically(tx -> tx.var(Integer.MAX_VALUE - 1));
+    Body<Later<Integer>, RuntimeException> add = tx -> number.addLater(tx, 1, Guard.NONE);
+    assertEquals(Integer.MAX_VALUE, tessel.atomically(add).get());
+    assertFails(TesselException.Kind.OVERFLOW, () -> tessel.atomically(add));
+  }
+
+  @Test
   void aRecordThatDidNotFitMayBeWritten() {
     record Old(int left) {}
     tessel.atomically(

@@ -36,8 +36,11 @@ import tessel.Body;
 import tessel.Claim;
 import tessel.Delay;
 import tessel.Due;
+import tessel.Guard;
 import tessel.Handle;
 import tessel.InDoubtException;
+import tessel.Later;
+import tessel.Result;
 import tessel.TArray;
 import tessel.TBag;
 import tessel.TBoundedBag;
@@ -179,6 +182,31 @@ public final class Driver {
       case "at_time" -> Due.at(Instant.EPOCH.plus(seconds(first)));
       case "delay" -> new Delay(seconds(first));
 
+      case "only_claim" ->
+          plain(
+              tessel
+                  .within((Duration) args[2])
+                  .atomically(t -> ((TWorkQueue) first).claim(t, (Duration) args[1])));
+      case "take_later" -> tx.takeLater((List) Arrays.asList(args));
+      case "take_stock_later" ->
+          tx.takeLater(List.of(((Handle) first).as(new TypeOf<TBag<Stock>>() {})));
+      case "claim_later" ->
+          tx.claimLater((List) Stream.of(args).skip(1).toList(), (Duration) first);
+      case "add_later" -> {
+        long min = (Long) Objects.requireNonNullElse(args[3], Long.MIN_VALUE);
+        long max = (Long) Objects.requireNonNullElse(args[4], Long.MAX_VALUE);
+        yield ((TVar) first)
+            .addToFieldLater(tx, (List) args[2], Long.class, (Long) args[1], new Guard(min, max));
+      }
+      case "job_of" -> Later.jobOf((Later) first);
+      case "result" -> plain(((Later) first).get());
+      case "untyped" -> plain(((Later) first).untyped());
+      case "resolved" ->
+          tessel
+              .resolveWithResults((String) first)
+              .map(it -> it.stream().map(Driver::plain).toList())
+              .orElse(null);
+
       case "fail" -> throw new Thrown();
       case "retry" -> tx.retry();
       case "attempt" -> (long) tx.attempt();
@@ -249,6 +277,7 @@ public final class Driver {
       case "drop_unknown_fields" -> tx.dropUnknownFields();
       case "older" -> storeStock(tx, (Handle) args[1], readStock(tx, (Handle) first), 1);
       case "keep_older" -> keptStock = readStock(tx, (Handle) first);
+      case "keep_result" -> keptStock = ((Later<Stock>) first).get();
       case "store_kept" -> storeStock(tx, (Handle) first, keptStock, (Long) args[1]);
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
@@ -316,7 +345,7 @@ public final class Driver {
       return switch (method.invoke(target, args)) {
         case Optional<?> found -> found.stream().toList();
         case TMap.Page<?, ?> page -> Arrays.asList(page.entries(), page.next());
-        case Claim<?> claim -> Arrays.asList(claim.lease(), claim.tries(), claim.job());
+        case Claim<?> claim -> plain(claim);
         case null -> null;
         case Object other -> other;
       };
@@ -328,6 +357,16 @@ public final class Driver {
     } catch (IllegalAccessException e) {
       throw new AssertionError(e);
     }
+  }
+
+  static Object plain(Object result) {
+    return switch (result) {
+      case Claim<?> it -> Arrays.asList(it.lease(), it.tries(), it.job());
+      case Result it when it.tries() > 0 ->
+          Arrays.asList(it.lease().orElseThrow(), it.tries(), it.as(Object.class));
+      case Result it -> it.as(Object.class);
+      case null, default -> result;
+    };
   }
 
   static Duration seconds(Object seconds) {
@@ -344,7 +383,7 @@ public final class Driver {
           call("map", map.entrySet().stream().flatMap(e -> Stream.of(e.getKey(), e.getValue())));
       case BigInteger number -> List.of("int", number.toString());
       case Instant time -> time.toEpochMilli() / 1000.0;
-      case Delay _ -> null;
+      case Delay _, Later<?> _ -> null;
       case null, default -> value;
     };
   }

@@ -1,0 +1,73 @@
+package tessel;
+
+import java.lang.ref.Reference;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What one operation of a committed transaction gave, of whatever type. See {@link Later}. */
+public final class Result {
+  final long number;
+  private final byte[] item;
+  private final long tries;
+  private final Object cluster;
+
+  /** They keep the item's variables until it is decoded. A claim's lease is the first. */
+  private final List<?> handles;
+
+  private Result(List<?> parts, Object cluster) {
+    number = (Long) parts.get(0);
+    item = (byte[]) parts.get(1);
+    tries = (Long) parts.get(2);
+    handles = (List<?>) parts.get(3);
+    this.cluster = cluster;
+  }
+
+  /** {@code reply} is the native library's {@code [results, cluster, hold]}. */
+  static List<Result> listOf(List<?> reply) {
+    if ((Long) reply.get(2) != 0) {
+      Native.askProcess(Object.class, "release", reply.get(2));
+    }
+    List<Result> results = new ArrayList<>();
+    for (Object parts : (List<?>) reply.get(0)) {
+      results.add(new Result((List<?>) parts, reply.get(1)));
+    }
+    return results;
+  }
+
+  /** The item, job or sum. */
+  public <T> T as(Class<T> type) {
+    return decode(type);
+  }
+
+  /** As {@link #as(Class)}, for a generic type. */
+  public <T> T as(TypeOf<T> type) {
+    return decode(type.type);
+  }
+
+  /** Its lease, if it is a claimed job. */
+  public Optional<Lease> lease() {
+    return tries == 0 ? Optional.empty() : Optional.of((Lease) handles.getFirst());
+  }
+
+  /** How many times its job has been claimed, or zero if it is not a claimed job. */
+  public long tries() {
+    return tries;
+  }
+
+  <T> T decode(Type type) {
+    try {
+      return UnknownFields.decode(item, type, this::tell);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  private void tell(String verb, Object... arguments) {
+    Object[] request = Stream.concat(Stream.of(verb, cluster), Arrays.stream(arguments)).toArray();
+    Native.askProcess(Object.class, request);
+  }
+}

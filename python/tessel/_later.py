@@ -1,0 +1,131 @@
+"""The results of operations that a host runs at the commit."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable, Sequence
+from types import MethodType
+
+from . import _native
+from ._errors import Misuse
+from ._handle import Handle
+from ._jobs import Claim, TWorkQueue
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
+from ._values import revive
+
+if TYPE_CHECKING:
+    from ._attempt import Attempt
+
+T = TypeVar("T", covariant=True)
+
+#: The id of a commit that succeeded just as its caller stopped waiting. No host remembers it.
+COMMITTED = "committed"
+
+#: Tells this process from others with the same pid.
+_SALT = os.urandom(8).hex()
+
+#: The results of such commits. Each that has any gets an id of its own.
+_of_committed: dict[str, list[Any]] = {}
+
+
+class Later(Generic[T]):
+    """The result of `tx.take_later`, `tx.claim_later` or `TVar.add_later`.
+
+    The body can store it, as by `write_result`, or return it, but cannot look at it. So no key is
+    held while the body runs, and any number of transactions can share one queue or number.
+
+    Such an operation means just what reading and then writing would. It is fastest if the body does
+    its other reads first, and if its operations are all on one host.
+    """
+
+    __slots__ = ("_kind", "_number", "_result")
+
+    def __init__(self, number: int, kind: Any, result: list[Any] | None = None) -> None:
+        self._number, self._kind = number, kind
+        #: The native `[number, item, tries, handles]`. A claim's lease is the first handle.
+        self._result = result
+
+    def get(self) -> T:
+        """The result. This raises `Misuse` unless its transaction has committed.
+
+        If it raises `WrongType`, the transaction has committed all the same, and `of()` still has
+        the item.
+        """
+        if self._result is None:
+            raise Misuse(
+                "a `Later` has no result until its transaction has committed; "
+                "return it from the body"
+            )
+        _, item, tries, handles = self._result
+        result: Any = (
+            Claim(self._kind, handles[0], tries, item)
+            if tries
+            else revive(_native.decode_job(item), self._kind)
+        )
+        return result
+
+    def of(self, kind: Any = None, /) -> Later[Any]:
+        """The same result after its commit, but with its item read as this type, or as none."""
+        if self._result is None:
+            self.get()
+        return Later(self._number, kind, self._result)
+
+    def __bool__(self) -> bool:
+        raise Misuse("a `Later` is not a value; call `get` once its transaction has committed")
+
+
+def number_of(result: object) -> int:
+    if not isinstance(result, Later):
+        raise Misuse(f"a {type(result).__name__} is not the result of an operation")
+    return result._number
+
+
+def expect(tx: Attempt, kind: Any) -> Callable[[int], Later[Any]]:
+    """Makes the `Later` for an operation's reply, and has the commit fill it in."""
+
+    def make(number: int) -> Later[Any]:
+        return tx._laters.setdefault(number, Later(number, kind))
+
+    return make
+
+
+def type_of_items(sources: Sequence[Handle]) -> Any:
+    kinds = [it._types[0] for it in sources if it._type() is not None]
+    if any(it != kinds[0] for it in kinds[1:]):
+        raise Misuse("the sources of one take must hold the same type")
+    return kinds[0] if kinds else None
+
+
+def deliver(call: _native.Call, tx: Attempt) -> None:
+    for result in call.results():
+        if (later := tx._laters.get(result[0])) is not None:
+            later._result = result
+
+
+def as_claim_later(body: Any) -> Callable[..., Any] | None:
+    """A faster body for `queue.claim`, whose `Later` gives the same claim.
+
+    A pop has none, since it must leave an item that it cannot decode.
+    """
+    if type(body) is not MethodType or body.__func__ is not vars(TWorkQueue)["claim"]:
+        return None
+    return lambda tx, seconds: tx.claim_later(body.__self__, seconds=seconds)
+
+
+def id_of_committed(call: _native.Call) -> str:
+    if not (results := call.results()):
+        return COMMITTED
+    id = f"{COMMITTED}-{_SALT}-{os.getpid()}-{results[0][0]}"
+    _of_committed[id] = results
+    return id
+
+
+def results_of_committed(id: str) -> list[Any] | None:
+    """None, unless `id` is from `id_of_committed`."""
+    return (
+        _of_committed.get(id, []) if id.partition("-")[0] == COMMITTED and " " not in id else None
+    )
+
+
+def untyped(results: list[Any] | None) -> list[Later[Any]] | None:
+    return None if results is None else [Later(0, None, it) for it in results]
