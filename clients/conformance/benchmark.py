@@ -5,6 +5,10 @@ either numbers or records of five fields. Each language's program `transfers` is
 calls to keep in flight, a number of seconds, and `numbers` or `records`. It warms up for that long
 and runs for as long again, and after each span prints how many transfers it has made. This script
 reads the process's CPU clock at those two moments, and counts the stock after every run.
+
+A fourth argument gives the program other work, in which all its calls use one key. `number` adds to
+a variable, and `queue` moves the front item of a queue to its back. With `-later` after either, the
+host does that at the commit.
 """
 
 import argparse
@@ -14,6 +18,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from itertools import product
 from typing import Any
 
 from clusters import cluster_of
@@ -26,6 +31,8 @@ FILLS = {
     "numbers": STOCK,
     "records": {"sku": "nut-m8", "aisle": 12, "stock": STOCK, "weight": 0.5, "open": True},
 }
+WORKS = ["transfers", "number", "number-later", "queue", "queue-later"]
+ITEMS = 100
 CONTENDERS = {it: command(it, "transfers") for it in LANGUAGES}
 CONTENDERS["python-blocking"] = [*CONTENDERS["python"], "--blocking"]
 
@@ -40,6 +47,23 @@ def stock_bins(t: tessel.Tessel, values: str) -> list[Any]:
 def check_stock(t: tessel.Tessel, bins: list[Any]) -> None:
     held = t.atomically(lambda tx: tx.read_many(bins))
     assert sum(it["stock"] if isinstance(it, dict) else it for it in held) == len(bins) * STOCK
+
+
+def make_busy_keys(t: tessel.Tessel, item_bytes: int) -> None:
+    t.replace("transfers/number", t.var(0))
+    t.replace("transfers/queue", queue := t.queue())
+    for item in range(ITEMS):
+        t.atomically(queue.push, str(item).zfill(item_bytes))
+
+
+def check_queue(t: tessel.Tessel) -> None:
+    def turn(tx: tessel.Tx, queue: tessel.TQueue[str]) -> int:
+        queue.push(tx, item := queue.pop(tx))
+        return int(item)
+
+    queue = t.lookup("transfers/queue")
+    items = [t.atomically(turn, queue) for _ in range(ITEMS)]
+    assert items == [(items[0] + it) % ITEMS for it in range(ITEMS)]
 
 
 def cpu_seconds(pid: int) -> float:
@@ -62,7 +86,7 @@ def report(title: str, runs: dict[str, list[tuple[float, float]]]) -> None:
     for name, figures in runs.items():
         costs, rates = zip(*figures, strict=True)
         print(
-            f"  {name:16}{statistics.median(costs):7.1f} µs of CPU a call",
+            f"  {name}{statistics.median(costs):7.1f} µs of CPU a call",
             f"({min(costs):.1f} to {max(costs):.1f}), {statistics.median(rates):,.0f} a second",
             flush=True,
         )
@@ -72,6 +96,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clients", nargs="+", choices=CONTENDERS, default=list(CONTENDERS))
     parser.add_argument("--values", nargs="+", choices=FILLS, default=list(FILLS))
+    parser.add_argument("--work", nargs="+", choices=WORKS, default=WORKS[:1])
+    parser.add_argument("--item-bytes", type=int, default=16)
     parser.add_argument("--calls", nargs="+", type=int, default=[1, 64])
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--rounds", type=int, default=3)
@@ -81,13 +107,16 @@ def main() -> None:
         cluster_of(3, folder) as cluster,
         tessel.connect(cluster.address) as t,
     ):
+        make_busy_keys(t, options.item_bytes)
         for values in options.values:
             bins = stock_bins(t, values)
             for calls in options.calls:
-                runs: dict[str, list[tuple[float, float]]] = {it: [] for it in options.clients}
-                for name in options.clients * options.rounds:
+                runs: dict[str, list[tuple[float, float]]] = {}
+                for name, work in product(options.clients * options.rounds, options.work):
                     arguments = [*CONTENDERS[name], str(calls), str(options.seconds), values]
-                    runs[name].append(measure(arguments, cluster.address))
+                    figures = measure([*arguments, work], cluster.address)
+                    runs.setdefault(f"{name:16}{work:14}", []).append(figures)
+                    check_queue(t)
                     check_stock(t, bins)
                 report(f"{values}, {calls} in flight", runs)
 

@@ -21,7 +21,7 @@ class Bin:
     open: bool
 
 
-CALLS, SPAN, VALUES = int(sys.argv[-3]), float(sys.argv[-2]), sys.argv[-1]
+CALLS, SPAN, VALUES, WORK = int(sys.argv[-4]), float(sys.argv[-3]), sys.argv[-2], sys.argv[-1]
 BINS = list[tessel.TVar[Bin]] if VALUES == "records" else list[tessel.TVar[int]]
 done, stopping = [0] * CALLS, False
 
@@ -45,6 +45,30 @@ async def move_async(tx: tessel.aio.Tx, source: Any, target: Any) -> None:
     target.write(tx, added(held[1], 1))
 
 
+def turn_later(tx: tessel.Tx, queue: Any) -> Any:
+    queue.push_result(tx, item := tx.take_later(queue))
+    return item
+
+
+async def turn_later_async(tx: tessel.aio.Tx, queue: Any) -> Any:
+    await queue.push_result(tx, item := await tx.take_later(queue))
+    return item
+
+
+async def turn_async(tx: tessel.aio.Tx, queue: Any) -> None:
+    queue.push(tx, await queue.pop(tx))
+
+
+BUSY_KEY = "transfers/queue" if WORK.startswith("queue") else "transfers/number"
+BUSY = {
+    "number": lambda tx, number: number.modify(tx, lambda it: it + 1),
+    "number-later": lambda tx, number: number.add_later(tx),
+    "queue": lambda tx, queue: queue.push(tx, queue.pop(tx)),
+    "queue-later": turn_later,
+}
+BUSY_ASYNC = BUSY | {"queue": turn_async, "queue-later": turn_later_async}
+
+
 def two_of(bins: list[Any]) -> tuple[Any, Any]:
     first = int(random.random() * len(bins))
     return bins[first], bins[first - 1 - int(random.random() * (len(bins) - 1))]
@@ -61,11 +85,15 @@ def keep_time() -> None:
 def main() -> None:
     def transfer_until_stopped(caller: int) -> None:
         while not stopping:
-            t.atomically(move, *two_of(bins))
+            if WORK not in BUSY:
+                t.atomically(move, *two_of(bins))
+            elif isinstance(result := t.atomically(BUSY[WORK], busy), tessel.Later):
+                result.get()
             done[caller] += 1
 
     with tessel.connect() as t, ThreadPoolExecutor(CALLS) as pool:
         bins = t.atomically(t.lookup(f"transfers/{VALUES}").of(BINS).read)
+        busy = t.lookup(BUSY_KEY)
         callers = pool.map(transfer_until_stopped, range(CALLS))
         keep_time()
         list(callers)
@@ -74,11 +102,15 @@ def main() -> None:
 async def main_async() -> None:
     async def transfer_until_stopped(caller: int) -> None:
         while not stopping:
-            await t.atomically(move_async, *two_of(bins))
+            if WORK not in BUSY:
+                await t.atomically(move_async, *two_of(bins))
+            elif isinstance(result := await t.atomically(BUSY_ASYNC[WORK], busy), tessel.Later):
+                result.get()
             done[caller] += 1
 
     async with await tessel.aio.connect() as t:
         bins = await t.atomically((await t.lookup(f"transfers/{VALUES}")).of(BINS).read)
+        busy = await t.lookup(BUSY_KEY)
         callers = map(transfer_until_stopped, range(CALLS))
         await asyncio.gather(asyncio.to_thread(keep_time), *callers)
 

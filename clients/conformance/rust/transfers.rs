@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, TVar, Tessel, Tx};
+use tessel::{Attempt, TQueue, TVar, Tessel, Tx};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -48,11 +48,29 @@ async fn transfer<T: Held>(tx: &Tx, from: &TVar<T>, to: &TVar<T>) -> Attempt<()>
 async fn transfer_until_stopped<T: Held>(
     tessel: Tessel,
     bins: Arc<Vec<TVar<T>>>,
+    work: String,
 ) -> tessel::Result<()> {
+    let number: TVar<i64> = tessel.lookup("transfers/number").await?;
+    let queue: TQueue<String> = tessel.lookup("transfers/queue").await?;
+    let turn = async |tx: &Tx| queue.push(tx, queue.pop(tx).await?).await;
+    let turn_later = async |tx: &Tx| {
+        let item = tx.take_later(&[&queue]).await?;
+        queue.push_result(tx, &item).await.map(|()| item)
+    };
     while !STOPPING.load(Relaxed) {
-        let from = fastrand::usize(..bins.len());
-        let to = (from + fastrand::usize(1..bins.len())) % bins.len();
-        tessel.atomically(async |tx| transfer(tx, &bins[from], &bins[to]).await).await?;
+        match work.as_str() {
+            "number" => tessel.atomically(async |tx| number.modify(tx, |it| it + 1).await).await?,
+            "number-later" => {
+                _ = tessel.atomically(async |tx| number.add_later(tx, 1, ..).await).await?.get()?
+            }
+            "queue" => tessel.atomically(turn).await?,
+            "queue-later" => _ = tessel.atomically(turn_later).await?.get()?,
+            _ => {
+                let from = fastrand::usize(..bins.len());
+                let to = (from + fastrand::usize(1..bins.len())) % bins.len();
+                tessel.atomically(async |tx| transfer(tx, &bins[from], &bins[to]).await).await?;
+            }
+        }
         DONE.fetch_add(1, Relaxed);
     }
     Ok(())
@@ -64,18 +82,19 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().collect();
     let (calls, span) = (arguments[1].parse()?, Duration::from_secs_f64(arguments[2].parse()?));
     Ok(match arguments[3].as_str() {
-        "records" => run::<Bin>("transfers/records", calls, span).await,
-        _ => run::<i64>("transfers/numbers", calls, span).await,
+        "records" => run::<Bin>("transfers/records", &arguments[4], calls, span).await,
+        _ => run::<i64>("transfers/numbers", &arguments[4], calls, span).await,
     }?)
 }
 
-async fn run<T: Held>(name: &str, calls: usize, span: Duration) -> tessel::Result<()> {
+async fn run<T: Held>(name: &str, work: &str, calls: usize, span: Duration) -> tessel::Result<()> {
     let tessel = Tessel::connect_from_env().await?;
     let bins: TVar<Vec<TVar<T>>> = tessel.lookup(name).await?;
     let bins = Arc::new(tessel.atomically(async |tx| bins.read(tx).await).await?);
 
-    let callers: JoinSet<_> =
-        (0..calls).map(|_| transfer_until_stopped(tessel.clone(), bins.clone())).collect();
+    let callers: JoinSet<_> = (0..calls)
+        .map(|_| transfer_until_stopped(tessel.clone(), bins.clone(), work.into()))
+        .collect();
     for _ in 0..2 {
         sleep(span).await;
         println!("{}", DONE.load(Relaxed));

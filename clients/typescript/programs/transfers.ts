@@ -1,7 +1,7 @@
 // The TypeScript part of the benchmark that clients/conformance/benchmark.py describes.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { TVar, Tessel, type Tx } from "../src/index.js";
+import { TQueue, TVar, Tessel, type Tx } from "../src/index.js";
 
 type Held = number | { stock: number };
 
@@ -21,13 +21,32 @@ const bins = await tessel.atomically(async (tx) =>
 );
 const below = (limit: number) => Math.floor(Math.random() * limit);
 
+const number = await tessel.atomically((tx) => tx.lookup("transfers/number", TVar<number>));
+const queue = await tessel.atomically((tx) => tx.lookup("transfers/queue", TQueue<string>));
+
+async function turnLater(tx: Tx) {
+  const item = await tx.takeLater([queue]);
+  await queue.pushResult(tx, item);
+  return item;
+}
+
+const work = {
+  transfers() {
+    const from = below(bins.length);
+    const to = (from + 1 + below(bins.length - 1)) % bins.length;
+    return tessel.atomically((tx) => move(tx, bins[from]!, bins[to]!));
+  },
+  number: () => tessel.atomically((tx) => number.modify(tx, (it) => it + 1)),
+  "number-later": async () => (await tessel.atomically((tx) => number.addLater(tx, 1))).get(),
+  queue: () => tessel.atomically(async (tx) => queue.push(tx, await queue.pop(tx))),
+  "queue-later": async () => (await tessel.atomically(turnLater)).get(),
+}[process.argv[5]!]!;
+
 let done = 0;
 let stopping = false;
 const callers = Array.from({ length: calls }, async () => {
   while (!stopping) {
-    const from = below(bins.length);
-    const to = (from + 1 + below(bins.length - 1)) % bins.length;
-    await tessel.atomically((tx) => move(tx, bins[from]!, bins[to]!));
+    await work();
     done++;
   }
 });

@@ -41,6 +41,42 @@ func move[T any](tx *tessel.Tx, from, to tessel.Var[T], added func(T, int64) T) 
 	return to.Write(tx, added(held[1], 1))
 }
 
+// busyWork has the calls that all use one key.
+func busyWork(ctx context.Context, client *tessel.Client) map[string]func() {
+	var number tessel.Var[int64]
+	var queue tessel.Queue[string]
+	must(0, client.Atomically(ctx, func(tx *tessel.Tx) (err error) {
+		if number, err = tessel.Lookup[tessel.Var[int64]](tx, "transfers/number"); err == nil {
+			queue, err = tessel.Lookup[tessel.Queue[string]](tx, "transfers/queue")
+		}
+		return err
+	}))
+	add := func(tx *tessel.Tx) error { return number.Modify(tx, func(it int64) int64 { return it + 1 }) }
+	addLater := func(tx *tessel.Tx) (tessel.Later[int64], error) {
+		return tessel.AddLater(tx, number, 1, tessel.Guard{})
+	}
+	turn := func(tx *tessel.Tx) error {
+		item, err := queue.Pop(tx)
+		if err != nil {
+			return err
+		}
+		return queue.Push(tx, item)
+	}
+	turnLater := func(tx *tessel.Tx) (tessel.Later[string], error) {
+		item, err := tessel.TakeLater(tx, queue)
+		if err != nil {
+			return item, err
+		}
+		return item, queue.PushResult(tx, item)
+	}
+	return map[string]func(){
+		"number":       func() { must(0, client.Atomically(ctx, add)) },
+		"number-later": func() { must(must(tessel.Atomically(ctx, client, addLater)).Get()) },
+		"queue":        func() { must(0, client.Atomically(ctx, turn)) },
+		"queue-later":  func() { must(must(tessel.Atomically(ctx, client, turnLater)).Get()) },
+	}
+}
+
 func main() {
 	if os.Args[3] == "records" {
 		run(func(held bin, amount int64) bin { held.Stock += amount; return held })
@@ -58,6 +94,15 @@ func run[T any](added func(T, int64) T) {
 		return must(tessel.Lookup[tessel.Var[[]tessel.Var[T]]](tx, "transfers/"+os.Args[3])).Read(tx)
 	}))
 
+	work := busyWork(ctx, client)[os.Args[4]]
+	if work == nil {
+		work = func() {
+			from := rand.IntN(len(bins))
+			to := (from + 1 + rand.IntN(len(bins)-1)) % len(bins)
+			must(0, client.Atomically(ctx, func(tx *tessel.Tx) error { return move(tx, bins[from], bins[to], added) }))
+		}
+	}
+
 	var done atomic.Int64
 	var stopping atomic.Bool
 	var callers sync.WaitGroup
@@ -66,9 +111,7 @@ func run[T any](added func(T, int64) T) {
 		go func() {
 			defer callers.Done()
 			for !stopping.Load() {
-				from := rand.IntN(len(bins))
-				to := (from + 1 + rand.IntN(len(bins)-1)) % len(bins)
-				must(0, client.Atomically(ctx, func(tx *tessel.Tx) error { return move(tx, bins[from], bins[to], added) }))
+				work()
 				done.Add(1)
 			}
 		}()

@@ -6,6 +6,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import tessel.Guard;
+import tessel.Later;
+import tessel.TQueue;
 import tessel.TVar;
 import tessel.Tessel;
 import tessel.Tx;
@@ -28,12 +31,30 @@ public final class Transfers {
     to.write(tx, added.apply(held.get(1), 1L));
   }
 
+  static Later<String> turnLater(Tx tx, TQueue<String> queue) {
+    Later<String> item = tx.takeLater(List.of(queue));
+    queue.pushResult(tx, item);
+    return item;
+  }
+
   static <T> void transferUntilStopped(
-      Tessel tessel, List<TVar<T>> bins, BiFunction<T, Long, T> added) {
+      Tessel tessel, List<TVar<T>> bins, BiFunction<T, Long, T> added, String work) {
+    TVar<Long> number =
+        tessel.atomically(tx -> tx.lookup("transfers/number", new TypeOf<TVar<Long>>() {}));
+    TQueue<String> queue =
+        tessel.atomically(tx -> tx.lookup("transfers/queue", new TypeOf<TQueue<String>>() {}));
     while (!stopping) {
-      int from = ThreadLocalRandom.current().nextInt(bins.size());
-      int to = (from + ThreadLocalRandom.current().nextInt(1, bins.size())) % bins.size();
-      tessel.run(tx -> move(tx, bins.get(from), bins.get(to), added));
+      switch (work) {
+        case "number" -> tessel.run(tx -> number.modify(tx, it -> it + 1));
+        case "number-later" -> tessel.atomically(tx -> number.addLater(tx, 1, Guard.NONE)).get();
+        case "queue" -> tessel.run(tx -> queue.push(tx, queue.pop(tx)));
+        case "queue-later" -> tessel.atomically(tx -> turnLater(tx, queue)).get();
+        default -> {
+          int from = ThreadLocalRandom.current().nextInt(bins.size());
+          int to = (from + ThreadLocalRandom.current().nextInt(1, bins.size())) % bins.size();
+          tessel.run(tx -> move(tx, bins.get(from), bins.get(to), added));
+        }
+      }
       DONE.increment();
     }
   }
@@ -55,7 +76,9 @@ public final class Transfers {
       List<Thread> callers =
           IntStream.range(0, Integer.parseInt(args[0]))
               .mapToObj(
-                  _ -> Thread.startVirtualThread(() -> transferUntilStopped(tessel, bins, added)))
+                  _ ->
+                      Thread.startVirtualThread(
+                          () -> transferUntilStopped(tessel, bins, added, args[3])))
               .toList();
       for (int i = 0; i < 2; i++) {
         Thread.sleep(span);
