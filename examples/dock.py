@@ -7,7 +7,7 @@ rush, routine = t.lookup("dock-7/rush"), t.lookup("dock-7/routine")
 
 
 def claim_one(tx):
-    return tx.or_else(lambda tx: rush.claim(tx, 60), lambda tx: routine.claim(tx, 60))
+    return tx.claim_later(rush, routine, seconds=60)
 
 
 def pick(tx, claim):
@@ -19,4 +19,4 @@ def pick(tx, claim):
     tx.or_else(move, lambda tx: claim.lease.put_back(tx, 60))
 
 
-t.atomically(pick, t.atomically(claim_one))
+t.atomically(pick, t.atomically(claim_one).get())

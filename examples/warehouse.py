@@ -1,7 +1,8 @@
 """A warehouse. Pickers in Python and Rust take jobs from the same bags, and move the same stock.
 
 Claiming a job, moving its stock and writing its receipt are one transaction. So when a picker is
-killed, as one is here, no job is lost or done twice.
+killed, as one is here, no job is lost or done twice. A picker must look at its job in that
+transaction, so it uses bags. For queues in a strict order, see `take_later` in the guide.
 """
 
 import collections
@@ -89,7 +90,9 @@ def main():
             t.atomically((dock.rush if number % 5 == 0 else dock.routine).put, job)
             if number == JOBS // 2:
                 python[0].kill()
-        receipts = [t.atomically(dock.receipts.take) for _ in range(JOBS)]
+        receipts = [
+            t.atomically(lambda tx: tx.take_later(dock.receipts)).get() for _ in range(JOBS)
+        ]
     finally:
         t.atomically(dock.open.write, False)
         t.unregister("warehouse/dock")
