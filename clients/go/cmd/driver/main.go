@@ -498,6 +498,10 @@ func render(value any) any {
 		return nil
 	case tessel.Entry[any, any]:
 		return render([]any{value.Key, value.Value})
+	case tessel.Entry[int, any]:
+		return render([]any{value.Key, value.Value})
+	case tessel.Entry[int, int64]:
+		return render([]any{value.Key, value.Value})
 	case time.Time:
 		return float64(value.UnixMilli()) / 1000
 	case [1]byte:
