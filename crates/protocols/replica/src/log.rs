@@ -107,7 +107,9 @@ impl Log {
 
     /// Gives `node` a vote that no entry records.
     pub fn let_stand_in(&mut self, node: NodeId) {
-        self.stand_in.insert(self.last_logged().clone()).voters.push(node);
+        let stand_in = self.stand_in.insert(self.last_logged().clone());
+        stand_in.learners.retain(|&learner| learner != node);
+        stand_in.voters.push(node);
     }
 
     pub fn settled_configuration(&self) -> &Configuration {

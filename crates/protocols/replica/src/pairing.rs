@@ -172,12 +172,15 @@ impl Replica {
 
     /// Lets the third member stand in, if this replica's partner is `gone` and was declared so.
     pub(super) fn replace_partner(&mut self, gone: NodeId) {
-        let (pair, assignment) = (self.configuration(), &self.assignment);
-        // Until the pair is committed, the third member's quorums may still count.
+        let (now, assignment) = (self.configuration(), &self.assignment);
+        // Until the pair is committed, the third member's quorums may still count. It may also be a learner again.
         let before = self.consensus.log().settled_configuration().nodes();
-        let third = before.chain(assignment.visited.iter().copied()).find(|&it| !pair.names(it));
+        let third = (before.chain(now.nodes()).chain(assignment.visited.iter().copied()))
+            .find(|node| !now.voters.contains(node));
+        let are_partners = now.voters == [self.me, gone] || now.voters == [gone, self.me];
         if let Some(third) = third
-            && self.is_paired_with(gone)
+            && are_partners
+            && assignment.replicas.len() > 2
             && assignment.gone.contains(&gone)
         {
             self.consensus.let_stand_in(third);
