@@ -1,0 +1,41 @@
+# Snapshots, and slow readers
+
+## The problem
+
+A rerun locks what it reads. So a slow reader of 400 busy counters held up their writers for 20 s. A
+scan of 3 million bins stopped all commits for 10 s, and then failed as `TooLarge`. No program could
+read more than one transaction's worth of one state.
+
+## The options
+
+| option | what it costs | chosen |
+| --- | --- | --- |
+| Keep old versions of every cell. | Every write pays, even if no one reads. | no |
+| Cut at a timestamp, with no pause. Each leader clones its state, and applies the later effects up to the highest clock. | Of two unrelated commits, the cut may have the later and lack the earlier, which breaks P2. Backups would keep a second protocol. | no |
+| Cut as a backup does, and read the images in place. | Commits pause for one round trip to the slowest host. | yes |
+
+Each pause earns the writers a rest 128 times as long, and all the readers that arrive during a rest
+share the next cut. The writers may be owed 2 s of rest, so a few snapshots in a row do not wait.
+
+The cut has no timestamp. A change feed would need one: each hold could report its clock, and each
+release could raise its host's clock to the highest. Both would be new variants of the same orders.
+
+## What failed
+
+- **Refusing commits during a pause.** A gateway waited 10 ms before it tried again, which is many
+  times the pause. The host now holds them, and serves them at the release.
+- **Holding back reclaiming while an image lives.** A program that takes snapshots without a gap would
+  have stopped it for good. Instead, a host keeps the references that writes displace from its images.
+- **A cut of only the reader's hosts.** An undecided transaction can be settled only with the image of
+  every participant. If one is missing, the next try takes in every host that has a leader.
+- **Settling a prepare that had not voted.** A snapshot showed the transaction, and a later read passed
+  its intents and was ordered before it. The simulator found this. Taking an image now casts the votes
+  (`ImagesCastVotes`).
+- **Charging a stalled pause in full.** Two cuts that a fault had stalled earned a rest of 32 s, and the
+  simulator reported a reader that made no progress. What a pause counts for can now only double from
+  one to the next.
+
+## What it costs
+
+An image has one copy, so its snapshot is lost if that node restarts or its replica moves. The memory
+that it pins is estimated from what writes displace, and is not measured.
