@@ -15,7 +15,7 @@ class Bin:
 
 
 def test_a_scan_gives_the_maps_types_and_the_state_at_the_start(t):
-    bins = t.spread_map().of(tuple[int, int], Bin)
+    bins = t.spread_map(t.hosts()).of(tuple[int, int], Bin)
     due = {(n, 0): Bin(f"sku{n}", n) for n in range(3000)}
     t.atomically(lambda tx: [bins.insert(tx, key, bin) for key, bin in due.items()])
     with t.snapshot() as s:
