@@ -80,6 +80,8 @@ tessel_base::rules! {
     GuardedClaimsCommute,
     /// A claim's timestamp is one at which its guard was empty.
     ClaimsFollowTheirLook,
+    /// A guard that another host has been told is empty gets no item as of an earlier look.
+    LooksCountAsUses,
 
     // Batches.
 

@@ -298,6 +298,10 @@ impl View {
         self.keys.entry(key).and_modify(|known| known.is_unwatched = true);
     }
 
+    pub fn has_unwatched(&self) -> bool {
+        self.keys.values().any(|known| known.is_unwatched)
+    }
+
     pub fn parked(&self) -> Vec<Parked> {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,

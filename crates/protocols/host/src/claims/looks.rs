@@ -3,7 +3,8 @@
 //! A look takes no lock and logs nothing. While there are items that are all promised, it waits.
 //!
 //! - "Empty" holds whichever way undecided transactions go, and is confirmed as a read is.
-//! - Every later put gets a timestamp above those that the asking host's claims will have.
+//! - Every later put gets a timestamp above those that the asking host's claims will have. That includes
+//!   a put by one of this host's own guarded claims, so "empty" counts as a [use](super::uses).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use tessel_wire::host::Reply;
 
 use super::promises::len_of;
 use crate::request::Asker;
-use crate::{Leader, Step, timing, wake_dormant};
+use crate::{Leader, Step, rules, timing, wake_dormant};
 
 /// The looks that wait here, numbered in the order of their arrival.
 #[derive(Clone, Debug, Default)]
@@ -101,6 +102,11 @@ impl Leader {
             self.reply(asker, Reply::Sight(Sight::Items(offered as u32)));
             return true;
         }
-        look.empty_at.is_some_and(|at| self.participant.confirm_empty(asker, &look.guard, at, step))
+        let confirm = |at| self.participant.confirm_empty(asker, &look.guard, at, step);
+        let is_empty = look.empty_at.is_some_and(confirm);
+        if is_empty && rules::LooksCountAsUses.kept() {
+            self.claims.uses.note_empty(&look.guard);
+        }
+        is_empty
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::deferred::TakeFirst;
-use tessel_wire::{Ask, Bounds, Key, Part, Query, ReadCondition, Want, Write};
+use tessel_wire::{Ask, Bounds, Key, Part, Query, ReadCondition, VarId, Want, Write};
 
 /// The record is not pruned until it has at least this many keys.
 const MIN_PRUNED: usize = 4096;
@@ -78,6 +78,13 @@ impl Uses {
                 }
                 _ => self.keys.entry(key).or_default().read = self.latest,
             }
+        }
+    }
+
+    /// Notes that another host has been told that these bags and queues are empty.
+    pub fn note_empty(&mut self, vars: &[VarId]) {
+        if !self.in_force.is_empty() {
+            vars.iter().for_each(|var| self.keys.entry(var.head()).or_default().read = self.latest);
         }
     }
 

@@ -90,14 +90,22 @@ impl Call {
         let attempt = &mut state.attempt;
         let steps = &attempt.changes.deferred.steps;
         let guard = match &steps[0].action {
-            Action::Take(supplies) => split(supplies).0.first().map(|it| it.var()),
-            _ => None,
+            Action::Take(supplies) => split(supplies).0,
+            _ => &[],
         };
+        // A look would wait for the commit's own put to be decided.
+        let feeds_guard = steps.iter().any(|step| {
+            matches!(step.action, Action::Store(to) if guard.iter().any(|it| it.var() == to.key().var))
+        });
+        let guard = guard.first().map(|it| it.var());
         let began = self.worker.0.driver.now();
-        let may_stand = !self.locks().may_hold && !steps.iter().any(|step| step.is_in_branch);
+        // A host wakes a claim for any key that it has read.
+        let may_stand = !self.locks().may_hold
+            && !attempt.view.has_unwatched()
+            && !steps.iter().any(|step| step.is_in_branch);
         let patience = attempt.changes.deferred.patience.unwrap_or(MAX_PATIENCE);
         let until = if may_stand { began + patience.min(MAX_PATIENCE) } else { began };
-        let last = Aim::Last { is_guard_prepared: false };
+        let last = Aim::Last { is_guard_prepared: feeds_guard };
         let was_stocked = guard.is_some() && self.worker.session().stocked_guard == guard;
         let (mut aim, mut conflicts) = (if was_stocked { Aim::Guard } else { last }, 0);
         for sends in 0..MAX_SENDS {
