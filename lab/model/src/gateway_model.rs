@@ -48,6 +48,8 @@ pub enum Output {
     Send(Interned<Message>),
     /// A commit's timestamp, or `None` for an error.
     Tell(ConnId, Option<Timestamp>),
+    /// A commit's timestamp, and whether its results are just the item.
+    Return(ConnId, Timestamp, bool),
 }
 
 impl GatewayModel {
@@ -110,6 +112,10 @@ impl GatewayModel {
         let tells = self.gateway.take_responses().filter_map(|(conn, it)| match it.response {
             Response::Welcome(_) | Response::Credits | Response::Fallbacks(_) => None,
             Response::Committed(timestamp) => Some(Output::Tell(conn, Some(timestamp))),
+            Response::Returned(it) => {
+                let is_job = it.results.iter().map(|it| it.value.bytes()).eq([script::JOB]);
+                Some(Output::Return(conn, it.timestamp, is_job))
+            }
             Response::Refused(_) | Response::Unreachable(_) => Some(Output::Tell(conn, None)),
             other => panic!("a commit was answered with {other:?}"),
         });

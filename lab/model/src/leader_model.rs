@@ -75,8 +75,12 @@ impl Log {
 
     fn append(&mut self, mutations: Vec<Mutation>) {
         for mutation in mutations {
-            if let Mutation::Outcome(id, Some(Outcome::Committed(timestamp))) = mutation {
-                self.propose(id, timestamp);
+            match &mutation {
+                Mutation::Outcome(id, Some(Outcome::Committed(at))) => self.propose(*id, *at),
+                Mutation::Outcome(id, Some(Outcome::Returned(it))) => {
+                    self.propose(*id, it.timestamp)
+                }
+                _ => {}
             }
             self.state.apply(mutation);
         }
@@ -229,6 +233,9 @@ impl Machine for LeaderModel {
                 Output::Release(Interned::new((id, it.hosts.clone())), it.timestamp)
             }
         };
+        // A gateway repeats a request for as long as it is told this, which would make the states
+        // infinite. Here it repeats the request only after a timeout.
+        out.retain(|it| !matches!(it, host::Output::Send(_, FromHost { reply: Reply::Busy, .. })));
         out.into_iter().map(output).collect()
     }
 }

@@ -33,17 +33,20 @@ pub enum Promise {
     Fresh,
     /// Of two committed transactions, one that read what the other replaced has the earlier timestamp.
     Serializable,
+    /// An item is taken at most once. Its taker is told it, and each host that stores it stores that item.
+    Delivered,
     /// Once faults stop, every worker is answered and every host forgets everything.
     Settles,
 }
 
 impl Promise {
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::Atomic,
         Self::Truthful,
         Self::ShownWhole,
         Self::Fresh,
         Self::Serializable,
+        Self::Delivered,
         Self::Settles,
     ];
 
@@ -56,6 +59,7 @@ impl Promise {
             Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
             Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
             Self::Serializable => workers.all(|worker| is_in_order(worker, world)),
+            Self::Delivered => workers.all(|worker| is_delivered(worker, world)),
             // Every run reaches an empty network, so it is enough to check those states.
             Self::Settles => !world.network.is_empty() || settles(world.clone(), setting),
         }
@@ -87,12 +91,32 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
         match batch.or(state.outcome(script::id(worker.tx, worker.script))) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
             Some(Outcome::Committed(at)) if !is_its_timestamp(Some(*at), worker, world) => false,
+            Some(Outcome::Returned(it)) if !is_its_timestamp(Some(it.timestamp), worker, world) => {
+                false
+            }
             _ => {
                 *tally
                     == Content::Count((timestamp.is_some() && worker.script.writes_to(host)).into())
             }
         }
     })
+}
+
+fn is_delivered(worker: &Worker, world: &World) -> bool {
+    let took_at = |it: &Worker| timestamp(it, world).and(it.script.claim).map(|claim| claim.host);
+    let Some(source) = took_at(worker) else { return !worker.has_job };
+    let is_stored_once_applied = |host| {
+        let content = |key| world.latest(host).log.state.cell(key).map(|it| it.content.clone());
+        (content(script::tally(host, worker.tx)) == Some(Content::Count(1)))
+            == (content(script::value(host)) == Some(Content::Value(script::JOB.into())))
+    };
+    world.workers.iter().all(|other| other.tx == worker.tx || took_at(other) != Some(source))
+        && (worker.told.flatten().is_none() || worker.has_job)
+        && worker
+            .script
+            .hosts()
+            .filter(|&it| worker.script.stores_at(it))
+            .all(is_stored_once_applied)
 }
 
 fn is_shown_whole(worker: &Worker, world: &World, setting: &Setting) -> bool {

@@ -2,7 +2,7 @@
 
 use tessel_wire::HostId;
 
-use crate::script::Script;
+use crate::script::{Claim, Script};
 
 /// A fault, of which one run may have only a limited number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -84,6 +84,26 @@ pub enum Workload {
     DecidedOfThree,
     /// The two of `WriteSkew`, each decided by the host that it writes to.
     DecidedSkew,
+    /// A deferred take at the second host, whose item the first stores.
+    Taken,
+    /// That, and a one-host take of the same item.
+    RivalTakes,
+    /// A one-host claim that stands at an empty queue, and a push onto that queue.
+    Standing,
+    /// A claim that awaits its item at the second host and stores it at the first, and the item's push.
+    Awaited,
+    /// A one-host claim whose guard is at another host, and a push onto the guard.
+    Guarded,
+    /// Two such claims, each of which pushes onto the other's guard.
+    CrossedGuards,
+}
+
+const TAKEN: Script = Script::claiming(Claim::at(2), &[1, 2]);
+const STANDING: Claim = Claim { stands: true, ..Claim::at(2) };
+const PUSH: Script = Script { decider: Some(2), ..Script::new(&[], &[2]) };
+
+const fn guarded(host: &'static [u32; 1], guard: u32) -> Script {
+    Script::claiming(Claim { guard: Some(guard), ..Claim::at(host[0]) }, host)
 }
 
 impl Workload {
@@ -119,6 +139,19 @@ impl Workload {
                     &[
                         Script { decider: Some(2), ..Script::new(&[1], &[2]) },
                         Script { decider: Some(1), ..Script::new(&[2], &[1]) },
+                    ]
+                }
+            }
+            Self::Taken => &[TAKEN],
+            Self::RivalTakes => const { &[TAKEN, Script::claiming(Claim::at(2), &[2])] },
+            Self::Standing => const { &[Script::claiming(STANDING, &[2]), PUSH] },
+            Self::Awaited => const { &[Script::claiming(STANDING, &[1, 2]), PUSH] },
+            Self::Guarded => const { &[guarded(&[1], 2), PUSH] },
+            Self::CrossedGuards => {
+                const {
+                    &[
+                        Script { decider: Some(1), ..guarded(&[1], 2) },
+                        Script { decider: Some(2), ..guarded(&[2], 1) },
                     ]
                 }
             }

@@ -4,6 +4,7 @@
 //! a counter that it adds one to if it writes there, and so says how often it was applied.
 
 use tessel_state::State;
+use tessel_wire::deferred::{Source, TakeFirst};
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
@@ -11,6 +12,8 @@ use tessel_wire::*;
 pub const TRANSACTIONS: usize = 2;
 /// The version that every variable starts with, and that every transaction has read.
 pub const FIRST: Timestamp = Timestamp(1);
+/// The bytes of every item.
+pub const JOB: &[u8] = b"job";
 
 /// A transaction, by the numbers of its hosts.
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +27,48 @@ pub struct Script {
     pub batch: &'static [u32],
     /// A host that it writes to, and at which it also pushes onto a queue. That host decides.
     pub decider: Option<u32>,
+    /// Its deferred take. The other hosts that it writes to store the item as their value.
+    pub claim: Option<Claim>,
+}
+
+/// A deferred take, at a host that the transaction writes to.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub host: u32,
+    /// Whether it waits at the host's empty queue. Otherwise it takes the one item of the host's stock.
+    pub stands: bool,
+    /// The host whose queue must be empty.
+    pub guard: Option<u32>,
+}
+
+impl Claim {
+    pub const fn at(host: u32) -> Self {
+        Self { host, stands: false, guard: None }
+    }
+
+    fn write(self) -> Write {
+        let var = if self.stands { queue } else { stock }(HostId(self.host));
+        Write::TakeFirst(Box::new(TakeFirst {
+            sources: vec![Source { var, lease: None }],
+            guard: self.guard.map(|host| queue(HostId(host))).into_iter().collect(),
+            is_guard_prepared: false,
+            patience_ms: if self.stands { 500 } else { 0 },
+        }))
+    }
 }
 
 impl Script {
     pub const fn new(reads: &'static [u32], writes: &'static [u32]) -> Self {
-        Self { reads, writes, batch: &[], decider: None }
+        Self { reads, writes, batch: &[], decider: None, claim: None }
+    }
+
+    pub const fn claiming(claim: Claim, writes: &'static [u32]) -> Self {
+        Self { claim: Some(claim), ..Self::new(&[], writes) }
+    }
+
+    /// Whether it stores the item that it takes at `host`.
+    pub fn stores_at(self, host: HostId) -> bool {
+        self.writes_to(host) && self.claim.is_some_and(|claim| claim.host != host.0)
     }
 
     pub fn hosts(self) -> impl Iterator<Item = HostId> {
@@ -50,9 +90,10 @@ impl Script {
         self.writes.contains(&host.0)
     }
 
-    /// Whether it read a value as it was before `other` wrote it.
+    /// Whether it read a value as it was before `other` wrote it, or a queue before `other` pushed.
     pub fn must_precede(self, other: Self) -> bool {
         self.reads.iter().any(|host| other.writes.contains(host))
+            || self.claim.is_some_and(|it| it.guard.is_some() && it.guard == other.decider)
     }
 
     pub fn part(self, tx: usize, host: HostId) -> Part {
@@ -62,8 +103,13 @@ impl Script {
         let add = Write::Add(tally(host, tx), 1);
         let mut writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
         if self.decider == Some(host.0) {
-            writes.push(Write::Put(queue(host), Value::default()));
+            writes.push(Write::Put(queue(host), JOB.into()));
         }
+        if self.stores_at(host) {
+            writes.remove(0);
+            writes.push(Write::SetResult(value(host), 0));
+        }
+        writes.extend(self.claim.filter(|claim| claim.host == host.0).map(Claim::write));
         Part { conditions: read.into_iter().collect(), writes, ..Part::default() }
     }
 }
@@ -93,12 +139,16 @@ pub fn tally(host: HostId, tx: usize) -> Key {
     VarId { host, maker: 1, serial: tx as u32 }.head()
 }
 
-fn value(host: HostId) -> Key {
+pub fn value(host: HostId) -> Key {
     VarId { host, maker: 2, serial: 0 }.head()
 }
 
 pub fn queue(host: HostId) -> VarId {
     VarId { host, maker: 3, serial: 0 }
+}
+
+fn stock(host: HostId) -> VarId {
+    VarId { host, maker: 3, serial: 1 }
 }
 
 pub fn first_state(host: HostId) -> State {
@@ -108,6 +158,10 @@ pub fn first_state(host: HostId) -> State {
         state.apply(Mutation::Create(key.var, Shape::One(content), FIRST));
     }
     state.apply(Mutation::Create(queue(host), Shape::Queue { capacity: None }, FIRST));
+    state.apply(Mutation::Create(stock(host), Shape::Queue { capacity: None }, FIRST));
+    let head = Cell { version: FIRST, content: Content::Count(1) };
+    state.apply(Mutation::Cell(stock(host).head(), head));
+    state.apply(Mutation::Item(stock(host).at(FIRST.0), Some(JOB.into())));
     state.apply(Mutation::TimestampBound(FIRST));
     state
 }

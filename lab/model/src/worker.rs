@@ -18,6 +18,8 @@ pub struct Worker {
     moves: usize,
     /// The answer, once there is one: the commit's timestamp, or `None` for an error.
     pub told: Option<Option<Timestamp>>,
+    /// Whether the answer had the item that a deferred take gives.
+    pub has_job: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -25,13 +27,19 @@ pub enum Input {
     Commit,
     /// The worker moves to the next gateway. What it sent to the last one may still arrive.
     Move,
-    Told(Option<Timestamp>),
+    Told(Option<Timestamp>, bool),
 }
 
 impl Worker {
     pub fn new(tx: usize, script: Script) -> Self {
         // Members all start at the first gateway.
-        Self { tx, script, moves: if script.is_member() { tx } else { 0 }, told: None }
+        Self {
+            tx,
+            script,
+            moves: if script.is_member() { tx } else { 0 },
+            told: None,
+            has_job: false,
+        }
     }
 
     pub fn gateway(&self) -> NodeId {
@@ -52,7 +60,10 @@ impl Machine for Worker {
         match input {
             Input::Commit => {}
             Input::Move => self.moves += usize::from(self.told != Some(None)),
-            Input::Told(outcome) => assert_eq!(self.told.replace(outcome), None, "answered twice"),
+            Input::Told(outcome, has_job) => {
+                assert_eq!(self.told.replace(outcome), None, "answered twice");
+                self.has_job = has_job;
+            }
         }
         let (id, hosts) = (script::id(self.tx, self.script), self.script.hosts());
         let request = match self.told {

@@ -3,6 +3,7 @@
 //! Any message may be delivered at any time, or never. Every other fault is limited by a
 //! [`Budget`], so the number of states is finite.
 
+use tessel_base::ConnId;
 use tessel_wire::{HostId, NodeId, Term};
 
 use crate::gateway_model::GatewayModel;
@@ -309,11 +310,18 @@ impl World {
             match *output {
                 gateway_model::Output::Send(message) => self.send(message),
                 gateway_model::Output::Tell(conn, outcome) => {
-                    if let Some(tx) = self.workers.iter().position(|it| it.conn() == conn) {
-                        self.step_worker(tx, worker::Input::Told(outcome), setting);
-                    }
+                    self.tell(conn, worker::Input::Told(outcome, false), setting)
+                }
+                gateway_model::Output::Return(conn, at, is_job) => {
+                    self.tell(conn, worker::Input::Told(Some(at), is_job), setting)
                 }
             }
+        }
+    }
+
+    fn tell(&mut self, conn: ConnId, input: worker::Input, setting: &Setting) {
+        if let Some(tx) = self.workers.iter().position(|it| it.conn() == conn) {
+            self.step_worker(tx, input, setting);
         }
     }
 

@@ -58,6 +58,25 @@ fn a_commit_with_a_decider_survives_a_failover_and_any_other_fault() {
     holds(DecidedSkew, Budget::any(1));
 }
 
+#[test]
+fn a_take_that_another_host_stores_survives_a_failover_and_any_other_fault() {
+    for other in [Loss, Timeout, Recovery, Crash, Move, Failover, Resignation, Sweep] {
+        holds(Taken, Budget::of(&[Failover, other]));
+    }
+    holds(RivalTakes, Budget::any(1));
+}
+
+#[test]
+fn claims_that_wait_for_their_items_survive_any_fault() {
+    holds(Standing, Budget::any(1));
+    holds(Awaited, Budget::any(1));
+}
+
+#[test]
+fn guarded_claims_survive_any_fault() {
+    holds(Guarded, Budget::any(1));
+}
+
 /// Each rule, with the smallest scenario that needs it and a promise that is broken without it.
 const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (rules::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
@@ -76,6 +95,10 @@ const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (rules::AbsenceUsesReadIndex, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
     (rules::DeciderIsAskedLast, Decided, &[], Promise::Atomic),
     (rules::DecidersShowOnlyDurable, Decided, &[Failover], Promise::ShownWhole),
+    (rules::DecisionsCarryResults, Taken, &[Move], Promise::Delivered),
+    (rules::FenceBeforeNo, Standing, &[Move], Promise::Truthful),
+    (rules::GuardsAreLookedAt, Guarded, &[], Promise::Serializable),
+    (rules::LooksCountAsUses, CrossedGuards, &[], Promise::Serializable),
     (rules::MembersAreFenced, OneHostBatch, &[Move], Promise::Truthful),
     (rules::MembersAwaitBatch, Batch, &[Move], Promise::Truthful),
     (rules::MembersOutliveBatch, OneHostBatch, &[Sweep, Timeout], Promise::Truthful),
