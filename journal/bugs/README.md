@@ -208,6 +208,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [Many large commits at once failed, where they should have waited](large-commits-fail-under-overload.md).
 - [A large call on a slow link never ended while another call was parked](large-call-on-a-slow-link.md).
 - [Large reads broke a link between nodes, again and again](large-reads-break-a-link.md).
+- [Two guarded claims each passed over the other's item, and other faults of deferred operations](deferred-operations.md).
 - [An undecided large commit held up every large commit to a healthy host](undecided-large-commit.md).
 - [A rerun that waited behind an undecided commit kept its other locks](stuck-rerun-keeps-its-locks.md).
 - [Thousands of calls that wait for an undecided commit kept their connection from starting any other](blocked-calls-stop-their-process.md).

@@ -32,6 +32,16 @@ impl Deferred {
         }
     }
 
+    /// The findings of which at least one is true of any state in which it would not retry.
+    pub fn grounds(&self) -> Vec<Op> {
+        match *self {
+            Self::Take(..) => {
+                self.keys().into_iter().map(|key| Op::On(key, Act::Stocked)).collect()
+            }
+            Self::Add(key, amount) => vec![Op::On(key, Act::Unguarded(amount))],
+        }
+    }
+
     /// What it has done if it gave `result`, or else has seen if it retried.
     pub fn ops(&self, result: Option<&Returned>) -> Vec<Op> {
         let mut ops = Vec::new();

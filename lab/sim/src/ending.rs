@@ -239,6 +239,15 @@ impl World {
             }
             _ => "batch member across hosts: committed amid faults",
         }));
+        for (id, commit) in &history.commits {
+            if commit.evaluated.is_some() && commit.timestamp().is_some() {
+                paths.push(match commit.hosts.len() {
+                    _ if history.claim_events.contains_key(id) => "lease: granted by a host",
+                    1 => "deferred: run by a host",
+                    _ => "deferred: run by a decider",
+                });
+            }
+        }
         let dropped =
             history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));

@@ -8,7 +8,7 @@ use tessel_base::Time;
 use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
-use tessel_worker::{Error, Later, Resolution};
+use tessel_worker::{Claim, Error, Later, Resolution};
 
 use crate::copies::CopiedVariables;
 use crate::deferred::Deferred;
@@ -26,6 +26,14 @@ pub struct History {
     pub commits: BTreeMap<TxId, Commit>,
     /// The commits that each node's leaders applied, in the order in which they did.
     pub applied: BTreeMap<NodeId, Vec<TxId>>,
+    /// When some leader last applied a commit of each attempt.
+    pub last_applied: BTreeMap<AttemptId, Time>,
+    /// How many `ops` an attempt had when it first deferred an operation.
+    pub deferred_after: BTreeMap<AttemptId, usize>,
+    /// The claims of jobs that attempts have deferred, each with the length of its lease.
+    deferred_claims: BTreeMap<AttemptId, (Later, Duration)>,
+    /// What the commits of such claims came to.
+    pub(crate) claim_events: BTreeMap<TxId, Vec<TimerEvent>>,
     /// Every handle that a program has kept.
     pub handles: Vec<Handle>,
     /// When each variable was deleted. No worker sees this.
@@ -276,6 +284,10 @@ impl History {
         id
     }
 
+    pub(crate) fn defer_claim(&mut self, priority: Priority, result: Later, lease: Duration) {
+        self.deferred_claims.insert(self.priorities[&priority], (result, lease));
+    }
+
     pub(crate) fn end_body(&mut self, id: AttemptId) {
         self.running.remove(&id);
         let returned = Some((self.now, self.attempt(id).ops.len()));
@@ -289,6 +301,9 @@ impl History {
         }
         // A result holds the variables that it refers to.
         for (_, later) in self.calls[call].attempts.iter_mut().flat_map(|it| &mut it.deferred) {
+            *later = Later::default();
+        }
+        for (_, (later, _)) in self.deferred_claims.range_mut((call, 0)..(call + 1, 0)) {
             *later = Later::default();
         }
         self.calls[call].end = Some((self.now, end));
@@ -332,6 +347,9 @@ impl History {
                 };
                 if !parts.iter().any(|(_, part)| part.has_operations()) {
                     self.attempt_mut(attempt).ran_in_place();
+                    let claim =
+                        self.deferred_claims.get(&attempt).and_then(|it| it.0.provisional());
+                    claim.inspect(|result| self.note_claim(attempt, *id, result));
                 }
                 self.commits.entry(*id).or_insert(commit);
                 self.sent_as_commits.insert((worker, message.id));
@@ -433,6 +451,9 @@ impl History {
             _ => return,
         };
         if let Some(id) = self.asked.remove(&(worker, message.id)) {
+            if let Response::Returned(returns) = &message.response {
+                self.evaluated(id, &returns.results);
+            }
             self.told(id, verdict);
         }
     }
@@ -485,15 +506,7 @@ impl History {
         match outcome {
             &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
             Outcome::Returned(returns) => {
-                if let Some(attempt) = self.commits.get(&id).map(|it| self.attempt(it.attempt)) {
-                    let ops = attempt.ops_with(returns.results.iter().cloned().map(Some));
-                    let evaluated = &mut self.commits.get_mut(&id).expect("as above").evaluated;
-                    assert_eq!(
-                        *evaluated.get_or_insert(ops.clone()),
-                        ops,
-                        "a commit is evaluated once"
-                    );
-                }
+                self.evaluated(id, &returns.results);
                 self.shown(node, id, returns.timestamp)
             }
             Outcome::Prepared(proposal) => {
@@ -526,8 +539,25 @@ impl History {
         self.accepted(id);
         let Some(commit) = self.commits.get_mut(&id) else { return };
         self.applied.entry(node).or_default().push(id);
+        self.last_applied.insert(commit.attempt, self.now);
         commit.show(timestamp);
         self.timestamp_batch_of(id, timestamp);
+    }
+
+    /// Notes the results that a leader has logged for a commit, or that a worker has been sent.
+    fn evaluated(&mut self, id: TxId, results: &[deferred::Returned]) {
+        let Some(Commit { attempt, evaluated, .. }) = self.commits.get_mut(&id) else { return };
+        let attempt @ (call, nth) = *attempt;
+        let ops = self.calls[call].attempts[nth].ops_with(results.iter().cloned().map(Some));
+        assert_eq!(*evaluated.get_or_insert(ops.clone()), ops, "a commit is evaluated once");
+        self.note_claim(attempt, id, &results[0]);
+    }
+
+    fn note_claim(&mut self, attempt: AttemptId, id: TxId, result: &deferred::Returned) {
+        if let Some(&(_, lease)) = self.deferred_claims.get(&attempt) {
+            let claim = Claim::of(result.clone()).expect("a job comes with a lease");
+            self.claim_events.insert(id, TimerEvent::of_claim(&claim, lease).collect());
+        }
     }
 }
 

@@ -342,6 +342,8 @@ impl Mix {
         let stores = match dice.below(4) {
             0 => vec![Store::Cell(link)],
             1 if sources == [queue] => vec![onward, Store::Cell(link)],
+            // This may be another claim's guard, or one of this claim's own sources.
+            2 if dice.chance(0.5) => vec![Store::Items(dice.pick(&[rush, queue, bag]), None)],
             _ => Vec::new(),
         };
         let operation = match dice.below(16) {

@@ -82,6 +82,10 @@ pub enum Act {
     Overflow(i64),
     /// Found a number that would leave [its guard](NUMBERS) if this were added.
     Guarded(i64),
+    /// Found a number that would stay within its guard if this were added.
+    Unguarded(i64),
+    /// Found that a bag or queue has an item.
+    Stocked,
     /// Found exactly this count or length.
     Count(i64),
     /// Added an item.
@@ -142,6 +146,21 @@ impl Thing {
         Some(thing)
     }
 
+    /// Whether `ops` take one of its items. That is a change even if they store the same item again.
+    pub fn loses_item(&self, key: Key, ops: &[Op]) -> bool {
+        let (mut has_lost, mut branches) = (false, Vec::new());
+        for op in ops {
+            match op {
+                Op::On(on, pop @ Act::Pop(_)) if *on == key => has_lost |= self.clone().allows(pop),
+                Op::On(..) => {}
+                Op::Branch => branches.push(has_lost),
+                Op::Keep => drop(branches.pop()),
+                Op::Undo => has_lost = branches.pop().expect("only a branch that began can end"),
+            }
+        }
+        has_lost
+    }
+
     /// The variables that it refers to.
     pub fn refs(&self) -> Vec<VarId> {
         match self {
@@ -168,6 +187,10 @@ impl Thing {
                 return !(NUMBERS.min..=NUMBERS.max)
                     .contains(&(i64::from(value.bytes()[0]) + amount));
             }
+            (Self::Value(_), &Act::Unguarded(amount)) => {
+                return !self.allows(&Act::Guarded(amount));
+            }
+            (Self::Bag(_) | Self::Queue(..), Act::Stocked) => return !self.allows(&Act::Count(0)),
             (Self::Value(value), Act::Write(new)) => *value = new.clone(),
             (Self::Count(count), Act::Add(amount)) => *count += i128::from(*amount),
             (Self::Count(count), Act::Take(amount) | Act::Deduct(amount))

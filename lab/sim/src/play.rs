@@ -8,7 +8,7 @@ use crate::check::residue::Fences;
 use crate::dice::Dice;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
-use crate::plan::Plan;
+use crate::plan::{Plan, Theme};
 use crate::timer_load::TimerLoad;
 use crate::verdict::Verdict;
 use crate::world::World;
@@ -21,7 +21,8 @@ pub fn play(
     dice: &mut Dice,
     mut interlude: impl FnMut(&mut World, &mut Nemesis),
 ) -> Verdict {
-    let timer_load = plan.has_timers.then(|| TimerLoad::create(world, dice)).transpose()?;
+    let defers = plan.themes.contains(&Theme::Deferred);
+    let timer_load = plan.has_timers.then(|| TimerLoad::create(world, defers, dice)).transpose()?;
     let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use tessel_wire::Value;
+use tessel_worker::Claim;
+
 /// How many times a job may be claimed.
 pub const MAX_TRIES: u32 = 3;
 
@@ -34,4 +37,26 @@ pub enum TimerEvent {
     Lost(Payload),
     /// Took this job from the dead letters.
     DeadLetter(u64),
+}
+
+impl Payload {
+    /// The job that has been claimed, and which try this is.
+    pub(crate) fn of_claim(claim: &Claim) -> Self {
+        Self { number: number(&claim.job), tries: claim.tries }
+    }
+}
+
+impl TimerEvent {
+    /// A claim receives what the job's last lease delivered, if it had one, and arms the next.
+    pub(crate) fn of_claim(claim: &Claim, delay: Duration) -> impl Iterator<Item = Self> {
+        let payload = Payload::of_claim(claim);
+        let last = Payload { tries: payload.tries - 1, ..payload };
+        let received = (last.tries > 0).then_some(Self::Received(last));
+        received.into_iter().chain([Self::Armed { payload, delay, may_wait: false }])
+    }
+}
+
+/// The number in an item.
+pub(crate) fn number(value: &Value) -> u64 {
+    u64::from_be_bytes(value.bytes().try_into().expect("an item is a number"))
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_wire::{Content, Delivery, Due, HostId, Key, Shape, Value, VarId};
-use tessel_worker::{Error, Hold, Items, Lease, Stop, Tx, WorkQueue};
+use tessel_worker::{Claim, Error, Hold, Items, Lease, Stop, Supply, Tx, WorkQueue, Worker};
 
 use crate::check::timers;
 use crate::dice::{Dice, ms, us};
-use crate::timer_events::{MAX_TRIES, Payload, TimerEvent};
+use crate::timer_events::{MAX_TRIES, Payload, TimerEvent, number};
 use crate::verdict::{Promise, Verdict};
 use crate::work::Context;
 use crate::world::{Fault, World};
@@ -29,6 +29,8 @@ pub struct TimerLoad {
     /// A counter on any host, which some transactions add to so that they span hosts.
     elsewhere: Key,
     numbers: Cell<u64>,
+    /// Whether most claims are left for the work queue's host to run.
+    defers: bool,
 }
 
 /// What a task does next.
@@ -53,7 +55,7 @@ type Held = (Lease, Payload, Hold);
 
 impl TimerLoad {
     /// Creates the variables, and names them.
-    pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
+    pub fn create(world: &mut World, defers: bool, dice: &mut Dice) -> Verdict<Rc<Self>> {
         let hosts = world.map().name_hosts.clone();
         let (host, other) = (dice.pick(&hosts), dice.pick(&hosts));
         let body = async move |tx: &Tx, _: &_| {
@@ -70,6 +72,7 @@ impl TimerLoad {
                 jobs,
                 elsewhere: counter.head(),
                 numbers: Cell::new(0),
+                defers,
             }))
         };
         complete(world, 0, body)
@@ -88,13 +91,40 @@ impl TimerLoad {
                 }
                 Ok(claimed)
             };
-            let result = context.call_with_timer_events(body, dice.span(ms(2), ms(500))).await;
+            let limit = dice.span(ms(2), ms(500));
+            let result = match timer_op {
+                // Some of these outlast their patience at the host.
+                TimerOp::Claim if self.defers && dice.chance(0.8) => {
+                    self.claim_later(&context, (delay, spans), 3 * limit).await.map(Some)
+                }
+                _ => context.call_with_timer_events(body, limit).await,
+            };
             // A lease is kept after it has been extended, and sometimes just abandoned.
             let keeps = matches!(timer_op, TimerOp::Extend(..));
             held = result.flatten().or(held.filter(|_| keeps)).filter(|_| dice.chance(0.9));
             let longest = if held.is_some() { 2 * delay } else { ms(60) };
             context.sleep(dice.span(us(100), longest.min(end - context.now()).max(us(200)))).await;
         }
+    }
+
+    /// Claims a job by a deferred take. The history notes its timer events once its result is known.
+    async fn claim_later(
+        &self,
+        context: &Context,
+        (lease, spans): (Duration, bool),
+        limit: Duration,
+    ) -> Option<Held> {
+        let body = async |tx: &Tx, _: &RefCell<Vec<TimerEvent>>| {
+            if spans {
+                tx.add(self.elsewhere, 1)?;
+            }
+            let later = tx.take_later(vec![Supply::Jobs(self.jobs, lease)]).await?;
+            context.history.borrow_mut().defer_claim(tx.priority(), later.clone(), lease);
+            Ok(later)
+        };
+        let result = context.call_with_timer_events(body, limit).await?;
+        let claim = result.get().and_then(Claim::of).expect("a claim that commits has a lease");
+        Some(hold(&claim, &context.worker))
     }
 
     /// Sets some node's wall clock, mostly to a wrong time.
@@ -205,12 +235,8 @@ impl TimerLoad {
             }
             TimerOp::Claim => {
                 let claim = self.jobs.claim(tx, delay).await?;
-                let payload = Payload { number: number(&claim.job), tries: claim.tries };
-                if payload.tries > 1 {
-                    note(TimerEvent::Received(Payload { tries: payload.tries - 1, ..payload }));
-                }
-                note(TimerEvent::Armed { payload, delay, may_wait: false });
-                return Ok(Some((claim.lease, payload, tx.worker().hold(claim.lease.0))));
+                TimerEvent::of_claim(&claim, delay).for_each(note);
+                return Ok(Some(hold(&claim, tx.worker())));
             }
             TimerOp::Extend(lease, payload) => unless_lost(
                 lease.extend(tx, delay).await,
@@ -237,16 +263,16 @@ impl TimerLoad {
     }
 }
 
+fn hold(claim: &Claim, worker: &Worker) -> Held {
+    (claim.lease, Payload::of_claim(claim), worker.hold(claim.lease.0))
+}
+
 fn name(host: HostId) -> Key {
     VarId::root(host).at(NAME)
 }
 
 fn value(number: u64) -> Value {
     Value::from(&number.to_be_bytes()[..])
-}
-
-fn number(value: &Value) -> u64 {
-    u64::from_be_bytes(value.bytes().try_into().expect("an item is a number"))
 }
 
 /// Has `worker` run a transaction that must succeed.

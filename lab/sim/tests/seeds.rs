@@ -168,6 +168,26 @@ fn seeds_with_copied_variables_and_counter_fields_keep_every_promise() {
     check_seeds(Options { kinds: true, ..Options::default() }, &["attempt: woken"]);
 }
 
+#[test]
+fn seeds_with_deferred_operations_keep_every_promise() {
+    let deferred = Options { deferred: true, ..Options::default() };
+    check_seeds(deferred, &["deferred: run by a host", "deferred: run by a decider"]);
+    check_many_seeds(
+        SEEDS / 5,
+        Options { timers: true, ..deferred },
+        &["lease: granted by a host"],
+    );
+    for options in [
+        Options { kinds: true, ..deferred },
+        Options { restores: true, ..deferred },
+        Options { snapshots: true, ..deferred },
+        Options { sponsors: true, ..deferred },
+        Options { hand_backs: true, ..deferred },
+    ] {
+        check_many_seeds(SEEDS / 5, options, &[]);
+    }
+}
+
 /// The gateways of the restored cluster keep as few stuck requests as those of the first. In this seed
 /// one of them fails a call at once, just after its clock has leapt.
 #[test]

@@ -43,8 +43,26 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
         }
+        if let Some((before, after)) = reads_past_deferral(history, id) {
+            let is_true = |ground| saw_one_state(&[before, &[ground], after].concat());
+            if !attempt.deferred[0].0.grounds().into_iter().any(is_true) {
+                return Promise::Consistent.broken(format!(
+                    "attempt {id:?} read on past an operation that would have retried: {attempt:?}"
+                ));
+            }
+        }
     }
     Ok(())
+}
+
+/// A body's operations before and after the first that it deferred, if it then read a key that was new
+/// to it.
+fn reads_past_deferral(history: &History, id: AttemptId) -> Option<(&[Op], &[Op])> {
+    let attempt = history.attempt(id);
+    let own = &attempt.ops[..attempt.returned.map_or(attempt.ops.len(), |it| it.1)];
+    let (before, after) = own.split_at(*history.deferred_after.get(&id)?);
+    let read = |ops| model::keys(&without_reads_of_own_writes(ops), Act::observes);
+    (read(own) != read(before)).then_some((before, after))
 }
 
 /// Leaves out the reads that gave a body what it had written itself. Neither the write nor such a read

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_base::Time;
 use tessel_wire::log::Outcome;
-use tessel_wire::{Timestamp, VarId};
+use tessel_wire::{Timestamp, TxId, VarId};
 
-use super::residue::{is_orphan, may_be_asked_about};
+use super::residue::is_orphan;
 use super::serial::Serial;
-use crate::history::History;
+use crate::history::{End, History};
 use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 
@@ -42,13 +42,19 @@ pub fn resolvable(world: &World, serial: &Serial) -> BTreeSet<VarId> {
     let mut found = Vec::new();
     for (id, outcome) in states.flat_map(|it| it.state().outcomes()) {
         if let Outcome::Returned(returns) = outcome
-            && may_be_asked_about(world, id)
+            && is_in_doubt(&world.history(), id)
             && !is_orphan(world, id)
         {
             found.extend(returns.refs());
         }
     }
     reached_from(found, serial, Timestamp::LIMIT)
+}
+
+/// Whether a program has been given this commit's id.
+fn is_in_doubt(history: &History, id: TxId) -> bool {
+    let end = history.commits.get(&id).and_then(|it| history.calls[it.attempt.0].end.as_ref());
+    end.is_some_and(|(_, end)| *end == End::InDoubt(id))
 }
 
 fn reached_from(mut found: Vec<VarId>, serial: &Serial, timestamp: Timestamp) -> BTreeSet<VarId> {

@@ -91,10 +91,15 @@ pub(super) fn is_orphan(world: &World, id: TxId) -> bool {
 }
 
 /// Whether the cluster must assume that some worker has yet to learn this commit's outcome.
-pub(super) fn may_be_asked_about(world: &World, id: TxId) -> bool {
+fn may_be_asked_about(world: &World, id: TxId) -> bool {
     let history = world.history();
     let Some(commit) = history.commits.get(&id) else { return false };
     let call = &history.calls[commit.attempt.0];
-    let unanswered = matches!(call.end, Some((_, End::InDoubt(_) | End::Abandoned)));
+    let unanswered = match call.end {
+        Some((_, End::InDoubt(_))) => true,
+        // A worker that lives on learns the outcome itself, and releases it.
+        Some((_, End::Abandoned)) => is_orphan(world, id),
+        _ => false,
+    };
     !world.holds_release(id) && (unanswered || world.was_disconnected(call.worker))
 }

@@ -41,7 +41,7 @@ impl<'a> Serial<'a> {
                         commit.attempt
                     ));
                 };
-                if thing != *before {
+                if thing != *before || before.loses_item(key, ops) {
                     serial.changes.entry(key).or_default().push(Change {
                         timestamp,
                         commit,

@@ -40,7 +40,7 @@ pub fn committed_events(history: &History) -> Vec<CommittedEvent> {
     let commits = history.commits.values();
     let committed: BTreeMap<AttemptId, _> =
         commits.filter_map(|it| Some((it.attempt, (it.timestamp()?, it.verdicts[0].0)))).collect();
-    let event = |&(id @ (number, nth), timer_event): &(AttemptId, TimerEvent)| {
+    let event = |(id @ (number, nth), timer_event): (AttemptId, TimerEvent)| {
         let call = &history.calls[number];
         let is_done = matches!(call.end, Some((_, End::Done))) && nth + 1 == call.attempts.len();
         let confirmed = is_done.then_some((Timestamp::LIMIT, call.ended()));
@@ -53,7 +53,10 @@ pub fn committed_events(history: &History) -> Vec<CommittedEvent> {
             known,
         })
     };
-    history.timer_events.iter().filter_map(event).collect()
+    let claims = history.claim_events.iter().map(|(id, events)| (&history.commits[id], events));
+    let claims = claims.filter(|(commit, _)| commit.timestamp().is_some());
+    let claims = claims.flat_map(|(commit, events)| events.iter().map(|&it| (commit.attempt, it)));
+    history.timer_events.iter().copied().chain(claims).filter_map(event).collect()
 }
 
 /// See the [module](self). Every timer must have fired, and all that was delivered been taken.

@@ -19,10 +19,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 /// faults have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
-        // A request that is handed back waits for a second in its worker.
-        if !history.has_few_last_chances {
-            stood_briefly(history, serial, id)?;
-        }
+        stood_briefly(history, serial, id)?;
         let Some(retried) = attempt.retried else { continue };
         let Some(change) = first_news(serial, id, attempt) else { continue };
         let call = &history.calls[number];
@@ -50,10 +47,12 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
     let deferred = attempt.deferred.iter().flat_map(|(operation, _)| operation.keys());
     let deferred = deferred.map(|key| (key, attempt.retried.unwrap_or(reran)));
     let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, reran));
+    // A request that is handed back waits for a second in its worker.
+    let limit = if history.has_few_last_chances { 2 * SECOND } else { SECOND };
     for (key, answered) in deferred.chain(read) {
         let news = serial.changes(key).iter().filter(|change| change.commit.sent > returned);
         if let Some(start) = news.map(|change| change.commit.verdicts[0].0).min()
-            && answered > history.troubles.calm_by(call.worker, start, SECOND)
+            && answered > history.troubles.calm_by(call.worker, start, limit)
         {
             return Promise::Woken.broken(format!(
                 "attempt {id:?} stood until {answered:?}, though {key:?} changed by {start:?}: {attempt:?}"
@@ -83,7 +82,7 @@ pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
     // The model knows nothing of what the programs on timers read.
     for (_, call) in calls.filter(|(number, _)| !history.timer_calls.contains(number)) {
         for [parked, next] in call.attempts.array_windows() {
-            if next.reason == Reason::Woken && !had_news(serial, parked, next) {
+            if next.reason == Reason::Woken && !had_news(history, serial, parked, next) {
                 return Promise::Woken.broken(format!(
                     "worker {} was woken by nothing at {:?}, from {parked:?}",
                     call.worker, next.began
@@ -94,13 +93,14 @@ pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
+fn had_news(history: &History, serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
     let mut read = model::keys(&parked.ops, Act::observes);
     if parked.parked.is_empty() && !parked.deferred.is_empty() {
         // It stood at a host, which may have applied a commit across hosts long after it was acknowledged.
         let is_news = |Change { commit, .. }: &Change| {
-            commit.sent < next.began
-                && (commit.verdicts[0].0 >= parked.began || commit.hosts.len() > 1)
+            let applied =
+                history.last_applied.get(&commit.attempt).unwrap_or(&commit.verdicts[0].0);
+            commit.sent < next.began && *applied >= parked.began
         };
         let mut keys = parked.deferred.iter().flat_map(|it| it.0.keys()).chain(read);
         return keys.any(|key| serial.changes(key).iter().any(is_news));

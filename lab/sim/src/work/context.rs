@@ -17,7 +17,7 @@ use crate::history::History;
 #[derive(Clone)]
 pub struct Context {
     pub worker: Worker,
-    pub(super) history: Rc<RefCell<History>>,
+    pub(crate) history: Rc<RefCell<History>>,
     pub(super) kept_handles: Rc<RefCell<KeptHandles>>,
     pub(super) number: usize,
     alarms: Rc<RefCell<Alarms>>,

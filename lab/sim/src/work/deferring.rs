@@ -20,6 +20,10 @@ impl Body<'_> {
         let result = later.as_ref().ok().and_then(|it| it.provisional());
         {
             let mut history = self.context.history.borrow_mut();
+            if later.is_ok() && result.is_none() {
+                let before = history.attempt(self.id).ops.len();
+                history.deferred_after.entry(self.id).or_insert(before);
+            }
             let attempt = history.attempt_mut(self.id);
             match (&later, &result) {
                 (Ok(later), None) => attempt.deferred.push((operation.clone(), later.clone())),

@@ -1,0 +1,335 @@
+//! Stories of the operations that hosts run at the commit.
+//!
+//! Worker `i` starts on node `i + 1`, and hosts are led by their homes.
+
+use std::time::Duration;
+
+use tessel_base::Rule;
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::deferred::Deferred;
+use tessel_sim::history::End;
+use tessel_sim::{Fault, KindStep, Patience, Step, World, ms, rules};
+use tessel_wire::host::{Reply, Request};
+use tessel_wire::{HostId, Key, NodeId, Query, Shape, VarId, reclaim};
+use tessel_worker::{Items, Store};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const C: Key = VarId::root(HostId(3)).at(0);
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn tell(seed: u64, story: impl Fn(&mut World) -> Verdict) -> Verdict {
+    let mut world = World::ready(3, 3, seed)?;
+    story(&mut world)?;
+    world.judge(Fences::MayStay)
+}
+
+fn holds(story: impl Fn(&mut World) -> Verdict) {
+    for seed in 0..4 {
+        tell(seed, &story).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+/// The story keeps every promise with the rule, and breaks one of `promises` without it.
+fn needs(rule: Rule, promises: &[Promise], story: impl Fn(&mut World) -> Verdict) {
+    holds(&story);
+    for seed in 0..4 {
+        let verdict = rule.broken_in(|| tell(seed, &story));
+        let is_broken = verdict.as_ref().is_err_and(|it| promises.contains(&it.promise));
+        assert!(is_broken, "with the rule off, seed {seed}: {verdict:?}");
+    }
+}
+
+fn transact(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) -> Verdict {
+    world.complete(worker, steps)?;
+    world.run_for(ms(5));
+    Ok(())
+}
+
+/// Starts a transaction, and lets it get as far as it can.
+fn begin(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) -> usize {
+    let call = world.call(worker, steps);
+    world.run_for(ms(10));
+    call
+}
+
+fn is_done(world: &World, call: usize) -> bool {
+    matches!(world.history().calls[call].end, Some((_, End::Done)))
+}
+
+/// An empty queue on each of these hosts.
+fn queues<const N: usize>(world: &mut World, hosts: [u32; N]) -> Verdict<[Items; N]> {
+    let vars =
+        world.create(0, hosts.map(|it| Create(HostId(it), Shape::Queue { capacity: None })))?;
+    world.run_for(ms(20));
+    Ok(std::array::from_fn(|at| Items::Queue(vars[at])))
+}
+
+fn claim(sources: &[Items]) -> Step {
+    Later(Deferred::Take(sources.into(), Vec::new()))
+}
+
+fn claim_into(sources: &[Items], store: Store) -> Step {
+    Later(Deferred::Take(sources.into(), vec![store]))
+}
+
+fn hold_sights(world: &mut World) {
+    world.hold(|packet| matches!(packet.reply(), Some(Reply::Sight(_))));
+}
+
+fn release(world: &mut World) -> Verdict {
+    assert!(!world.held().is_empty(), "nothing was held");
+    world.release();
+    world.run_for(ms(50));
+    Ok(())
+}
+
+/// Leaves an item in `jobs` that has the only handle on a variable of the same host.
+fn post_only_handle(world: &mut World, jobs: Items) -> Verdict {
+    transact(world, 0, [Make(jobs.var().host)])?;
+    transact(world, 0, [Post(0, jobs), Discard(0)])
+}
+
+// Guards.
+
+/// The claim that a look was made for is withdrawn. Another begins after a rush job has been put.
+#[test]
+fn guarded_claims_are_old() {
+    needs(rules::GuardedClaimsAreOld, &[Promise::InOrder], |world| {
+        let [rush, jobs] = queues(world, [2, 1])?;
+        transact(world, 0, [Put(jobs)])?;
+        hold_sights(world);
+        world.call_with(0, [claim(&[rush, jobs])], Patience::WalksAway(ms(10)));
+        world.run_for(ms(15));
+        transact(world, 1, [Put(rush)])?;
+        begin(world, 2, [claim(&[rush, jobs])]);
+        release(world)
+    });
+}
+
+/// A rush job is put after the look, and then a job that the claim prefers to the one that it came for.
+#[test]
+fn guarded_items_are_old() {
+    needs(rules::GuardedItemsAreOld, &[Promise::InOrder], |world| {
+        let [rush, own, overflow] = queues(world, [2, 1, 1])?;
+        transact(world, 0, [Put(overflow)])?;
+        hold_sights(world);
+        begin(world, 0, [claim(&[rush, own, overflow])]);
+        transact(world, 1, [Put(rush)])?;
+        transact(world, 2, [Put(own)])?;
+        release(world)
+    });
+}
+
+/// Each claim moves a job into the other's guard. Both looks find their guards empty, but whichever
+/// claim comes second must take the job that the first has moved.
+#[test]
+fn looks_count_as_uses() {
+    needs(rules::LooksCountAsUses, &[Promise::InOrder], |world| {
+        let [rush_one, jobs_one, rush_two, jobs_two] = queues(world, [1, 1, 2, 2])?;
+        transact(world, 0, [Put(jobs_one), Put(jobs_two)])?;
+        world.hold(|packet| matches!(packet.request(), Some(Request::Look(_))));
+        begin(world, 0, [claim_into(&[rush_two, jobs_one], Store::Items(rush_one, None))]);
+        begin(world, 1, [claim_into(&[rush_one, jobs_two], Store::Items(rush_two, None))]);
+        hold_sights(world);
+        for look in std::mem::take(world.held()) {
+            world.pass(look);
+        }
+        world.run_for(ms(5));
+        release(world)
+    });
+}
+
+// What a body may learn.
+
+/// `A` is set together with the first put, so no state has an item and the old `A`.
+#[test]
+fn deferred_steps_come_last() {
+    needs(rules::DeferredStepsComeLast, &[Promise::Consistent], |world| {
+        let [jobs] = queues(world, [1])?;
+        begin(world, 1, [claim(&[jobs]), Read(A)]);
+        transact(world, 0, [Put(jobs), Set(A)])
+    });
+}
+
+/// The claim's host has a copy of the setting, or has none.
+#[test]
+fn a_standing_claim_reruns_when_a_setting_that_it_read_changes() {
+    for (host, pause) in [(1, 0), (1, 1500), (3, 0), (3, 1500)] {
+        holds(|world| {
+            let setting = Kind(KindStep::CreateCopied(HostId(1), vec![HostId(2)]));
+            let vars = world.create(0, [Create(HostId(host), Shape::Bag), setting])?;
+            let (jobs, setting) = (Items::Bag(vars[0]), vars[1].head());
+            transact(world, 1, [Kind(KindStep::ReadCopied(setting))])?;
+            let call = begin(world, 1, [Kind(KindStep::ReadCopied(setting)), claim(&[jobs])]);
+            world.complete(0, [Kind(KindStep::SetCopied(setting))])?;
+            world.run_for(ms(pause));
+            transact(world, 0, [Put(jobs)])?;
+            world.run_for(ms(1000));
+            assert!(is_done(world, call) && world.history().calls[call].attempts.len() > 1);
+            Ok(())
+        });
+    }
+}
+
+/// A write to a setting relies on its list of copies, and a reader on a new host adds to that list.
+#[test]
+fn a_new_copy_of_a_setting_wakes_no_claim() {
+    holds(|world| {
+        let setting = Kind(KindStep::CreateCopied(HostId(1), Vec::new()));
+        let vars = world.create(0, [Create(HostId(1), Shape::Bag), setting])?;
+        let (jobs, setting) = (Items::Bag(vars[0]), vars[1].head());
+        begin(world, 1, [Kind(KindStep::SetCopied(setting)), claim(&[jobs])]);
+        transact(world, 2, [Kind(KindStep::ReadCopied(setting)), Set(C)])
+    });
+}
+
+// Results.
+
+/// The host that stores the result misses the decision. The worker's receipt then reaches it through a
+/// gateway that has never seen the result.
+#[test]
+fn decisions_carry_results() {
+    needs(rules::DecisionsCarryResults, &[Promise::Saved], |world| {
+        let [jobs] = queues(world, [1])?;
+        transact(world, 0, [Put(jobs)])?;
+        world.hold(|it| matches!(it.request(), Some(Request::DecideWith(..))));
+        transact(world, 1, [claim_into(&[jobs], Store::Cell(C))])?;
+        world.direct(1, NodeId(1));
+        world.inflict(Fault::Disconnect(1));
+        world.run_for(ms(2000));
+        release(world)
+    });
+}
+
+/// The result is on its way to its worker for minutes, and nothing else refers to its variable.
+#[test]
+fn results_keep_variables() {
+    needs(rules::ResultsKeepVariables, &[Promise::Reclaimed], |world| {
+        let [jobs] = queues(world, [1])?;
+        post_only_handle(world, jobs)?;
+        world.keep_in_place(1);
+        world.hold(|packet| matches!(packet.reply(), Some(Reply::Returned(_))));
+        let call = begin(world, 1, [claim(&[jobs])]);
+        world.run_for(3 * MINUTE);
+        release(world)?;
+        world.run_until("the result", |world| is_done(world, call))?;
+        transact(world, 1, [Visit(0)])
+    });
+}
+
+/// In the end only another host's cell refers to the item's variable.
+#[test]
+fn results_are_listed() {
+    needs(rules::ResultsAreListed, &[Promise::Reclaimed], |world| {
+        let [jobs] = queues(world, [1])?;
+        post_only_handle(world, jobs)?;
+        transact(world, 1, [claim_into(&[jobs], Store::Cell(C))])?;
+        transact(world, 1, [Discard(0)])?;
+        world.run_for(5 * MINUTE);
+        Ok(())
+    });
+}
+
+/// The worker learns the result through a new gateway, while the decider still asks the old one what
+/// the worker holds.
+#[test]
+fn releases_follow_holds() {
+    needs(rules::ReleasesFollowHolds, &[Promise::Reclaimed], |world| {
+        let [jobs] = queues(world, [1])?;
+        post_only_handle(world, jobs)?;
+        world.run_for(2 * MINUTE);
+        world.hold(|it| it.to == NodeId(2) && matches!(it.reply(), Some(Reply::Returned(_))));
+        let call = begin(world, 1, [claim(&[jobs])]);
+        world.hold(|it| matches!(it.request(), Some(Request::Query(_, query)) if matches!(**query, Query::Enrol(_))));
+        world.hold(|packet| matches!(packet.collecting(), Some(reclaim::Request::Enrol(_))));
+        world.direct(1, NodeId(3));
+        world.inflict(Fault::StallConnection(1, 5 * MINUTE));
+        world.run_until("the result", |world| is_done(world, call))?;
+        world.run_for(4 * MINUTE);
+        release(world)?;
+        transact(world, 1, [Visit(0)])
+    });
+}
+
+// Standing.
+
+/// A claim has been told of an item, and its other host is preparing when a newer claim arrives.
+#[test]
+fn items_are_promised() {
+    needs(rules::ItemsArePromised, &[Promise::Progress], |world| {
+        let [jobs] = queues(world, [1])?;
+        let older = begin(world, 1, [claim_into(&[jobs], Store::Cell(C))]);
+        world.hold(|packet| matches!(packet.request(), Some(Request::CommitLast(..))));
+        world.complete(0, [Put(jobs)])?;
+        begin(world, 0, [claim(&[jobs])]);
+        release(world)?;
+        match is_done(world, older) {
+            true => Ok(()),
+            false => Promise::Progress.broken("a newer claim took the item".into()),
+        }
+    });
+}
+
+/// The item comes a moment after the claim has been given up, and long before its patience would end.
+#[test]
+fn a_claim_that_no_one_waits_for_takes_no_item() {
+    let endings = [
+        (Patience::Deadline(ms(50)), None),
+        (Patience::WalksAway(ms(50)), None),
+        (Patience::WalksAway(ms(50)), Some(Fault::Disconnect(1))),
+        (Patience::WalksAway(ms(50)), Some(Fault::Kill(NodeId(2)))),
+        (Patience::Endless, Some(Fault::KillWorker(1))),
+        (Patience::Endless, Some(Fault::ExitWorker(1))),
+    ];
+    for (patience, fault) in endings {
+        for stores in [vec![], vec![Store::Cell(C)]] {
+            holds(|world| {
+                let [jobs] = queues(world, [1])?;
+                world.call_with(1, [Later(Deferred::Take(vec![jobs], stores.clone()))], patience);
+                world.run_for(ms(49));
+                fault.iter().for_each(|fault| world.inflict(fault.clone()));
+                world.run_for(ms(30));
+                transact(world, 0, [Put(jobs)])?;
+                world.run_for(ms(1000));
+                let next = begin(world, 0, [Pop(jobs)]);
+                world.run_for(ms(1000));
+                assert!(is_done(world, next), "the item is gone: {patience:?}, {fault:?}");
+                Ok(())
+            });
+        }
+    }
+}
+
+/// The claim's own undecided put keeps its guard from being seen to be empty.
+#[test]
+fn a_claim_that_moves_its_item_into_its_guard_is_prompt() {
+    holds(|world| {
+        let [rush, jobs] = queues(world, [2, 1])?;
+        transact(world, 0, [Put(jobs)])?;
+        let call = begin(world, 2, [claim_into(&[rush, jobs], Store::Items(rush, None))]);
+        world.run_for(ms(40));
+        assert!(is_done(world, call));
+        Ok(())
+    });
+}
+
+/// Claims stand all the time, and each item would be theirs in the turn in which it comes.
+#[test]
+#[should_panic(expected = "the pop starved")]
+fn known_issue_a_parked_pop_gets_an_item_though_newer_claims_stand() {
+    holds(|world| {
+        let [jobs] = queues(world, [1])?;
+        let pop = begin(world, 1, [Pop(jobs)]);
+        for worker in [0, 2, 2] {
+            world.repeat(worker, [claim(&[jobs])], ms(3000));
+        }
+        for _ in 0..100 {
+            transact(world, 0, [Put(jobs)])?;
+            world.run_for(ms(15));
+        }
+        assert!(is_done(world, pop), "the pop starved");
+        Ok(())
+    });
+}
