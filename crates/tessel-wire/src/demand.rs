@@ -70,6 +70,12 @@ impl Demand {
         require(hosts.is_sorted_by(|a, b| a < b), "a request must name each of its hosts once")
     }
 
+    /// Each participant is sent the list of all the participants.
+    fn add_participants(&mut self, count: usize) {
+        self.hosts = count;
+        self.bytes += count * count * size_of::<HostId>();
+    }
+
     fn add_commit(
         &mut self,
         id: TxId,
@@ -77,8 +83,7 @@ impl Demand {
     ) -> Verdict {
         self.max_timestamp = id.born;
         self.add_hosts(hosts.clone())?;
-        // Each participant is sent the list of all the participants.
-        self.bytes += self.hosts * self.hosts * size_of::<HostId>();
+        self.add_participants(self.hosts);
         require(self.hosts > 0 && id.is_sealed_to(hosts), "those are not that commit's hosts")
     }
 
@@ -173,6 +178,28 @@ impl Demand {
 pub fn charged_bytes(request: &Request) -> usize {
     let bytes = Demand::of(request).map_or(0, |demand| demand.total_bytes());
     if bytes > SMALL_BYTES { bytes } else { 0 }
+}
+
+/// Whether a glance shows that a request takes at most [`SMALL_BYTES`], as most do. It checks nothing else.
+pub fn is_surely_small(request: &Request) -> bool {
+    let mut demand = Demand::default();
+    let mut add_reads = |queries: &[(HostId, Query)]| {
+        demand.hosts = queries.len();
+        queries
+            .iter()
+            .map(|(_, query)| query.asks())
+            .all(|asks| !asks.is_empty() && asks.iter().all(|ask| demand.add_ask(ask).is_ok()))
+    };
+    match request {
+        Request::Query { queries, .. } if add_reads(queries) => {}
+        Request::Park(park) if add_reads(&park.prefetch) => demand.keys += park.reads.len(),
+        Request::Commit { parts, .. } => {
+            demand.add_participants(parts.len());
+            parts.iter().for_each(|(_, part)| demand.add_part(part));
+        }
+        _ => return false,
+    }
+    demand.total_bytes() <= SMALL_BYTES
 }
 
 fn check_holder(holder: &reclaim::Holder) -> Verdict {

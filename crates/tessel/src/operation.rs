@@ -34,7 +34,8 @@ impl Tx {
     where
         F: Future<Output = Attempt<T>>,
     {
-        Operation { runs_alone: true, ..self.branching(name, work) }
+        let id = self.core.start_operation(name);
+        Operation { tx: self, id, runs_alone: true, timer: None, work }
     }
 
     /// As [`Self::operation`], for one that reads in several rounds. If a joined future writes

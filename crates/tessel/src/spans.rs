@@ -18,6 +18,9 @@ pub(crate) fn attempt(transaction: &Span, tx: &Tx) -> Span {
 }
 
 pub(crate) fn end_attempt<T>(span: Span, result: &Attempt<T>) {
+    if span.is_disabled() {
+        return;
+    }
     let outcome = match result.as_ref().map_err(|abort| abort.stop()) {
         Ok(_) => "returned",
         Err(Some(Stop::Retry)) => "retried",
@@ -28,6 +31,9 @@ pub(crate) fn end_attempt<T>(span: Span, result: &Attempt<T>) {
 }
 
 pub(crate) fn end_transaction<T>(span: &Span, attempts: u32, result: &Result<T, Failure>) {
+    if span.is_disabled() {
+        return;
+    }
     span.record("attempts", attempts);
     match result {
         Ok(_) => span.record("outcome", "committed"),

@@ -19,6 +19,8 @@ use crate::{AnyHandle, Dynamic, Error, Id, Result, bloat};
 
 /// How many arrays and maps may enclose any part of a value.
 const DEPTH: usize = 128;
+/// Most values fit in this many bytes, so their buffers need not grow.
+const USUAL_BYTES: usize = 512;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 enum Flaw {
@@ -31,7 +33,8 @@ enum Flaw {
 }
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Result<Value> {
-    let bytes = rmp_serde::to_vec_named(&Marked::<_, false>(value))
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    rmp_serde::encode::write_named(&mut bytes, &Marked::<_, false>(value))
         .map_err(|error| Error::Unencodable(error.to_string()))?;
     let mut walk = Walk::over(&bytes);
     walk.item(0).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;

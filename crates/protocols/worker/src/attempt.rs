@@ -8,13 +8,15 @@
 //! commit. A body that has been told nothing yet may also presume that one bag or queue has room. That is
 //! checked before the body is told anything more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limits};
 
 use super::changes::{Change, Changes};
 use super::error::check_size;
+use super::operations::Operations;
+use super::small_map::{SmallMap, emptied};
 use super::view::View;
 use super::{Error, Hold, Items, Later, Stop};
 use crate::rules;
@@ -42,12 +44,13 @@ const RETRY: Halt = Halt::Stop(Stop::Retry);
 pub struct Attempt {
     pub view: View,
     pub changes: Changes,
+    pub operations: Operations,
     /// The holds on every variable that the attempt has created, or read or written a reference to.
     pub holds: Vec<Hold>,
     /// Whether a deduction may proceed without asking, and the bounds that such deductions rely on.
     /// The bounds are not in the view, and only the commit finds out whether they hold.
     pub may_presume: bool,
-    pub presumed: BTreeMap<Key, Bounds>,
+    pub presumed: SmallMap<Key, Bounds>,
     /// The head among those whose bounds are that there is room for a put.
     pub presumed_room: Option<Key>,
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
@@ -56,6 +59,19 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// A new attempt that has this one's buffers.
+    pub fn emptied(&mut self) -> Self {
+        Self {
+            view: self.view.emptied(),
+            changes: self.changes.emptied(),
+            operations: self.operations.emptied(),
+            holds: emptied(&mut self.holds),
+            presumed: self.presumed.emptied(),
+            results: emptied(&mut self.results),
+            ..Self::default()
+        }
+    }
+
     pub fn is_holding(&self) -> bool {
         !self.holds.is_empty()
     }

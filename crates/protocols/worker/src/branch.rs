@@ -61,7 +61,7 @@ impl Branch {
             retried: retried(state),
             retries: state.retries,
             actions: state.actions,
-            next_operation: state.operations.next_id(),
+            next_operation: state.attempt.operations.next_id(),
             has_task: self.has_task(state),
         });
     }
@@ -71,7 +71,8 @@ impl Branch {
         let Some(then) = self.paused.take() else { return };
         state.note_thread();
         self.thread_changes = state.thread_changes;
-        let (changes, next_operation) = (&state.attempt.changes, state.operations.next_id());
+        let (changes, next_operation) =
+            (&state.attempt.changes, state.attempt.operations.next_id());
         if next_operation != then.next_operation {
             self.earlier_operations.push(self.operations_from..then.next_operation);
             self.operations_from = next_operation;
@@ -105,7 +106,7 @@ impl Branch {
 
     fn has_task(&self, state: &State) -> bool {
         let first = self.earlier_operations.first().map_or(self.operations_from, |ids| ids.start);
-        state.operations.has_task_from(first)
+        state.attempt.operations.has_task_from(first)
     }
 }
 
@@ -179,7 +180,7 @@ impl Tx {
             branch.outer_retry = retried(state);
             branch.thread_changes = state.thread_changes;
             branch.earlier_reads = state.locks.read_count();
-            branch.operations_from = state.operations.next_id();
+            branch.operations_from = state.attempt.operations.next_id();
             Ok(())
         });
         branch
@@ -229,9 +230,9 @@ impl Tx {
             state.note(Error::Tangled.into());
             return false;
         };
-        let latest = branch.operations_from..state.operations.next_id();
+        let latest = branch.operations_from..state.attempt.operations.next_id();
         for started in branch.earlier_operations.drain(..).chain([latest]) {
-            state.operations.excuse(started);
+            state.attempt.operations.excuse(started);
         }
         let untaken = state.attempt.changes.roll_back(start);
         // The attempt still relies on those items being there. After a conflict it therefore keeps

@@ -1,6 +1,7 @@
 //! The writes of an attempt. Each can be undone, latest first, when a branch is abandoned.
 
-use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessel_wire::deferred::Returned;
@@ -9,6 +10,7 @@ use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write
 use super::Items;
 use super::deferred::{Deferred, Later, Step};
 use super::size::WRITE_BYTES;
+use super::small_map::{SmallMap, emptied};
 use super::view::View;
 
 #[derive(Clone)]
@@ -54,27 +56,33 @@ pub struct Savepoint(usize);
 
 #[derive(Default)]
 pub struct Changes {
-    created: BTreeMap<VarId, Shape>,
-    cells: BTreeMap<Key, Change>,
-    traffic: BTreeMap<Items, Traffic>,
+    created: SmallMap<VarId, Shape>,
+    cells: SmallMap<Key, Change>,
+    traffic: SmallMap<Items, Traffic>,
     pub deferred: Deferred,
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
     mutations: u64,
     /// About how large they were, all together.
     pub written_bytes: usize,
-    looks: Mutex<Looks>,
-}
-
-/// When operations have looked at the attempt's own changes.
-#[derive(Default)]
-struct Looks {
-    count: u64,
-    /// What `count` was after the latest look at each key. A bag or queue goes by its head.
-    latest: BTreeMap<Key, u64>,
+    /// How many times an operation has looked at one of these changes.
+    looks: AtomicU64,
+    /// What `looks` was after the latest look at each key. A bag or queue goes by its head.
+    latest_looks: Mutex<SmallMap<Key, u64>>,
 }
 
 impl Changes {
+    pub fn emptied(&mut self) -> Self {
+        Self {
+            created: self.created.emptied(),
+            cells: self.cells.emptied(),
+            traffic: self.traffic.emptied(),
+            undo: emptied(&mut self.undo),
+            latest_looks: self.latest_looks.get_mut().emptied().into(),
+            ..Self::default()
+        }
+    }
+
     pub fn created(&self, var: VarId) -> Option<&Shape> {
         self.created.get(&var)
     }
@@ -90,7 +98,7 @@ impl Changes {
 
     /// The values written to `first` and to the later elements of its variable, by index.
     pub fn sets_from(&self, first: Key) -> impl Iterator<Item = (u64, &Value)> {
-        let cells = self.cells.range(first..=first.var.at(u64::MAX));
+        let cells = self.cells.iter_from(first).take_while(move |(key, _)| key.var == first.var);
         let cells = cells.inspect(|&(&key, _)| self.note_look(key));
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
@@ -171,20 +179,18 @@ impl Changes {
         self.mutations
     }
 
+    #[inline(never)]
     fn note_look(&self, key: Key) {
-        let Looks { count, latest } = &mut *self.looks.lock();
-        *count += 1;
-        latest.insert(key, *count);
+        self.latest_looks.lock().insert(key, self.looks.fetch_add(1, Relaxed) + 1);
     }
 
-    /// How many times an operation has looked at one of these changes.
     pub fn looks(&self) -> u64 {
-        self.looks.lock().count
+        self.looks.load(Relaxed)
     }
 
     /// Whether a look after the first `looks` was at something that changed between two savepoints.
     pub fn was_seen(&self, from: Savepoint, to: Savepoint, looks: u64) -> bool {
-        let Looks { count, latest } = &*self.looks.lock();
+        let latest = self.latest_looks.lock();
         let mut keys = self.undo.iter().take(to.0).skip(from.0).filter_map(|undo| match undo {
             Undo::Create(var) => Some(var.head()),
             Undo::Change(key, _) => Some(*key),
@@ -193,7 +199,7 @@ impl Changes {
             }
             Undo::Defer | Undo::Provide(_) => None,
         });
-        *count > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
+        self.looks() > looks && keys.any(|key| latest.get(&key).is_some_and(|&look| look > looks))
     }
 
     pub fn savepoint(&self) -> Savepoint {
@@ -249,8 +255,8 @@ impl Changes {
     }
 
     /// Each host's creates and writes. None at all if the attempt is read-only.
-    pub fn parts(&self, view: &View) -> BTreeMap<HostId, Part> {
-        let mut parts = BTreeMap::<HostId, Part>::new();
+    pub fn parts(&self, view: &View) -> SmallMap<HostId, Part> {
+        let mut parts = SmallMap::<HostId, Part>::default();
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
                 (Shape::One(_), Some(change)) if self.may_close_cycle(change) => {

@@ -3,12 +3,12 @@
 //! Concurrent operations fetch at the same time. Each admits its answers to the view only once it
 //! has checked, in one critical section, that all validity intervals overlap.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
 use tessel_wire::{Answer, Ask, Found, HostId, Key, Lock, Query, Taken, Timestamp, Want};
 
+use super::aside::rarely;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
 use super::reader::inapt;
@@ -22,18 +22,22 @@ const ASKS_PER_ROUND: usize = 100_000;
 
 /// The asks of one round.
 pub struct Asks {
-    by_host: BTreeMap<HostId, Vec<Ask>>,
+    /// Sorted by their hosts.
+    all: Vec<Ask>,
     /// Whether the one host that is asked is to confirm its answer as well.
     is_confirmed: bool,
 }
 
 impl Asks {
-    pub fn new(asks: Vec<Ask>) -> Self {
-        let mut by_host = BTreeMap::<HostId, Vec<Ask>>::new();
-        for ask in asks {
-            by_host.entry(ask.key.host()).or_default().push(ask);
+    pub fn new(mut all: Vec<Ask>) -> Self {
+        if !all.is_sorted_by_key(|ask| ask.key.host()) {
+            rarely(|| all.sort_by_key(|ask| ask.key.host()));
         }
-        Self { by_host, is_confirmed: false }
+        Self { all, is_confirmed: false }
+    }
+
+    fn by_host(&self) -> impl Iterator<Item = &[Ask]> {
+        self.all.chunk_by(|a, b| a.key.host() == b.key.host())
     }
 
     pub fn queries(&self, at: Timestamp) -> Vec<(HostId, Query)> {
@@ -41,14 +45,16 @@ impl Asks {
             true => Query::ConfirmedRead(asks),
             false => Query::Read { asks, at },
         };
-        self.by_host.iter().map(|(&host, asks)| (host, query(asks.clone()))).collect()
+        self.by_host().map(|asks| (asks[0].key.host(), query(asks.into()))).collect()
     }
 
     /// Adapts an attempt's first round to what the attempt is expected to do after it. Returns the
     /// queue that the round pops from, if it does.
     fn adapt(&mut self, expected: Pattern, wants_queue: bool) -> Option<Key> {
-        let is_one_host = self.by_host.len() == 1;
-        match &mut self.by_host.values_mut().next().filter(|_| is_one_host)?[..] {
+        if self.all.first()?.key.host() != self.all.last()?.key.host() {
+            return None;
+        }
+        match &mut self.all[..] {
             [Ask { key, want: Want::Item { .. }, lock }, ..] if wants_queue => {
                 if !expected.pops_alone {
                     *lock = Lock::Batch;
@@ -104,7 +110,11 @@ impl Tx {
         if fetched.conflict {
             return self.with(|_| Err(Stop::Conflict));
         }
-        new.append(&mut fetched.sightings);
+        if new.is_empty() {
+            new = fetched.sightings
+        } else {
+            new.append(&mut fetched.sightings)
+        }
         self.check_stamps(&checks, &new)?;
         for sighting in &new {
             if let Found::Value(value)
@@ -183,7 +193,7 @@ impl Tx {
             asks.truncate(ASKS_PER_ROUND);
             Ok(asks)
         })?;
-        self.fetch(asks).await.map(drop)
+        if asks.is_empty() { Ok(()) } else { Box::pin(self.fetch(asks)).await.map(drop) }
     }
 
     async fn fetch(&self, asks: Vec<Ask>) -> Result<Fetched, Stop> {
@@ -207,9 +217,8 @@ impl Tx {
             let mut fetched = Fetched::default();
             state.rounds_done += 1;
             state.locks.was_answered |= state.locks.may_hold && !answers.is_empty();
-            let Asks { by_host, is_confirmed } = asks;
-            for (asks, answer) in by_host.into_values().zip(answers) {
-                state.receive(asks, answer, is_confirmed, &mut fetched)?;
+            for (of_host, answer) in asks.by_host().zip(answers) {
+                state.receive(of_host, answer, asks.is_confirmed, &mut fetched)?;
             }
             Ok(fetched)
         })
@@ -226,7 +235,7 @@ impl Tx {
             }
             Ok(extension)
         })? {
-            let answers = self.round(queries).await?;
+            let answers = Box::pin(self.round(queries)).await?;
             self.with(|state| state.attempt.view.extend(extension, answers, &mut new))?;
         }
         misused.map_or(Ok(()), |key| Err(Error::WrongKind(key).into()))
@@ -287,7 +296,7 @@ impl State {
 
     fn receive(
         &mut self,
-        asks: Vec<Ask>,
+        asks: &[Ask],
         answer: Answer,
         is_confirmed: bool,
         out: &mut Fetched,
@@ -300,9 +309,9 @@ impl State {
             }
             _ => return Err(inapt()),
         };
-        for (ask, seen) in asks.into_iter().zip(seen) {
-            self.locks.granted(&ask, &seen);
-            let Ask { key, want, .. } = ask;
+        for (ask, seen) in asks.iter().zip(seen) {
+            self.locks.granted(ask, &seen);
+            let Ask { key, want, .. } = ask.clone();
             let is_speculative_take = want == Want::SpeculativeTake;
             let want =
                 if is_speculative_take { Want::Item { taken: Taken::default() } } else { want };

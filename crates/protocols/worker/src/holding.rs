@@ -11,6 +11,7 @@
 //! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
 //! A handle works with every connection of its process, so a commit asks the session that made it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
 use super::attempt::Attempt;
 use super::changes::Changes;
 use super::session::Use;
+use super::small_map::SmallMap;
 use super::{Error, Forking, Hold, Worker};
 use crate::rules;
 
@@ -138,7 +140,7 @@ impl Worker {
     /// the session holds by now, so no other commit may use it.
     pub(super) async fn register_firmly(
         &self,
-        parts: &mut BTreeMap<HostId, Part>,
+        parts: &mut SmallMap<HostId, Part>,
         priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
@@ -186,7 +188,7 @@ impl Worker {
         let mut vars = holds.unconfirmed(used);
         if !vars.is_empty() && rules::UnconfirmedHoldsAreAdopted.kept() {
             attempt.obtained().for_each(|var| _ = vars.remove(&var));
-            vars.into_iter().for_each(|var| holds.adopt_held(var));
+            vars.keys().for_each(|&var| holds.adopt_held(var));
         }
     }
 
@@ -209,7 +211,7 @@ impl Worker {
                 |&(host, usage): &_| !self.session().holds.enrolments.allows(host, usage);
             match Vec::from_iter(uses.iter().copied().filter(is_missing)) {
                 missing if missing.is_empty() => break,
-                missing => self.enrol_once(&missing, 0, priority, attempt).await?,
+                missing => Box::pin(self.enrol_once(&missing, 0, priority, attempt)).await?,
             }
         }
         Ok(())
@@ -267,19 +269,22 @@ impl Attempt {
     }
 
     /// The hosts from which the attempt has read references.
-    pub(super) fn sources(&self) -> BTreeSet<HostId> {
-        let refs = self.is_holding().then(|| self.view.refs());
-        refs.into_iter().flatten().map(|(host, _)| host).collect()
+    pub(super) fn sources(&self) -> SmallMap<HostId, Use> {
+        let mut sources = SmallMap::default();
+        if self.is_holding() {
+            self.view.refs().for_each(|(host, _)| _ = sources.insert(host, Use::Get));
+        }
+        sources
     }
 
     /// Gives a registration to each part that creates a variable or stores a reference, and to the
     /// host of each variable referred to. A reference that the attempt read from the host that is to
     /// store it again is listed already, so it adds no participant.
-    pub(super) fn register(&self, parts: &mut BTreeMap<HostId, Part>) {
+    pub(super) fn register(&self, parts: &mut SmallMap<HostId, Part>) {
         if !self.is_holding() {
             return;
         }
-        let listed: BTreeSet<_> = self.view.refs().collect();
+        let listed = LazyCell::new(|| BTreeSet::from_iter(self.view.refs()));
         let mut lists = BTreeMap::<(HostId, HostId), BTreeSet<VarId>>::new();
         for (&host, part) in parts.iter_mut().filter(|(_, part)| part.refs().next().is_some()) {
             part.registration.get_or_insert_default();

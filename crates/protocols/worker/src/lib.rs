@@ -11,6 +11,7 @@
 //!    └────────────► Session: requests in flight, across reconnections
 //! ```
 
+mod aside;
 mod attempt;
 mod branch;
 mod call;
@@ -28,9 +29,11 @@ mod pending;
 mod prefetch;
 mod reader;
 mod resolve;
+mod reuse;
 pub mod rules;
 mod session;
 mod size;
+mod small_map;
 mod snapshot;
 mod taken;
 #[cfg(test)]
@@ -41,14 +44,16 @@ mod tx;
 mod view;
 mod work_queue;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, PoisonError};
 use std::task::Waker;
 
+use parking_lot::{Mutex, MutexGuard};
 use tessel_base::Time;
 use tessel_wire::VarId;
 use tessel_wire::reclaim::Process;
-use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
+use tessel_wire::worker::{Request, Response, ToWorker, Welcome};
 
+use self::aside::rarely;
 pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
 pub use self::copied::{Copied, Copies, HostCopy};
@@ -151,7 +156,7 @@ impl Worker {
         if let Some(welcome) = self.welcome() {
             return Ok(welcome);
         }
-        self.request(Request::Ping).await?;
+        Box::pin(self.request(Request::Ping)).await?;
         Ok(self.welcome().expect("no request is sent before a welcome"))
     }
 
@@ -210,8 +215,8 @@ impl Worker {
         self.drive(Session::disconnected);
     }
 
-    /// Runs the timers, and appends the messages to send. From now on they count as possibly sent.
-    pub fn poll(&self, out: &mut Vec<FromWorker>) -> Next {
+    /// Runs the timers, and appends the frames to send. From now on they count as possibly sent.
+    pub fn poll(&self, out: &mut Vec<u8>) -> Next {
         self.drive(|session, now| session.poll(out, now))
     }
 
@@ -224,31 +229,43 @@ impl Worker {
 
 impl Worker {
     fn session(&self) -> MutexGuard<'_, Session> {
-        lock(&self.0.session)
+        self.0.session.lock()
     }
 
     fn copied(&self) -> MutexGuard<'_, copied::Cache> {
-        lock(&self.0.copied)
+        self.0.copied.lock()
     }
 
     /// Changes the session, then wakes the calls that can go on.
     fn drive<T>(&self, change: impl FnOnce(&mut Session, Time) -> T) -> T {
-        let mut session = self.session();
-        let result = change(&mut session, self.0.driver.now());
-        let woken = std::mem::take(&mut session.woken);
-        drop(session);
-        woken.into_iter().for_each(Waker::wake);
+        let (mut session, now) = self.enter();
+        let result = change(&mut session, now);
+        wake_calls(session);
         result
     }
 
     /// As [`Self::drive`], for a change that the driver may need to hear of.
     fn update<T>(&self, change: impl FnOnce(&mut Session, Time) -> T) -> T {
-        let (result, needs_poll) =
-            self.drive(|session, now| (change(session, now), session.ask_for_poll(now)));
+        let (mut session, now) = self.enter();
+        let result = change(&mut session, now);
+        self.leave(session, now);
+        result
+    }
+
+    /// This and [`Self::leave`] are not inlined. A process that has just been woken pays for each copy of
+    /// them that it runs, and hardly at all for running one copy again.
+    #[inline(never)]
+    fn enter(&self) -> (MutexGuard<'_, Session>, Time) {
+        (self.session(), self.0.driver.now())
+    }
+
+    #[inline(never)]
+    fn leave(&self, mut session: MutexGuard<Session>, now: Time) {
+        let needs_poll = session.ask_for_poll(now);
+        wake_calls(session);
         if needs_poll {
             self.0.driver.wake();
         }
-        result
     }
 
     /// Sends a request that gets no response, if there is a connection to send it on.
@@ -257,7 +274,19 @@ impl Worker {
     }
 }
 
-/// No body runs under a lock, so a poisoned one only means that a panic is already unwinding.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+/// Unlocks the session, and wakes the calls that can go on.
+#[inline(never)]
+fn wake_calls(mut session: MutexGuard<Session>) {
+    let Some(last) = session.woken.pop() else { return };
+    let others = (!session.woken.is_empty()).then(|| std::mem::take(&mut session.woken));
+    drop(session);
+    if let Some(others) = others {
+        rarely(|| others.into_iter().for_each(Waker::wake));
+    }
+    last.wake();
+}
+
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    // No body runs under a lock, so a poisoned one only means that a panic is already unwinding.
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -9,10 +9,11 @@
 //! does not apply to an attempt that retries or fails, nor to the operations of an abandoned
 //! branch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::tx::State;
+use super::aside::rarely;
+use super::small_map::SmallMap;
 use super::{Error, Tx};
 
 /// Identifies an operation within its attempt. Later operations have greater ids.
@@ -20,10 +21,10 @@ use super::{Error, Tx};
 pub struct OperationId(u64);
 
 #[derive(Default)]
-pub(super) struct Operations {
+pub struct Operations {
     next: OperationId,
     /// The name of each unfinished operation.
-    unfinished: BTreeMap<OperationId, &'static str>,
+    unfinished: SmallMap<OperationId, &'static str>,
     /// Those that stand for a task, which goes on even if the future that started it is dropped.
     tasks: BTreeSet<OperationId>,
 }
@@ -41,7 +42,15 @@ impl Operations {
 
     /// Lets these operations stay unfinished.
     pub fn excuse(&mut self, ids: Range<OperationId>) {
-        self.unfinished.extract_if(ids, |_, _| true).for_each(drop);
+        while let Some((&id, _)) = self.unfinished.iter_from(ids.start).next()
+            && id < ids.end
+        {
+            self.unfinished.remove(&id);
+        }
+    }
+
+    pub fn emptied(&mut self) -> Self {
+        Self { unfinished: self.unfinished.emptied(), ..Self::default() }
     }
 }
 
@@ -50,7 +59,7 @@ impl Tx {
     /// result. The error then names the operation as `name`.
     pub fn start_operation(&self, name: &'static str) -> OperationId {
         let started = self.with(|state| {
-            let Operations { next, unfinished, .. } = &mut state.operations;
+            let Operations { next, unfinished, .. } = &mut state.attempt.operations;
             unfinished.insert(*next, name);
             Ok(std::mem::replace(next, OperationId(next.0 + 1)))
         });
@@ -61,15 +70,18 @@ impl Tx {
     /// As [`Self::start_operation`], for a task that may use the attempt at any time until then.
     pub fn start_task(&self, name: &'static str) -> OperationId {
         let id = self.start_operation(name);
-        _ = self.with(|state| Ok(state.operations.tasks.insert(id)));
+        _ = self.with(|state| Ok(state.attempt.operations.tasks.insert(id)));
         id
     }
 
     /// Records that an operation has given the body its result, whether a value or an error.
     pub fn finish_operation(&self, id: OperationId) {
-        _ = self.with(|State { operations, .. }| {
-            operations.tasks.remove(&id);
-            Ok(operations.unfinished.remove(&id))
+        _ = self.with(|state| {
+            let Operations { unfinished, tasks, .. } = &mut state.attempt.operations;
+            if !tasks.is_empty() {
+                rarely(|| tasks.remove(&id));
+            }
+            Ok(unfinished.remove(&id))
         });
     }
 
@@ -77,7 +89,7 @@ impl Tx {
     pub(super) fn require_finished_operations(&self) {
         _ = self.with(|state| {
             if state.noted.is_none()
-                && let Some((_, &name)) = state.operations.unfinished.first_key_value()
+                && let Some((_, &name)) = state.attempt.operations.unfinished.iter().next()
             {
                 state.note(Error::Unawaited(name).into());
             }

@@ -3,18 +3,14 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tessel_base::Time;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, HostId, Priority, Query, RequestId, frame, limits};
+use tessel_wire::{Answer, HostId, Priority, Query, RequestId};
 
-use super::error::check_size;
-use super::session::{Kind, Place};
+use super::session::{Kind, Need, Place};
 use super::{Error, InDoubt, Worker};
-
-/// The most that a request's id adds to its encoding.
-const ID_BYTES: usize = 10;
 
 /// A request, and the future of its response.
 pub struct Pending {
@@ -39,8 +35,8 @@ impl Worker {
         enrolled_at: Vec<HostId>,
         has_locks: bool,
     ) -> Result<Pending, Error> {
-        check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
-        let id = self.update(|session, _| session.submit(request, enrolled_at, has_locks))?;
+        let need = Need::of(&request, has_locks)?;
+        let id = self.update(|session, _| session.submit(request, enrolled_at, need))?;
         Ok(Pending { worker: self.clone(), id: Some(id) })
     }
 
@@ -109,11 +105,15 @@ impl Future for Pending {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         let id = self.id.expect("a response is yielded once");
-        let poll = self.worker.update(|session, now| session.collect(id, cx.waker(), now));
-        if !matches!(poll, Poll::Pending | Poll::Ready(Err(Error::Closed))) {
-            self.id = None;
+        let mut session = self.worker.session();
+        if let Err(closed) = ready!(session.poll_ended(id, cx.waker())) {
+            return Poll::Ready(Err(closed));
         }
-        poll
+        let now = self.worker.0.driver.now();
+        let result = session.retire(id, now);
+        self.worker.leave(session, now);
+        self.id = None;
+        Poll::Ready(result)
     }
 }
 

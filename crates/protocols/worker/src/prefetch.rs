@@ -3,13 +3,12 @@
 //!
 //! A wrong prediction costs only time, because nothing counts as read until the body asks for it.
 
-use std::collections::BTreeMap;
-
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
 use super::Kind;
 use super::locks::Locks;
+use super::small_map::SmallMap;
 
 /// How many sequences of takes a session remembers, and how long each may be.
 const MAX_SEQUENCES: usize = 64;
@@ -21,7 +20,7 @@ const MAX_KINDS: usize = 1024;
 #[derive(Default)]
 pub struct Prefetch {
     /// The first thing that the body asked of each key, items aside.
-    pub asks: BTreeMap<Key, Want>,
+    pub asks: SmallMap<Key, Want>,
     /// The bags and queues that it asked for an item, in that order.
     takes: Vec<Key>,
     pub changes: Vec<(Key, Access)>,

@@ -3,25 +3,27 @@
 //! A retry or a conflict is recorded here as well as returned, and the record decides how the
 //! attempt ends. So a body that swallows one still cannot commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
-use std::thread::{self, ThreadId};
 
 use futures_util::lock::Mutex as AsyncMutex;
-use parking_lot::ReentrantMutex;
+use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
 
+use super::aside::{boxed, rarely};
 use super::attempt::{Attempt, Halt, each};
 use super::call::Stopwatch;
 use super::locks::Locks;
-use super::operations::Operations;
 use super::pending::Running;
 use super::prefetch::{Pattern, Prefetch};
+use super::reuse::Reused;
+use super::small_map::SmallMap;
 use super::snapshot::Source;
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
@@ -48,7 +50,7 @@ struct Shared {
 }
 
 pub(super) struct State {
-    pub attempt: Attempt,
+    pub attempt: Reused,
     pub locks: Locks,
     pub noted: Option<Stop>,
     pub source: Source,
@@ -64,9 +66,8 @@ pub(super) struct State {
     pub actions: u64,
     /// The thread that last did something that matters to a branch, and how often that has been
     /// another thread than the time before.
-    thread: ThreadId,
+    thread: usize,
     pub thread_changes: u64,
-    pub operations: Operations,
     /// How many operations that may wait have been run.
     runs: u64,
     /// What a rerun would prefetch.
@@ -91,7 +92,7 @@ pub(super) struct State {
     pub is_in_batch: bool,
     /// Each ask for an item lists the items before it, so a bag has only one such ask outstanding
     /// at a time.
-    consumers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
+    consumers: SmallMap<Items, Arc<AsyncMutex<()>>>,
 }
 
 impl State {
@@ -104,7 +105,7 @@ impl State {
     }
 
     pub fn note_thread(&mut self) {
-        let last = std::mem::replace(&mut self.thread, thread::current().id());
+        let last = std::mem::replace(&mut self.thread, this_thread());
         self.thread_changes += u64::from(last != self.thread);
     }
 
@@ -306,12 +307,10 @@ impl Tx {
         may_defer: bool,
     ) -> Self {
         let priority = locks.priority;
+        let mut attempt = Reused::default();
+        (attempt.may_presume, attempt.may_defer) = (reason == Reason::First, may_defer);
         let state = State {
-            attempt: Attempt {
-                may_presume: reason == Reason::First,
-                may_defer,
-                ..Attempt::default()
-            },
+            attempt,
             locks,
             noted: None,
             source: Source::Leaders,
@@ -321,9 +320,8 @@ impl Tx {
             measure_after: tessel_wire::limits::TRANSACTION_BYTES,
             retries: 0,
             actions: 0,
-            thread: thread::current().id(),
+            thread: this_thread(),
             thread_changes: 0,
-            operations: Operations::default(),
             runs: 0,
             asked: Prefetch::default(),
             copied: Vec::new(),
@@ -336,7 +334,7 @@ impl Tx {
             first_pop: None,
             running: None,
             is_in_batch: false,
-            consumers: BTreeMap::new(),
+            consumers: SmallMap::default(),
         };
         let (turn, state) = (ReentrantMutex::new(()), Mutex::new(Some(state)));
         Self(Arc::new(Shared { worker, reason, priority, home, turn, branches: 0.into(), state }))
@@ -361,16 +359,20 @@ impl Tx {
     /// Holds these until the attempt has finished.
     pub(super) fn hold(&self, vars: &[VarId]) {
         if !vars.is_empty() {
-            let holds: Vec<_> = vars
-                .iter()
-                .map(|&var| self.worker().update(|session, _| session.holds.take(var)))
-                .collect();
-            // An attempt that is over does not need the holds.
-            _ = self.with(|state| {
-                state.attempt.holds.extend(holds);
-                Ok(())
-            });
+            self.hold_some(vars);
         }
+    }
+
+    #[inline(never)]
+    fn hold_some(&self, vars: &[VarId]) {
+        let holds: SmallVec<[_; 2]> = self
+            .worker()
+            .update(|session, _| vars.iter().map(|&var| session.holds.take(var)).collect());
+        // An attempt that is over does not need the holds.
+        _ = self.with(|state| {
+            state.attempt.holds.extend(holds);
+            Ok(())
+        });
     }
 
     /// The session that the attempt belongs to.
@@ -390,26 +392,25 @@ impl Tx {
         &self,
         act: impl FnOnce(&mut State) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
-        let _turn = self.0.turn.lock();
-        let mut state = lock(&self.0.state);
-        let state = state.as_mut().ok_or(Error::Ended)?;
-        if let Some(doom @ (Stop::Conflict | Stop::Error(_))) = &state.noted {
-            return Err(doom.clone());
-        }
-        let activity = state.activity();
-        let mut result = act(state);
-        if state.attempt.changes.deferred.is_overtaken() {
-            result = Err(Stop::Conflict);
-        }
-        if let Err(stop @ (Stop::Retry | Stop::Conflict)) = &result {
-            state.note(stop.clone());
-        }
-        if state.activity() != activity {
-            state.note_thread();
-            state.refuse_writes_to_cut()?;
-            state.check_writes_fit()?;
-        }
+        let Some(mut entered) = self.enter() else { return Err(self.doom()) };
+        let result = act(entered.state.as_mut().expect("it has been entered"));
+        entered.leave(result.as_ref().err())?;
         result
+    }
+
+    /// Locks the attempt, if it can still continue.
+    #[inline(never)]
+    fn enter(&self) -> Option<Entered<'_>> {
+        let (_turn, state) = (self.0.turn.lock(), lock(&self.0.state));
+        let activity =
+            state.as_ref().filter(|it| matches!(it.noted, None | Some(Stop::Retry)))?.activity();
+        Some(Entered { state, _turn, activity })
+    }
+
+    /// Why the attempt cannot continue.
+    #[cold]
+    fn doom(&self) -> Stop {
+        lock(&self.0.state).as_ref().and_then(|it| it.noted.clone()).unwrap_or(Error::Ended.into())
     }
 
     /// Runs an operation, fetching what it needs until it completes.
@@ -438,7 +439,7 @@ impl Tx {
             })?;
             match step {
                 Ok(result) => return Ok(result),
-                Err(asks) => self.learn(asks).await?,
+                Err(asks) => boxed(|| self.learn(asks)).await?,
             }
         }
     }
@@ -455,6 +456,38 @@ impl Tx {
         let _alone = consumers.lock().await;
         self.run(operation).await
     }
+}
+
+/// The locks of one [`Tx::with`]. Taking and leaving them is not inlined, so that all uses share the code.
+struct Entered<'a> {
+    state: MutexGuard<'a, Option<State>>,
+    _turn: ReentrantMutexGuard<'a, ()>,
+    activity: u64,
+}
+
+impl Entered<'_> {
+    /// Records how an act has ended. An error from here replaces the act's result.
+    #[inline(never)]
+    fn leave(mut self, stop: Option<&Stop>) -> Result<(), Stop> {
+        let state = self.state.as_mut().expect("it has been entered");
+        let is_overtaken = state.attempt.changes.deferred.is_overtaken();
+        let stop = if is_overtaken { Some(&Stop::Conflict) } else { stop };
+        if let Some(stop @ (Stop::Retry | Stop::Conflict)) = stop {
+            rarely(|| state.note(stop.clone()));
+        }
+        if state.activity() != self.activity {
+            state.note_thread();
+            state.refuse_writes_to_cut()?;
+            state.check_writes_fit()?;
+        }
+        if is_overtaken { Err(Stop::Conflict) } else { Ok(()) }
+    }
+}
+
+/// A number that no other running thread has.
+fn this_thread() -> usize {
+    thread_local!(static MARK: u8 = const { 0 });
+    MARK.with(|mark| std::ptr::from_ref(mark).addr())
 }
 
 /// Returns to the executor once, and asks to be polled again.

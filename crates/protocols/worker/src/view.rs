@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tessel_wire::worker::Parked;
 use tessel_wire::{
     Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
@@ -18,6 +19,7 @@ use tessel_wire::{
 };
 
 use super::Stop;
+use super::small_map::SmallMap;
 use super::taken::TakenIndexes;
 use crate::rules;
 
@@ -84,7 +86,7 @@ pub struct Known {
 struct HostView {
     term: Term,
     /// The read conditions, each with the end of its validity interval. The list only grows.
-    conditions: Vec<(ReadCondition, Timestamp)>,
+    conditions: SmallVec<[(ReadCondition, Timestamp); 2]>,
     /// The lowest of those ends.
     until: Timestamp,
 }
@@ -99,7 +101,7 @@ pub struct Extension {
 #[derive(Default)]
 pub struct View {
     keys: FxHashMap<Key, Known>,
-    hosts: BTreeMap<HostId, HostView>,
+    hosts: SmallMap<HostId, HostView>,
     /// No interval starts after this.
     start: Timestamp,
     first_round: Option<u32>,
@@ -110,6 +112,16 @@ pub struct View {
 }
 
 impl View {
+    pub fn emptied(&mut self) -> Self {
+        let mut emptied = Self { hosts: self.hosts.emptied(), ..Self::default() };
+        // Only a table of the least size is kept, since the order of the keys depends on the size.
+        if self.keys.capacity() <= 3 {
+            self.keys.clear();
+            std::mem::swap(&mut emptied.keys, &mut self.keys);
+        }
+        emptied
+    }
+
     pub fn start(&self) -> Timestamp {
         self.start
     }
@@ -142,6 +154,13 @@ impl View {
         // A count may leave its bounds and come back, so an extended interval starts anew at `at`.
         // Raising `start` now keeps that true even if `new` is never admitted.
         self.start = new.iter().map(|new| new.seen.since).fold(self.start, Timestamp::max);
+        let mut ends =
+            self.hosts.values().map(|host| host.until).chain(new.iter().map(|new| new.until));
+        if ends.all(|end| end >= self.start) { None } else { self.plan_extension(new) }
+    }
+
+    #[cold]
+    fn plan_extension(&self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
         let at = self.start;
         let old = (self.hosts.values().filter(|host| host.until < at))
             .flat_map(|host| host.conditions.iter().copied());
@@ -199,7 +218,8 @@ impl View {
         if self.many_rounds {
             self.is_open()?;
         }
-        let empty = || HostView { term: new.term, conditions: Vec::new(), until: Timestamp::LIMIT };
+        let empty =
+            || HostView { term: new.term, conditions: SmallVec::new(), until: Timestamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
         same_term(host.term, new.term)?;
         let (condition, version) = (new.condition(), new.seen.version);
@@ -232,10 +252,12 @@ impl View {
         self.hosts.values().map(|host| host.conditions.len()).sum()
     }
 
-    pub fn conditions(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
+    pub fn conditions(
+        &self,
+    ) -> impl Iterator<Item = (HostId, impl Iterator<Item = ReadCondition>)> {
         self.hosts
             .iter()
-            .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0).collect()))
+            .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0)))
     }
 
     /// Every reference that the attempt has read, with the host that stores it.

@@ -71,8 +71,16 @@ pub(crate) struct Places {
 impl Places {
     /// The places of `key` in the map `id`.
     pub fn of(tx: &Tx, key: &impl Serialize, id: Id) -> Result<Self> {
-        let marked = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
-        let marked: Dynamic = tx.decode(&marked, id)?;
+        let encoded = crate::value::encode(&marking::Marked::<_, true>(key), tx.welcome.cluster)?;
+        let marked: Dynamic = tx.decode(&encoded, id)?;
+        if has_one_form(&marked) {
+            let canonical = Place { index: index_of(encoded), key: marked };
+            return Ok(Self {
+                earlier_spread: vec![canonical.index],
+                canonical,
+                earlier: Vec::new(),
+            });
+        }
         let cluster = tx.welcome.cluster;
         let place = |marked: &Dynamic, form| -> Result<Place> {
             let key = in_form(cluster, marked, form)?;
@@ -153,7 +161,20 @@ impl Place {
             return *stored == self.key;
         }
         let encoded = |key| compared_as(tx.welcome.cluster, key, Form::Canonical).ok();
-        encoded(stored) == encoded(&self.key)
+        *stored == self.key || encoded(stored) == encoded(&self.key)
+    }
+}
+
+/// Whether all the forms of a marked key are the same, as they are for text, integers and tuples of those.
+fn has_one_form(key: &Dynamic) -> bool {
+    match key {
+        Dynamic::Array(items) => {
+            items.first().and_then(Mark::of).is_none() && items.iter().all(has_one_form)
+        }
+        _ => matches!(
+            key,
+            Dynamic::String(_) | Dynamic::Integer(_) | Dynamic::Binary(_) | Dynamic::Boolean(_)
+        ),
     }
 }
 

@@ -93,7 +93,7 @@ async fn confirm_nothing(mut probe: Connection, host: HostId) -> io::Result<()> 
     probe.write_opening(&bytes)?;
     loop {
         match probe.take::<ToWorker>()? {
-            None => _ = probe.read().await?,
+            None => probe.read().await?,
             Some(other) if other.id != id => {}
             Some(ToWorker { response: Response::Answers(_), .. }) => return Ok(()),
             Some(_) => return Err(io::ErrorKind::HostUnreachable.into()),

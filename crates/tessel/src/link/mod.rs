@@ -1,6 +1,7 @@
 //! The sockets, timers and threads that drive the core's [`Worker`].
 //!
-//! - [`task`] runs on the caller's runtime. It reads, reconnects, and keeps time.
+//! - [`task`] runs on the caller's runtime. It reconnects, and keeps time.
+//! - The [`inbox`] reads each response as soon as the runtime sees that there is one.
 //! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
 //!   threads, and the [`keeper`] can send for a worker whose runtime is busy.
 //! - A call writes to [shared memory](shm) itself. A write to a socket is expensive, so it is left
@@ -12,6 +13,7 @@
 pub(crate) mod anchor;
 mod detour;
 mod dial;
+mod inbox;
 mod keeper;
 mod makers;
 mod resolver;
@@ -40,8 +42,7 @@ use socket2::Socket;
 use tessel_base::Time;
 use tessel_process::LivenessLock;
 use tessel_wire::reclaim::Process;
-use tessel_wire::worker::FromWorker;
-use tessel_wire::{HostId, Secret, SessionId, VarId, frame};
+use tessel_wire::{HostId, Secret, SessionId, VarId};
 use tessel_worker::{self as worker, Driver, Worker};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, broadcast};
@@ -84,7 +85,6 @@ struct Outbox {
     shm: Option<Arc<Outlet>>,
     /// The TCP address of the node at the other end, if it has one.
     address: Option<String>,
-    requests: Vec<FromWorker>,
     bytes: Vec<u8>,
     written: usize,
     /// When the task will next flush unprompted.
@@ -175,8 +175,11 @@ impl Link {
     }
 
     fn flush_locked(&self, outbox: &mut Outbox) -> Time {
-        let next = self.worker.poll(&mut outbox.requests);
-        outbox.encode();
+        let start = outbox.bytes.len();
+        let next = self.worker.poll(&mut outbox.bytes);
+        if let Some(session) = &outbox.session {
+            encrypt(session, &mut outbox.bytes, start);
+        }
         // While a body blocks the runtime, the node's answers lie unread. That does not mean that
         // the node has stalled.
         if next.hang_up && !outbox.has_unread() {
@@ -220,19 +223,15 @@ impl Link {
     }
 }
 
-impl Outbox {
-    fn encode(&mut self) {
-        let start = self.bytes.len();
-        for request in self.requests.drain(..) {
-            frame::put(&request, &mut self.bytes);
-        }
-        if let Some(session) = &self.session {
-            let plain = self.bytes[start..].to_vec();
-            self.bytes.truncate(start);
-            session.lock().seal(&plain, &mut self.bytes);
-        }
-    }
+/// Replaces the bytes from `start` on with their encryption.
+#[inline(never)]
+fn encrypt(session: &SharedSession, bytes: &mut Vec<u8>, start: usize) {
+    let plain = bytes[start..].to_vec();
+    bytes.truncate(start);
+    session.lock().seal(&plain, bytes);
+}
 
+impl Outbox {
     /// Writes the outbox. Returns false if the socket is full. If the socket has failed, the task
     /// finds that out when it reads.
     fn write(&mut self) -> bool {
@@ -269,6 +268,7 @@ impl Outbox {
     }
 
     /// Whether there is input to read. The end of the connection counts as input.
+    #[cold]
     fn has_unread(&self) -> bool {
         let has_news = |socket: &Arc<Socket>| {
             let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
@@ -284,6 +284,7 @@ impl Outbox {
         self.written = 0;
     }
 
+    #[cold]
     fn shut_down(&self, how: Shutdown) {
         if let Some(socket) = &self.socket {
             _ = socket.shutdown(how);

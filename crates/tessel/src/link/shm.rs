@@ -1,10 +1,10 @@
 //! A worker's end of the [shared memory](tessel_shm) that leads to a node on its machine.
 
 use std::io::{self, ErrorKind, Write};
-use std::mem::{self, MaybeUninit};
+use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use socket2::Socket;
@@ -14,7 +14,7 @@ use tokio::io::unix::AsyncFd;
 
 use super::socket::{hung_up, watch};
 
-/// The side that the task reads.
+/// The side that is read.
 pub(super) struct ShmChannel {
     responses: Reader,
     outlet: Arc<Outlet>,
@@ -50,41 +50,51 @@ impl ShmChannel {
         self.outlet.clone()
     }
 
-    /// Returns how many bytes were read, or `None` if the node has stalled. As on a socket, all
-    /// that the node wrote is read before its stall or its end is reported.
+    /// Ready if a read may find something, or if there is room to write again.
+    pub(super) fn poll_input(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.has_more { Poll::Ready(Ok(())) } else { self.bell.poll_read_ready(cx).map_ok(drop) }
+    }
+
+    /// Returns how many bytes were read.
     pub(super) fn poll_read(
         &mut self,
         cx: &mut Context,
         room: &mut [u8],
-        socket: &AsyncFd<Arc<Socket>>,
-    ) -> Poll<io::Result<Option<usize>>> {
-        if mem::take(&mut self.has_more) || take_edge(&self.bell, cx)? {
-            return Poll::Ready(Ok(Some(self.read(room))));
+    ) -> Poll<io::Result<usize>> {
+        self.responses.prefetch();
+        if !self.has_more {
+            ready!(self.bell.poll_read_ready(cx))?.clear_ready();
         }
-        let (stalled, ended) = (self.watchdog.poll_read_ready(cx)?, has_ended(socket, cx)?);
-        match stalled {
-            Poll::Pending if !ended => Poll::Pending,
-            _ if self.outlet.responses.has_unread() => Poll::Ready(Ok(Some(self.read(room)))),
-            Poll::Ready(mut edge) if !ended => {
-                edge.clear_ready();
-                Poll::Ready(Ok(None))
-            }
-            _ => Poll::Ready(Err(hung_up())),
-        }
-    }
-
-    fn read(&mut self, room: &mut [u8]) -> usize {
         let moved = self.responses.read(room);
         if moved.alert {
             self.outlet.caller.call();
         }
         self.has_more = moved.bytes == room.len();
-        moved.bytes
+        Poll::Ready(Ok(moved.bytes))
     }
-}
 
-fn take_edge(bell: &AsyncFd<Arc<OwnedFd>>, cx: &mut Context) -> io::Result<bool> {
-    Ok(bell.poll_read_ready(cx)?.map(|mut edge| edge.clear_ready()).is_ready())
+    /// Ready when the node has stalled, or with an error when it has gone. As on a socket, all that the
+    /// node wrote is read before either is reported.
+    pub(super) fn poll_stall(
+        &mut self,
+        cx: &mut Context,
+        socket: &AsyncFd<Arc<Socket>>,
+    ) -> Poll<io::Result<()>> {
+        let (stalled, ended) = (self.watchdog.poll_read_ready(cx)?, has_ended(socket, cx)?);
+        match stalled {
+            Poll::Pending if !ended => Poll::Pending,
+            _ if self.outlet.responses.has_unread() => {
+                self.has_more = true;
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+            Poll::Ready(mut edge) if !ended => {
+                edge.clear_ready();
+                Poll::Ready(Ok(()))
+            }
+            _ => Poll::Ready(Err(hung_up())),
+        }
+    }
 }
 
 /// Nothing follows the greeting on a shared-memory channel's socket, so whatever can be read is its end.

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,16 +35,8 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 /// acknowledges, so a node that is only busy does not trip this.
 const STALL: Duration = Duration::from_secs(2);
 
-/// A TLS session. The task decrypts with it, and whichever thread flushes encrypts with it.
+/// A TLS session. The inbox decrypts with it, and whichever thread flushes encrypts with it.
 pub(super) type SharedSession = Arc<Mutex<Session>>;
-
-/// The result of a read.
-#[derive(PartialEq)]
-pub(super) enum Heard {
-    /// Some bytes were read. There may be none, if the wakeup was only for room to write.
-    Bytes,
-    Stall,
-}
 
 /// A socket whose node has accepted this worker.
 pub(super) struct Connection {
@@ -192,35 +185,60 @@ impl Connection {
     }
 
     /// Waits for more bytes, or for other news of a shared-memory channel. It is safe to drop.
-    pub(super) async fn read(&mut self) -> io::Result<Heard> {
+    pub(super) async fn read(&mut self) -> io::Result<()> {
+        poll_fn(|cx| match self.poll_read(cx) {
+            Poll::Pending => self.poll_stall(cx),
+            read => read,
+        })
+        .await
+    }
+
+    /// Ready if [`Self::poll_read`] may be.
+    pub(super) fn poll_input(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        match &self.shm {
+            Some(shm) => shm.poll_input(cx),
+            None => self.socket.poll_read_ready(cx).map_ok(drop),
+        }
+    }
+
+    /// Reads some bytes. There may be none, if the wakeup was only for room to write.
+    pub(super) fn poll_read(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.make_room();
-        let Some(shm) = &mut self.shm else {
-            return self.read_socket(&mut Vec::new()).await.map(|()| Heard::Bytes);
-        };
-        let (room, socket) = (&mut self.buffer[self.filled..], &self.socket);
-        let count = poll_fn(|cx| shm.poll_read(cx, room, socket)).await?;
-        self.filled += count.unwrap_or(0);
-        Ok(if count.is_some() { Heard::Bytes } else { Heard::Stall })
+        let Some(shm) = &mut self.shm else { return self.poll_socket(cx, &mut Vec::new()) };
+        shm.poll_read(cx, &mut self.buffer[self.filled..]).map_ok(|count| self.filled += count)
+    }
+
+    /// See [`ShmChannel::poll_stall`]. A socket does not show a stall.
+    pub(super) fn poll_stall(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.shm.as_mut().map_or(Poll::Pending, |shm| shm.poll_stall(cx, &self.socket))
     }
 
     async fn read_socket(&mut self, enclosed: &mut Vec<OwnedFd>) -> io::Result<()> {
         self.make_room();
+        poll_fn(|cx| self.poll_socket(cx, enclosed)).await
+    }
+
+    fn poll_socket(
+        &mut self,
+        cx: &mut Context,
+        enclosed: &mut Vec<OwnedFd>,
+    ) -> Poll<io::Result<()>> {
         let room = &mut self.buffer[self.filled..];
         loop {
-            let mut ready = self.socket.readable().await?;
+            let mut ready = ready!(self.socket.poll_read_ready(cx))?;
             let Ok(count) = ready.try_io(|socket| tessel_shm::receive(socket, room, enclosed))
             else {
                 continue;
             };
             let count = count?;
             if count == 0 {
-                return Err(hung_up());
+                return Poll::Ready(Err(hung_up()));
             }
             // A short read has emptied the socket, so asking again would waste a system call.
             if count < room.len() {
                 ready.clear_ready();
             }
-            return self.accept(count);
+            return Poll::Ready(self.accept(count));
         }
     }
 
@@ -248,7 +266,9 @@ impl Connection {
     }
 
     fn make_room(&mut self) {
-        if self.taken > 0 {
+        if self.taken == self.filled {
+            (self.taken, self.filled) = (0, 0);
+        } else if self.taken > 0 {
             self.buffer.copy_within(self.taken..self.filled, 0);
             (self.taken, self.filled) = (0, self.filled - self.taken);
         }

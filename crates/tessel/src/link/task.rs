@@ -1,5 +1,5 @@
-//! The task that serves a link: it reads, reconnects, runs the timers, and finishes writes that
-//! found the socket full.
+//! The task that serves a link: it reconnects, runs the timers, and finishes the reads and writes that
+//! one step could not.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -12,8 +12,6 @@ use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use socket2::Socket;
 use tessel_base::Time;
-use tessel_wire::RequestId;
-use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, sleep_until};
@@ -21,7 +19,8 @@ use tokio::{runtime, select};
 
 use super::detour::await_detour;
 use super::dial::{Dialled, await_return, backoff};
-use super::socket::{Connection, Heard, watch};
+use super::inbox::listen;
+use super::socket::watch;
 use super::{Link, Routes};
 use crate::Result;
 
@@ -44,11 +43,11 @@ pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<
     Ok(task)
 }
 
-async fn serve(link: &Link, routes: &Routes, first: Dialled) {
+async fn serve(link: &Arc<Link>, routes: &Routes, first: Dialled) {
     select! {
         biased;
-        () = stay_connected(link, routes, first) => {}
-        never = seldom(flush_when_due(link)) => match never {},
+        () = seldom(stay_connected(link, routes, first)) => {}
+        never = flush_when_due(link) => match never {},
     }
 }
 
@@ -111,7 +110,7 @@ async fn flush_when_due(link: &Link) -> Infallible {
 
 /// A worker that has had to move goes back to its first node when it can, since that is the one
 /// it was put next to.
-async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
+async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
     let home = first.1.clone().filter(|_| !routes.is_inside());
     let (mut dialled, mut failures, mut lost_at_home) = (first, 0, None);
     loop {
@@ -122,7 +121,7 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
         let current = address.as_deref().filter(|_| !routes.is_inside());
         let detour = current.map(|current| await_detour(link, routes, current));
         let socket = connection.socket().clone();
-        let elsewhere = seldom(async {
+        let elsewhere = async {
             select! {
                 biased;
                 Err(error) = unclog(link, &socket) => Err(error),
@@ -136,7 +135,7 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
                     Ok(other)
                 }
             }
-        });
+        };
         link.connected(&connection, address.clone());
         let moved = select! {
             biased;
@@ -177,46 +176,6 @@ async fn reconnect(
 /// everything that it polls needlessly is a cache miss.
 async fn seldom<T>(work: impl Future<Output = T>) -> T {
     FuturesUnordered::from_iter([work]).next().await.expect("there is one")
-}
-
-#[cfg(next_format)]
-fn unpack(message: ToWorker) -> Result<ToWorker, tessel_wire::frame::FrameError> {
-    use tessel_wire::{frame, next};
-    let Response::Packed(packed) = &message.response else { return Ok(message) };
-    Ok(ToWorker { response: frame::decode(&next::unpack(packed)?)?, ..message })
-}
-
-/// Returns why the connection ended.
-async fn listen(
-    link: &Link,
-    routes: &Routes,
-    mut connection: Connection,
-) -> io::Result<Infallible> {
-    loop {
-        link.then_flush(|| {
-            while let Some(message) = connection.take::<ToWorker>()? {
-                #[cfg(next_format)]
-                let message = unpack(message).map_err(io::Error::other)?;
-                match &message.response {
-                    &Response::Unreachable(host) if message.id == RequestId::default() => {
-                        _ = link.unreachable.send(host)
-                    }
-                    Response::Welcome(welcome) => routes.prepare(&welcome.fallbacks),
-                    Response::Fallbacks(fallbacks) => routes.prepare(fallbacks),
-                    _ => {}
-                }
-                link.worker.handle(message).map_err(io::Error::other)?;
-            }
-            io::Result::Ok(())
-        })?;
-        let is_mid_message = connection.undecoded() > 0;
-        match connection.read().await? {
-            Heard::Stall => link.worker.stalled(),
-            Heard::Bytes if is_mid_message => link.worker.receiving(),
-            Heard::Bytes => {}
-        }
-        tokio::task::consume_budget().await;
-    }
 }
 
 async fn unclog(link: &Link, socket: &Socket) -> io::Result<Infallible> {

@@ -83,6 +83,16 @@ impl Driver for Hooks {
     }
 }
 
+/// Polls a worker, and decodes the frames that it sends.
+fn poll(worker: &Worker, out: &mut Vec<FromWorker>) -> Next {
+    let mut frames = Vec::new();
+    let next = worker.poll(&mut frames);
+    let rest = &mut &frames[..];
+    let take = || tessel_wire::frame::take(rest, usize::MAX).expect("a worker's frames decode");
+    out.extend(std::iter::from_fn::<FromWorker, _>(take));
+    next
+}
+
 impl Client {
     /// Runs the tasks and the session until neither has anything left to do.
     fn work(&mut self, local: Time, out: &mut Vec<FromWorker>) -> Next {
@@ -93,7 +103,7 @@ impl Client {
                 self.keeper = worker.keep_alive().unwrap_or(Time::NEVER);
             }
             self.hooks.woken.store(false, Relaxed);
-            let next = worker.poll(out);
+            let next = poll(worker, out);
             tasks.run_until_stalled();
             let again = self.hooks.woken.load(Relaxed) || self.hooks.keeper_woken.load(Relaxed);
             if next.hang_up || !again {
@@ -200,7 +210,7 @@ impl World {
         let mut out = Vec::new();
         if closes && was_alive {
             client.context.worker.close();
-            client.context.worker.poll(&mut out);
+            poll(&client.context.worker, &mut out);
         }
         out.into_iter().for_each(|message| self.send_up(conn, message));
         let reset = !closes && self.dice.chance(0.5);

@@ -1,18 +1,19 @@
 //! Ending an attempt whose body has returned: committing its changes, or else confirming its reads.
 
-use std::collections::BTreeMap;
-
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{HostId, Part, Query, ReadCondition, Refusal, Timestamp, TxId};
 
 use super::{Call, Finish};
+use crate::aside::boxed;
 use crate::attempt::Attempt;
 use crate::locks::Locks;
 use crate::pending::Pending;
+use crate::session::Hosts;
+use crate::small_map::SmallMap;
 use crate::{Error, InDoubt, Resolution, rules};
 
 /// What a commit asks of each of its hosts.
-pub type Parts = BTreeMap<HostId, Part>;
+pub type Parts = SmallMap<HostId, Part>;
 
 /// What has come of sending a commit.
 pub enum Sent {
@@ -28,11 +29,15 @@ impl Call {
         let parts = attempt.changes.parts(&attempt.view);
         if parts.is_empty() {
             let presumed = !attempt.presumed.is_empty();
-            return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
+            return if presumed {
+                Ok(Finish::Rerun)
+            } else {
+                boxed(|| self.confirm(attempt)).await
+            };
         }
         match self.send(attempt, parts).await? {
             Sent::Committed(_) => Ok(Finish::Done),
-            Sent::Refused(refusal) => self.refused(attempt, refusal).await,
+            Sent::Refused(refusal) => Box::pin(self.refused(attempt, refusal)).await,
             Sent::Stuck(hosts) => Box::pin(self.await_hosts(hosts)).await.map(|()| Finish::Rerun),
             Sent::InDoubt(doubt) => Ok(Finish::InDoubt(doubt)),
         }
@@ -52,9 +57,9 @@ impl Call {
         add_conditions(attempt, &mut parts);
         self.stands = operations > 0 && parts.values().any(|it| it.takes().next().is_some());
         self.own_results = self.worker.copy_results(attempt);
-        let hosts = Vec::from_iter(parts.keys().copied());
+        let hosts = Hosts::from_iter(parts.keys().copied());
         let id = self.draw_id(attempt, &hosts);
-        let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
+        let (priority, parts) = (self.locks().priority, parts.into_vec());
         let request = Request::Commit { id, priority, parts };
         let connections_lost = self.worker.session().connections_lost;
         let pending = self.worker.submit(request, enrolled_at.clone())?;
@@ -71,7 +76,7 @@ impl Call {
             if results != operations {
                 // The worker has been declared gone, and the decider has dropped its record.
                 let cluster = self.worker.session().cluster();
-                return Ok(Sent::InDoubt(InDoubt { cluster, id, hosts }));
+                return Ok(Sent::InDoubt(InDoubt { cluster, id, hosts: hosts.to_vec() }));
             }
             return Ok(Sent::Committed(response?));
         }
@@ -83,7 +88,7 @@ impl Call {
                 }
                 Ok(Sent::Refused(refusal))
             }
-            Response::Stuck => Ok(Sent::Stuck(hosts)),
+            Response::Stuck => Ok(Sent::Stuck(hosts.to_vec())),
             _ => unreachable!("the session passes on only a response that suits"),
         }
     }
@@ -172,15 +177,14 @@ impl Call {
         attempt: &Attempt,
         must_stand: bool,
     ) -> Result<Finish, Error> {
-        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources()));
+        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources().keys().copied()));
         if view.has_speculative_value() {
             return Ok(Finish::Rerun);
         }
-        let confirm = |(host, conditions)| {
-            let conditions = if must_stand { conditions } else { Vec::new() };
+        let queries = Vec::from_iter(view.conditions().map(|(host, conditions)| {
+            let conditions = if must_stand { conditions.collect() } else { Vec::new() };
             (host, Query::Confirm { conditions, at: view.start() })
-        };
-        let queries = view.conditions().map(confirm).collect();
+        }));
         let &mut Locks { priority, attempt, .. } = self.locks();
         let answers = self.worker.query(priority, attempt, queries, sources).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
@@ -190,7 +194,7 @@ impl Call {
 /// Gives each host the conditions that the attempt relies on there.
 fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
     for (host, conditions) in attempt.view.conditions() {
-        let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
+        let conditions = conditions.map(|condition| attempt.view.weaken(condition));
         parts.entry(host).or_default().conditions.extend(conditions);
     }
     for (&key, &bounds) in &attempt.presumed {

@@ -24,6 +24,7 @@ use tessel_wire::{Answer, Key, Timestamp};
 
 use self::slow::Cuts;
 pub use self::slow::Stopwatch;
+use super::aside::boxed;
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
@@ -132,7 +133,7 @@ impl Worker {
                 own_results: Vec::new(),
             };
         }
-        Box::pin(async {
+        boxed(|| async {
             let mut call = self.call(kind);
             call.has_credit = true;
             let result = call.run(body, cancel).await;
@@ -223,7 +224,7 @@ impl Call {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
                 // A body that retried must be rerun in time, however long its locks take.
                 (None, prefetch) if self.retried => tx.prefetch_at_first_read(prefetch),
-                (None, prefetch) => tx.prefetch(prefetch).await,
+                (None, prefetch) => Box::pin(tx.prefetch(prefetch)).await,
             };
             tx.resume(0);
         }
@@ -239,7 +240,7 @@ impl Call {
             tx.require_finished_operations();
         }
         if tx.has_read_copied() {
-            tx.finish_copied(succeeded).await?;
+            boxed(|| tx.finish_copied(succeeded)).await?;
         }
         if succeeded
             && tx.stopped().is_none()
@@ -250,7 +251,7 @@ impl Call {
         if succeeded
             && tx.with(|it| Ok(it.noted.is_none() && !it.attempt.changes.deferred.steps.is_empty()))
                 == Ok(true)
-            && let Some(finish) = Box::pin(self.finish_deferred()).await?
+            && let Some(finish) = boxed(|| self.finish_deferred()).await?
         {
             return Ok(finish);
         }
@@ -271,11 +272,11 @@ impl Call {
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 self.cuts = Cuts::Possible;
-                return self.park(&attempt).await;
+                return boxed(|| self.park(&attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(&attempt).await?,
-            None if rules::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
+            None if rules::ErrorIsConfirmed.kept() => Box::pin(self.confirm(&attempt)).await?,
             None => Finish::Done,
         };
         if finish == Finish::Rerun {
@@ -329,6 +330,7 @@ impl Call {
         }
     }
 
+    #[cold]
     fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_again: bool) {
         self.reason = Reason::Conflict;
         if (mem::take(&mut self.was_interrupted) && self.locks().try_again_after_interruption())
@@ -390,6 +392,9 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
+        if self.tx.is_none() && self.locks.is_none() && self.next.is_none() {
+            return;
+        }
         let locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
         for locks in locks.iter().chain(&self.next).filter(|locks| locks.may_hold) {
             self.worker.notify(Request::Leave(locks.priority));
@@ -399,15 +404,14 @@ impl Drop for Call {
 
 /// Runs `work`, unless `cancel` becomes ready while it waits. `work` is passed pinned, to avoid
 /// copying it.
-async fn until<T>(
+fn until<T>(
     mut cancel: Pin<&mut impl Future<Output = ()>>,
     mut work: Pin<&mut impl Future<Output = T>>,
-) -> Result<T, Error> {
-    poll_fn(|cx| match work.as_mut().poll(cx) {
+) -> impl Future<Output = Result<T, Error>> {
+    poll_fn(move |cx| match work.as_mut().poll(cx) {
         Poll::Ready(result) => Poll::Ready(Ok(result)),
         Poll::Pending => cancel.as_mut().poll(cx).map(|()| Err(Error::Timeout)),
     })
-    .await
 }
 
 thread_local! {

@@ -1,12 +1,11 @@
 //! What garbage collection must know before an attempt ends, so that it keeps every variable whose
 //! handle the attempt has read or is about to store.
 
-use std::collections::BTreeMap;
-
 use tessel_wire::{HostId, Part};
 
 use super::Call;
 use super::commit::Parts;
+use crate::aside::boxed;
 use crate::attempt::Attempt;
 use crate::locks::Locks;
 use crate::session::Use;
@@ -16,6 +15,22 @@ impl Call {
     /// Registers the references that a commit stores, which may add parts to it. Returns the hosts at
     /// which the commit relies on the connection's enrolment.
     pub(super) async fn protect_commit(
+        &mut self,
+        attempt: &Attempt,
+        parts: &mut Parts,
+    ) -> Result<Vec<HostId>, Error> {
+        if self.has_no_handles(attempt) && parts.values().all(|part| part.registration.is_none()) {
+            return Ok(Vec::new());
+        }
+        boxed(|| self.register_references(attempt, parts)).await
+    }
+
+    /// Whether the attempt has met no handle in a value, and the hosts know of all that the session holds.
+    fn has_no_handles(&self, attempt: &Attempt) -> bool {
+        !attempt.is_holding() && self.worker.session().holds.are_settled()
+    }
+
+    async fn register_references(
         &mut self,
         attempt: &Attempt,
         parts: &mut Parts,
@@ -30,7 +45,7 @@ impl Call {
         self.worker.adopt_unconfirmed(attempt, used);
         self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
         let enrolled_at = self.enrol(attempt, stores, first).await?;
-        for (&host, part) in &mut *parts {
+        for (&host, part) in parts.iter_mut() {
             if let Some(registration) = &mut part.registration {
                 let clock = self.worker.session().holds.enrolments.registration(host);
                 registration.enrolled_at = clock.unwrap_or_default();
@@ -45,6 +60,9 @@ impl Call {
 
     /// The same for an attempt that writes nothing.
     pub(super) async fn protect_reads(&mut self, attempt: &Attempt) -> Result<(), Error> {
+        if self.has_no_handles(attempt) {
+            return Ok(());
+        }
         self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
         self.enrol_adopted(attempt.view.hosts()).await?;
         self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await.map(drop)
@@ -76,20 +94,19 @@ impl Call {
         stores: Vec<HostId>,
         any: Option<HostId>,
     ) -> Result<Vec<HostId>, Error> {
-        let mut uses =
-            BTreeMap::from_iter(attempt.sources().into_iter().map(|host| (host, Use::Get)));
-        uses.extend(stores.into_iter().map(|host| (host, Use::Store)));
+        let mut uses = attempt.sources();
+        stores.into_iter().for_each(|host| _ = uses.insert(host, Use::Store));
         let hosts = Vec::from_iter(uses.keys().copied());
         for (host, term) in hosts.iter().filter_map(|&host| Some((host, attempt.view.term(host)?)))
         {
             self.worker.session().holds.enrolments.note_term(host, term);
         }
         if self.worker.session().holds.are_unlogged() {
-            uses.extend(hosts.first().copied().or(any).map(|host| (host, Use::Store)));
+            hosts.first().copied().or(any).map(|host| uses.insert(host, Use::Store));
         }
         if !uses.is_empty() {
             let &mut Locks { priority, attempt, .. } = self.locks();
-            self.worker.enrol(&Vec::from_iter(uses), priority, attempt).await?;
+            self.worker.enrol(&uses.into_vec(), priority, attempt).await?;
         }
         Ok(hosts)
     }

@@ -117,7 +117,8 @@ impl Call {
 
     /// Returns whether the references that the attempt has read are now sure to be kept.
     async fn keep_references(&mut self, reader: &Reader, attempt: &Attempt) -> Result<bool, Error> {
-        let (sources, priority) = (attempt.sources(), self.locks().priority);
+        let (sources, priority) =
+            (Vec::from_iter(attempt.sources().keys().copied()), self.locks().priority);
         if sources.is_empty() || !rules::RerunsAdoptFromCuts.kept() {
             return Ok(true);
         }

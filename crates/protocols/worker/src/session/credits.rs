@@ -74,6 +74,7 @@ impl Credits {
         self.waiting.is_empty() && self.has_spare(outstanding)
     }
 
+    #[cold]
     pub fn join(&mut self, kind: Kind, waker: &Waker) -> Place {
         self.arrivals += 1;
         self.waiting.insert((kind, self.arrivals), waker.clone());
@@ -81,11 +82,13 @@ impl Credits {
     }
 
     /// Whether the call at `place` is still waiting. If so, `waker` is woken when it may start.
+    #[cold]
     pub fn is_waiting(&mut self, place: Place, waker: &Waker) -> bool {
         self.waiting.get_mut(&place).map(|old| old.clone_from(waker)).is_some()
     }
 
     /// The call at `place` is gone, and will make no request.
+    #[cold]
     pub fn leave(&mut self, place: Place) {
         if self.waiting.remove(&place).is_none() {
             self.end_reservation();
@@ -103,12 +106,18 @@ impl Credits {
         self.reservations.pop_back();
     }
 
+    #[cold]
     pub fn set_aside(&mut self, id: RequestId, now: Time) {
         self.set_aside.push_back((now + timing::SET_ASIDE_PAUSE, id));
     }
 
     pub fn forget_set_aside(&mut self) {
         self.set_aside.clear();
+    }
+
+    /// Whether anything is waiting for a credit, or has one reserved.
+    pub fn is_in_demand(&self) -> bool {
+        !(self.waiting.is_empty() && self.set_aside.is_empty() && self.reservations.is_empty())
     }
 
     /// Whether [`Self::start_next`] would start anything.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use tessel_base::Time;
 use tessel_wire::RequestId;
 
+use crate::aside::rarely;
 use crate::timing;
 
 /// This many of the largest values fit in the space that a node keeps for a worker.
@@ -32,7 +33,9 @@ impl DeferredReads {
 
     /// The request has had a response, or is no longer wanted.
     pub fn note_back(&mut self, id: RequestId) {
-        self.out.retain(|&(out, _)| out != id);
+        if !self.out.is_empty() {
+            rarely(|| self.out.retain(|&(out, _)| out != id));
+        }
     }
 
     pub fn cancel(&mut self, id: RequestId) {
@@ -42,6 +45,13 @@ impl DeferredReads {
 
     /// Moves the requests that may now be sent again to `unsent`.
     pub fn let_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
+        if !self.waiting.is_empty() || !self.out.is_empty() {
+            self.let_some_go(unsent, now);
+        }
+    }
+
+    #[cold]
+    fn let_some_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
         if self.out.front().is_some_and(|&(_, since)| now - since >= timing::LARGE_READ_TIMEOUT) {
             self.out.clear();
             unsent.append(&mut self.waiting);

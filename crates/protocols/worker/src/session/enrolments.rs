@@ -21,6 +21,7 @@ use tessel_wire::reclaim::{Enrolment, Holder, Sponsors};
 use tessel_wire::worker::Request;
 use tessel_wire::{HostId, Term, Timestamp, VarId};
 
+use crate::aside::rarely;
 use crate::rules;
 
 /// A session that needs more hosts than this gets sponsors. Direct enrolments are more exact: a silent
@@ -146,7 +147,12 @@ impl Enrolments {
 
     /// Whether `host` has yet to acknowledge any of the first `count` adoptions.
     pub fn has_adopted_at(&self, host: HostId, count: u64) -> bool {
-        self.adopted_at(host, count).next().is_some()
+        self.has_adopted() && rarely(|| self.adopted_at(host, count).next().is_some())
+    }
+
+    /// Whether any adoption is yet to be acknowledged.
+    pub fn has_adopted(&self) -> bool {
+        !self.adopted.is_empty()
     }
 
     fn adopted_at(&self, host: HostId, count: u64) -> impl Iterator<Item = VarId> {

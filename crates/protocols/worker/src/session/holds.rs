@@ -12,7 +12,6 @@
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
-use std::collections::BTreeSet;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -27,6 +26,7 @@ use tessel_wire::{SessionId, VarId};
 use super::enrolments::Enrolments;
 use crate::WorkQueue;
 use crate::rules;
+use crate::small_map::SmallMap;
 use crate::timing;
 
 /// The most drops that are reported at once, since the gateway does nothing else meanwhile.
@@ -175,17 +175,26 @@ impl Holds {
     }
 
     /// Those of `vars` whose holds are unconfirmed.
-    pub fn unconfirmed(&self, vars: impl Iterator<Item = VarId>) -> BTreeSet<VarId> {
-        match self.unconfirmed.is_empty() {
-            true => BTreeSet::new(),
-            false => vars.filter(|var| self.unconfirmed.contains(var)).collect(),
+    pub fn unconfirmed(&self, vars: impl Iterator<Item = VarId>) -> SmallMap<VarId, ()> {
+        let mut found = SmallMap::default();
+        if !self.unconfirmed.is_empty() {
+            vars.filter(|var| self.unconfirmed.contains(var))
+                .for_each(|var| _ = found.insert(var, ()));
         }
+        found
     }
 
     /// Whether `var` is held, and some host has accepted that.
     pub fn is_settled(&self, var: VarId) -> bool {
         let is_pending = self.unconfirmed.contains(&var) || self.enrolments.is_adopted(var);
         self.held.contains_key(&var) && !is_pending
+    }
+
+    /// Whether the session is enrolled, and all of its holds are settled.
+    pub fn are_settled(&self) -> bool {
+        self.enrolments.first_enrolled_at.is_some()
+            && self.unconfirmed.is_empty()
+            && !self.enrolments.has_adopted()
     }
 
     pub fn confirm(&mut self, vars: impl Iterator<Item = VarId>) {
@@ -263,9 +272,23 @@ impl Holds {
 
     /// Emits the messages that must precede the next request.
     pub fn tell(&mut self, now: Time, mut say: impl FnMut(Request)) {
+        if !self.untold.is_empty() {
+            self.tell_taken(&mut say);
+        }
+        if self.due() <= now {
+            self.tell_due(now, say);
+        }
+    }
+
+    #[inline(never)]
+    fn tell_taken(&mut self, mut say: impl FnMut(Request)) {
         for taken in std::mem::take(&mut self.untold).chunks(BATCH) {
             say(Request::Holds { taken: taken.to_vec(), dropped: Vec::new() });
         }
+    }
+
+    #[cold]
+    fn tell_due(&mut self, now: Time, mut say: impl FnMut(Request)) {
         let is_first = self.has_held && !std::mem::replace(&mut self.attached, true);
         if is_first {
             self.next_beat = now + self.heartbeat;

@@ -17,7 +17,7 @@ mod releases;
 mod room;
 mod sending;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -25,7 +25,7 @@ use std::task::{Poll, Waker};
 use smallvec::SmallVec;
 use tessel_base::Time;
 use tessel_wire::reclaim::Process;
-use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 use tessel_wire::{ClusterId, Format, HostId, Refusal, RequestId, VarId, limits};
 
 use self::credits::Credits;
@@ -39,13 +39,18 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
+pub use self::room::Need;
 use self::room::Room;
 use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
+use crate::small_map::SmallMap;
 use crate::timing;
 
 /// The id of messages whose response, if any, no call is waiting for.
 const NO_ID: RequestId = RequestId(0);
+
+/// The participants of a commit.
+pub type Hosts = SmallVec<[HostId; 4]>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Link {
@@ -83,7 +88,7 @@ pub struct Session {
     health: Health,
 
     credits: Credits,
-    open: BTreeMap<RequestId, Open>,
+    open: SmallMap<RequestId, Open>,
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
     /// Requests that are also unsent, but may not be sent yet.
@@ -131,7 +136,7 @@ impl Session {
             stranger: None,
             connections_lost: 0,
             credits: Credits::new(),
-            open: BTreeMap::new(),
+            open: SmallMap::default(),
             last_id: NO_ID,
             unsent: VecDeque::new(),
             deferred: DeferredReads::default(),
@@ -170,19 +175,18 @@ impl Session {
         self.credits.leave(place);
     }
 
-    /// `has_locks` is whether the request's call may hold locks already.
     pub fn submit(
         &mut self,
         request: Request,
         enrolled_at: Vec<HostId>,
-        has_locks: bool,
+        need: Option<Need>,
     ) -> Result<RequestId, Error> {
         if self.refuses_calls {
             return Err(Error::Closed);
         }
         self.credits.end_reservation();
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request, enrolled_at, has_locks));
+        self.open.insert(self.last_id, Open::new(request, enrolled_at, need));
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }
@@ -198,17 +202,12 @@ impl Session {
         }
     }
 
-    /// Returns a request's response, once. A commit ended by [`Error::Closed`] is kept, so that it
-    /// can be reported as in doubt.
-    pub fn collect(
-        &mut self,
-        id: RequestId,
-        waker: &Waker,
-        now: Time,
-    ) -> Poll<Result<Response, Error>> {
-        let open = self.open.get_mut(&id).expect("a request is open until it is collected");
+    /// Ready once a request can be [retired](Self::retire). A commit ended by [`Error::Closed`] is kept
+    /// instead, so that it can be reported as in doubt.
+    pub fn poll_ended(&mut self, id: RequestId, waker: &Waker) -> Poll<Result<(), Error>> {
+        let open = self.open.get_mut(&id).expect("a request is open until it is retired");
         match open.stage {
-            Stage::Ended(_) => Poll::Ready(self.retire(id, now)),
+            Stage::Ended(_) => Poll::Ready(Ok(())),
             _ if self.refuses_calls => Poll::Ready(Err(Error::Closed)),
             _ => {
                 open.waker = Some(waker.clone());
@@ -231,7 +230,7 @@ impl Session {
                 if open.stands {
                     // Asking for its outcome withdraws a claim.
                     self.last_id.0 += 1;
-                    let request = Request::Resolve { id: *commit, hosts: hosts.clone() };
+                    let request = Request::Resolve { id: *commit, hosts: hosts.to_vec() };
                     self.notices.push(FromWorker { id: self.last_id, request });
                 }
             }
@@ -247,7 +246,7 @@ impl Session {
             Stage::Ended(Ok(Response::Refused(refusal))) => refusal != Refusal::PerhapsForgotten,
             ref stage => matches!(stage, Stage::Ended(Err(_) | Ok(Response::Stuck))),
         };
-        (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts })
+        (!failed).then_some(InDoubt { cluster: self.cluster(), id, hosts: hosts.to_vec() })
     }
 
     /// The cluster that a commit has been sent to.
@@ -271,9 +270,10 @@ impl Session {
     pub fn end_calls(&mut self) {
         self.refuses_calls = true;
         self.woken.extend(self.credits.start_all());
-        self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
+        self.woken.extend(self.open.iter_mut().filter_map(|(_, open)| open.waker.take()));
     }
 
+    #[cold]
     fn cancel(&mut self, id: RequestId) -> Option<Open> {
         let open = self.open.remove(&id)?;
         self.deferred.cancel(id);
@@ -292,7 +292,8 @@ impl Session {
         Some(open)
     }
 
-    fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
+    /// Forgets a request that has ended, and returns its response.
+    pub fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
         let Some(Open { stage: Stage::Ended(result), left, wanted, .. }) = self.open.remove(&id)
         else {
             unreachable!("only a request that has ended is retired");
@@ -300,7 +301,7 @@ impl Session {
         if let (Some((id, hosts)), Ok(response)) = (left, &result)
             && let Some(timestamp) = response.committed_at()
         {
-            self.releases.push(Receipt { id, hosts, timestamp, secret: self.names.secret }, now);
+            self.releases.push(id, hosts, timestamp, now);
             if let Response::Returned(returns) = response
                 && wanted
                 && returns.refs().next().is_some()
@@ -355,7 +356,7 @@ impl Session {
         (self.deferred, self.put_off, self.room) = Default::default();
         self.credits.forget_set_aside();
         self.releases.disconnected();
-        for (&id, open) in &mut self.open {
+        for (&id, open) in self.open.iter_mut() {
             if !matches!(open.stage, Stage::Ended(_)) {
                 open.unsend();
                 self.unsent.push_back(id);
@@ -366,7 +367,10 @@ impl Session {
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
         let ToWorker { id, clock, credits, response } = message;
         if let Response::Committed(_) | Response::Returned(_) | Response::Answers(_) = response {
-            self.releases.note_service(self.open.get(&id).into_iter().flat_map(Open::hosts), now);
+            if let Some(open) = self.open.get(&id) {
+                open.each_host(|host| self.releases.note_service(host, now));
+            }
+            self.releases.review(now);
         }
         if id == NO_ID && matches!(response, Response::Pong) {
             self.health.ponged();
@@ -392,6 +396,7 @@ impl Session {
         Ok(())
     }
 
+    #[cold]
     fn greet(&mut self, welcome: Welcome, now: Time) -> Result<(), Error> {
         let expected = self.welcome.as_ref().map_or(welcome.cluster, |first| first.cluster);
         self.stranger = (welcome.cluster != expected).then_some((welcome.cluster, now));

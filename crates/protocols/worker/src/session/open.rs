@@ -1,15 +1,14 @@
 //! One request, from when a call makes it until the call collects its response.
 
-use std::mem;
 use std::task::Waker;
 
 use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, Format, HostId, Part, Query, Refusal, TxId};
 
-use super::Use;
 use super::holds::Holds;
 use super::room::Need;
+use super::{Hosts, Use};
 use crate::Error;
 use crate::rules;
 
@@ -23,7 +22,7 @@ pub struct Open {
     /// The room that it takes while it is sent. A commit's `Resolve` takes only its own.
     pub need: Option<Need>,
     /// Set once a commit may have reached a node.
-    pub left: Option<(TxId, Vec<HostId>)>,
+    pub left: Option<(TxId, Hosts)>,
     /// Whether it was sent on an earlier connection.
     resolving: bool,
     /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
@@ -40,9 +39,9 @@ pub enum Stage {
 }
 
 impl Open {
-    pub fn new(request: Request, enrolled_at: Vec<HostId>, has_locks: bool) -> Self {
+    pub fn new(request: Request, enrolled_at: Vec<HostId>, need: Option<Need>) -> Self {
         Self {
-            need: Need::of(&request, has_locks),
+            need,
             stands: request.may_stand(),
             request,
             enrolled_at,
@@ -59,11 +58,13 @@ impl Open {
         self.stands || matches!(self.request, Request::Park(_) | Request::Snapshot(..))
     }
 
-    /// The hosts that it is a query or a commit for, once it has been sent.
-    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        let queries =
-            if let Request::Query { queries, .. } = &self.request { &queries[..] } else { &[] };
-        queries.iter().map(|it| it.0).chain(self.left.iter().flat_map(|it| it.1.iter().copied()))
+    /// Visits the hosts that it is a query or a commit for, once it has been sent.
+    pub fn each_host(&self, mut visit: impl FnMut(HostId)) {
+        match (&self.request, &self.left) {
+            (Request::Query { queries, .. }, _) => queries.iter().for_each(|it| visit(it.0)),
+            (_, Some((_, hosts))) => hosts.iter().copied().for_each(visit),
+            _ => {}
+        }
     }
 
     /// Whether a call that gets this response usually goes on to make another request.
@@ -105,29 +106,31 @@ impl Open {
         self.left.is_some() || matches!(self.request, Request::Park(_) | Request::Resolve { .. })
     }
 
-    /// The request to put on the wire this time.
-    pub fn send(&mut self) -> Request {
+    /// Notes that the request has been put on the wire, and changes it to what a repeat would be.
+    pub fn note_sent(&mut self) {
         (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
-        let Request::Commit { id, ref parts, .. } = self.request else {
-            let request = self.request.clone();
-            if let Request::Park(park) = &mut self.request {
-                park.repeated = true;
+        match self.request {
+            Request::Park(ref mut park) => park.repeated = true,
+            Request::Commit { id, ref parts, .. } => {
+                self.left = Some((id, parts.iter().map(|&(host, _)| host).collect()));
+                if tessel_base::rules::PrepareOnce.kept() {
+                    // Its hosts are filled in if it is ever sent.
+                    self.request = Request::Resolve { id, hosts: Vec::new() };
+                }
             }
-            return request;
-        };
-        let hosts: Vec<_> = parts.iter().map(|&(host, _)| host).collect();
-        self.left = Some((id, hosts.clone()));
-        if !tessel_base::rules::PrepareOnce.kept() {
-            return self.request.clone();
+            _ => {}
         }
-        mem::replace(&mut self.request, Request::Resolve { id, hosts })
     }
 
     /// Notes that it is to be sent again. It must not be taking any room.
+    #[cold]
     pub fn unsend(&mut self) {
+        if let (Request::Resolve { hosts, .. }, Some(left)) = (&mut self.request, &self.left) {
+            *hosts = left.1.to_vec();
+        }
         self.stage = Stage::Unsent;
         if self.left.is_some() {
-            (self.need, self.stands) = (Need::of(&self.request, false), false);
+            (self.need, self.stands) = (Need::of(&self.request, false).unwrap_or_default(), false);
         }
     }
 

@@ -11,11 +11,11 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use tessel_base::Time;
-use tessel_wire::HostId;
 use tessel_wire::worker::{Receipt, Request};
+use tessel_wire::{HostId, Secret, Timestamp, TxId};
 
+use super::Hosts;
 use crate::{rules, timing};
 
 /// Beyond this many, sent releases are dropped sooner, so that a worker's memory does not grow with
@@ -33,27 +33,29 @@ pub struct Releases {
     held_back: Vec<Release>,
     /// When each host last answered.
     heard: FxHashMap<HostId, Time>,
+    /// Reused for the hosts of each release that is sent.
+    buffer: Vec<HostId>,
 }
 
 struct Release {
     /// When its commit was known, and when it is next to be reviewed.
     known: Time,
     review_at: Time,
-    receipt: Receipt,
-    /// The hosts are stored inline, because memory that is freed seconds later has left the cache and
-    /// is the next to be allocated.
-    hosts: SmallVec<[HostId; 4]>,
+    id: TxId,
+    timestamp: Timestamp,
+    hosts: Hosts,
     /// The decider, if the commit's results hold references.
     keeper: Option<HostId>,
 }
 
 impl Releases {
-    pub fn push(&mut self, mut receipt: Receipt, now: Time) {
-        let hosts = SmallVec::from_slice(&std::mem::take(&mut receipt.hosts));
+    pub fn push(&mut self, id: TxId, hosts: Hosts, timestamp: Timestamp, now: Time) {
+        let review_at = now + timing::RELEASE_KEPT;
         self.recent.push_back(Release {
             known: now,
-            review_at: now + timing::RELEASE_KEPT,
-            receipt,
+            review_at,
+            id,
+            timestamp,
             hosts,
             keeper: None,
         });
@@ -88,17 +90,28 @@ impl Releases {
         self.recent.get(self.sent).map_or(Time::NEVER, |it| it.known + timing::RELEASE_LINGER)
     }
 
-    pub fn take_unsent(&mut self) -> impl Iterator<Item = Request> {
-        let first = std::mem::replace(&mut self.sent, self.recent.len());
-        self.recent.range(first..).map(|Release { receipt, hosts, .. }| {
-            Request::Release(Receipt { hosts: hosts.to_vec(), ..*receipt })
-        })
+    /// Emits the releases that this connection has not been sent.
+    pub fn tell(&mut self, secret: Secret, mut say: impl FnMut(&Request)) {
+        while let Some(&Release { id, timestamp, ref hosts, .. }) = self.recent.get(self.sent) {
+            let mut listed = std::mem::take(&mut self.buffer);
+            listed.clear();
+            listed.extend(hosts.iter().copied());
+            let request = Request::Release(Receipt { id, hosts: listed, timestamp, secret });
+            say(&request);
+            let Request::Release(receipt) = request else { unreachable!() };
+            (self.buffer, self.sent) = (receipt.hosts, self.sent + 1);
+        }
     }
 
-    /// Records that the node has delivered these hosts' answers. The node's own answer would not be
+    /// Records that the node has delivered this host's answer. The node's own answer would not be
     /// enough, since it may have been removed from the cluster.
-    pub fn note_service(&mut self, hosts: impl Iterator<Item = HostId>, now: Time) {
-        hosts.for_each(|host| _ = self.heard.insert(host, now));
+    #[inline(never)]
+    pub fn note_service(&mut self, host: HostId, now: Time) {
+        *self.heard.entry(host).or_default() = now;
+    }
+
+    /// Drops the releases that need not be repeated.
+    pub fn review(&mut self, now: Time) {
         while self.sent > 0 && (self.recent[0].review_at < now || self.recent.len() > MAX_KEPT) {
             let is_crowded = self.recent.len() > MAX_KEPT;
             let release = self.recent.pop_front().expect("one has been sent");
@@ -118,56 +131,64 @@ impl Releases {
     }
 }
 
+#[cfg(test)]
+impl Releases {
+    fn hear(&mut self, host: HostId, now: Time) {
+        self.note_service(host, now);
+        self.review(now);
+    }
+
+    fn count_told(&mut self) -> usize {
+        let mut count = 0;
+        self.tell(Secret(1), |_| count += 1);
+        count
+    }
+}
+
 #[test]
 fn a_seconds_releases_of_a_flood_are_all_repeated() {
-    use tessel_wire::{Secret, Timestamp, TxId};
-
     const FLOOD: u32 = 30_000;
     let (mut releases, secret, hosts) = (Releases::default(), Secret(1), [HostId(1)]);
     for number in 0..FLOOD {
         let now = Time(0) + std::time::Duration::from_secs(1) * number / FLOOD;
         let timestamp = Timestamp(number.into());
         let id = TxId::new(timestamp, secret.session(), hosts);
-        releases.note_service(hosts.into_iter(), now);
-        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
-        assert_eq!(releases.take_unsent().count(), 1);
+        releases.hear(hosts[0], now);
+        releases.push(id, hosts[..].into(), timestamp, now);
+        assert_eq!(releases.count_told(), 1);
     }
     releases.disconnected();
-    assert_eq!(releases.take_unsent().count(), FLOOD as usize);
+    assert_eq!(releases.count_told(), FLOOD as usize);
 }
 
 #[test]
 fn a_release_is_repeated_until_its_own_host_has_answered_later() {
-    use tessel_wire::{Secret, Timestamp, TxId};
-
     let at = |seconds| Time(0) + std::time::Duration::from_secs(seconds);
     let (mut releases, secret, timestamp) = (Releases::default(), Secret(1), Timestamp(1));
     for hosts in [vec![HostId(1)], vec![HostId(1), HostId(2)]] {
         let id = TxId::new(timestamp, secret.session(), hosts.iter().copied());
-        releases.push(Receipt { id, hosts, timestamp, secret }, at(0));
+        releases.push(id, hosts.into(), timestamp, at(0));
     }
-    assert_eq!(releases.take_unsent().count(), 2);
+    assert_eq!(releases.count_told(), 2);
     for (seconds, host, repeated) in [(1, 2, 2), (4, 1, 1), (60, 1, 1), (61, 2, 1), (64, 1, 0)] {
-        releases.note_service([HostId(host)].into_iter(), at(seconds));
-        assert_eq!(releases.take_unsent().count(), 0);
+        releases.hear(HostId(host), at(seconds));
+        assert_eq!(releases.count_told(), 0);
         releases.disconnected();
-        assert_eq!(releases.take_unsent().count(), repeated, "after {seconds} s");
+        assert_eq!(releases.count_told(), repeated, "after {seconds} s");
     }
 }
 
 #[test]
 #[should_panic(expected = "the release was dropped")]
 fn known_issue_a_release_for_an_absent_host_outlasts_a_flood_on_another() {
-    use tessel_wire::{Secret, Timestamp, TxId};
-
     let (mut releases, secret, [away, up]) = (Releases::default(), Secret(1), [1, 2].map(HostId));
     for number in 0..2 * MAX_KEPT as u32 {
         let now = Time(0) + std::time::Duration::from_micros(10) * number;
         let (timestamp, hosts) = (Timestamp(number.into()), [if number == 0 { away } else { up }]);
         let id = TxId::new(timestamp, secret.session(), hosts);
-        releases.note_service([up].into_iter(), now);
-        releases.push(Receipt { id, hosts: hosts.into(), timestamp, secret }, now);
-        releases.take_unsent().for_each(drop);
+        releases.hear(up, now);
+        releases.push(id, hosts[..].into(), timestamp, now);
+        releases.count_told();
     }
     assert!(releases.recent.iter().any(|it| it.hosts[0] == away), "the release was dropped");
 }

@@ -14,10 +14,15 @@
 
 use std::collections::BTreeSet;
 
-use tessel_wire::demand::charged_bytes;
+use tessel_wire::demand::{charged_bytes, is_surely_small};
 use tessel_wire::worker::Request;
-use tessel_wire::{RequestId, limits};
+use tessel_wire::{RequestId, frame, limits};
 
+use crate::aside::rarely;
+use crate::error::{Error, check_size};
+
+/// The most that a request's id adds to its encoding.
+const ID_BYTES: usize = 10;
 /// No more large requests are sent while this many bytes of them are open. The last that is sent may
 /// go well over. What is left of the connection's limit is for its parks.
 const BYTES: usize = limits::CONNECTION_BYTES / 8 * 3;
@@ -39,9 +44,11 @@ pub struct Need {
 
 impl Need {
     /// `has_locks` is whether the request's call may hold locks already. A park needs no room.
-    pub fn of(request: &Request, has_locks: bool) -> Option<Self> {
+    /// It fails if the request is too large to send.
+    pub fn of(request: &Request, has_locks: bool) -> Result<Option<Self>, Error> {
+        let bytes = if is_surely_small(request) { 0 } else { measure(request)? };
         let class = match request {
-            Request::Park(_) => return None,
+            Request::Park(_) => return Ok(None),
             Request::Query { queries, .. }
                 if queries
                     .iter()
@@ -56,12 +63,19 @@ impl Need {
             }
             _ => Class::Lockless,
         };
-        Some(Self { class, bytes: charged_bytes(request) })
+        Ok(Some(Self { class, bytes }))
     }
 
     fn lane(self) -> Lane {
         Lane { class: self.class, is_large: self.bytes > 0 }
     }
+}
+
+/// The bytes that a request is charged, unless it is too large.
+#[cold]
+fn measure(request: &Request) -> Result<usize, Error> {
+    check_size(frame::encoded_len(request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
+    Ok(charged_bytes(request))
 }
 
 /// The requests in one lane wait for the same room, and leave oldest first.
@@ -104,13 +118,19 @@ impl Room {
         let quarters = if need.class == Class::MoreLocks { 3 } else { 2 };
         let fits = self.fits(need.lane(), quarters);
         if !fits {
-            self.waiting.insert((need.lane(), id));
+            rarely(|| self.waiting.insert((need.lane(), id)));
         }
         fits
     }
 
     /// The waiting request to send next, if there is room for it. It waits until it is withdrawn.
+    #[inline]
     pub fn next_ready(&self) -> Option<RequestId> {
+        if self.waiting.is_empty() { None } else { self.first_that_fits() }
+    }
+
+    #[cold]
+    fn first_that_fits(&self) -> Option<RequestId> {
         let fronts = std::iter::successors(self.waiting.first(), |&&(lane, _)| {
             self.waiting.range((lane, RequestId(u64::MAX))..).next()
         });

@@ -6,18 +6,19 @@
 use std::mem;
 
 use tessel_base::Time;
-use tessel_wire::RequestId;
-use tessel_wire::worker::{FromWorker, Request};
+use tessel_wire::worker::Request;
+use tessel_wire::{RequestId, frame};
 
 use super::credits::Start;
 use super::health::{Expecting, Verdict};
 use super::open::Stage;
 use super::{Link, NO_ID, Session};
+use crate::aside::rarely;
 use crate::timing;
 use crate::{Error, Next};
 
 impl Session {
-    pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
+    pub fn poll(&mut self, out: &mut Vec<u8>, now: Time) -> Next {
         self.poll_asked = false;
         // A cancellation may have made room.
         self.deferred.let_go(&mut self.unsent, now);
@@ -34,7 +35,7 @@ impl Session {
             self.transmit(out, now);
         }
         // This comes after sending, because a park gives its credit back as it leaves.
-        while self.use_credits(now) && self.has_output(now) {
+        while self.credits.is_in_demand() && self.use_credits(now) && self.has_output(now) {
             self.transmit(out, now);
         }
         // While requests are outstanding, a timer that is too early is left to fire. Otherwise it
@@ -63,6 +64,7 @@ impl Session {
     }
 
     /// Starts all that there are credits for. Returns whether that has left more to send.
+    #[cold]
     fn use_credits(&mut self, now: Time) -> bool {
         let unsent = self.unsent.len();
         while let Some(start) = self.credits.start_next(self.outstanding(), now) {
@@ -75,6 +77,7 @@ impl Session {
         self.unsent.len() > unsent
     }
 
+    #[inline(never)]
     fn has_output(&self, now: Time) -> bool {
         let due = self.releases.due();
         let releases = due <= now || (self.closed && due != Time::NEVER);
@@ -100,14 +103,16 @@ impl Session {
         unsent.find(|&id| self.open[&id].need.is_none_or(|need| self.room.admit(id, need)))
     }
 
-    fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
+    fn transmit(&mut self, out: &mut Vec<u8>, now: Time) {
         self.last_sent = now;
         if !mem::replace(&mut self.is_identified, true) {
-            out.push(FromWorker { id: NO_ID, request: Request::Identify(self.names.secret) });
+            put(NO_ID, &Request::Identify(self.names.secret), out);
         }
-        out.append(&mut self.notices);
+        if !self.notices.is_empty() {
+            rarely(|| self.notices.drain(..).for_each(|it| put(it.id, &it.request, out)));
+        }
         if !self.closed {
-            self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
+            self.holds.tell(now, |request| put(NO_ID, &request, out));
         }
         self.health.limit_silence(self.holds.max_silence());
         while !self.closed
@@ -120,16 +125,17 @@ impl Session {
                 continue;
             }
             open.need.inspect(|&need| self.room.take(need));
-            let (request, park) = (open.send(), open.is_park());
+            put(id, &open.request, out);
+            self.health.sent(matches!(open.request, Request::Query { .. }));
+            open.note_sent();
+            let park = open.is_park();
             *self.tally(park) += 1;
-            self.health.sent(matches!(request, Request::Query { .. }));
-            out.push(FromWorker { id, request });
         }
         if self.awaited > 0 {
             self.health.asked(now);
         }
         self.releases.hold_back(|host| !self.holds.enrolments.has_accepted(host), now);
-        out.extend(self.releases.take_unsent().map(|request| FromWorker { id: NO_ID, request }));
+        self.releases.tell(self.names.secret, |request| put(NO_ID, request, out));
     }
 
     fn expecting(&self) -> Expecting {
@@ -141,6 +147,7 @@ impl Session {
         }
     }
 
+    #[inline(never)]
     fn next_timer(&self, now: Time) -> Time {
         let check = self.health.next_check(self.expecting());
         let unreachable = match self.unsent.is_empty() {
@@ -161,6 +168,7 @@ impl Session {
     }
 
     /// Returns whether to hang up.
+    #[cold]
     fn run_timers(&mut self, now: Time) -> bool {
         if self.is_unreachable(now) {
             self.woken.extend(self.credits.start_all());
@@ -190,4 +198,10 @@ impl Session {
             self.advance(id, stage, now);
         }
     }
+}
+
+/// Appends the frame of a [`FromWorker`](tessel_wire::worker::FromWorker) that has these fields.
+#[inline(never)]
+fn put(id: RequestId, request: &Request, out: &mut Vec<u8>) {
+    frame::put(&(id, request), out);
 }

@@ -246,7 +246,10 @@ impl<T> Script<T> {
         self.world.poll_asked.store(false, Relaxed);
         let mut out = Vec::new();
         self.next = self.worker.poll(&mut out);
-        for message in out {
+        let frames = &mut &out[..];
+        while let Some(message) =
+            tessel_wire::frame::take::<FromWorker>(frames, usize::MAX).unwrap()
+        {
             match message.request {
                 Request::Identify(secret) => assert_eq!(self.shown.replace(secret), None),
                 _ => self.sent.push_back(message),
