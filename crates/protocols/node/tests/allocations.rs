@@ -141,11 +141,11 @@ fn allocations_per_commit(hosts: &[HostId]) -> f64 {
 #[test]
 fn a_commit_on_one_host_allocates_little() {
     let count = allocations_per_commit(&[HostId(2)]);
-    assert!(count < 15.0, "{count}");
+    assert!(count < 12.0, "{count}");
 }
 
 #[test]
 fn a_commit_on_two_hosts_allocates_little() {
     let count = allocations_per_commit(&[HostId(2), HostId(3)]);
-    assert!(count < 25.0, "{count}");
+    assert!(count < 22.0, "{count}");
 }

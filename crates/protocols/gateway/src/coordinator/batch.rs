@@ -124,7 +124,7 @@ impl Coordinator {
             }
             Proposal { id, priority, hosts: hosts.clone(), part, members }
         };
-        let proposals = batch.parts.into_values().map(proposal).collect();
+        let proposals = batch.parts.into_values().map(proposal).map(Into::into).collect();
         let phase = Phase::Unsent { proposals, decider: None };
         self.rounds
             .insert(id, Round::new(hosts.into(), phase, Origin::Batch { priority, members }));

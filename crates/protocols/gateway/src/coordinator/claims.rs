@@ -34,8 +34,7 @@ impl Coordinator {
         }
         match (round.stand, *decider) {
             (Stand::Unasked, Some(at)) => {
-                let (host, request) =
-                    (round.hosts[at], Request::Await(proposals[at].clone().into()));
+                let (host, request) = (round.hosts[at], Request::Await(proposals[at].clone()));
                 round.requests.push(transport.ask(host, request, Purpose::Claim(id), now));
                 round.stand = Stand::Awaiting(host);
                 self.awaiting.push_back((now + timing::MAX_WAKE_DELAY, id));

@@ -42,7 +42,7 @@ use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 pub use self::batch::BatchCommit;
 use self::decider::ContendedQueues;
 use self::forgetting::Forgetting;
-use self::round::{Origin, Phase, Round, Stand};
+use self::round::{Callers, Origin, Phase, Round, Stand};
 use super::activity::CallSummary;
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
@@ -65,7 +65,7 @@ pub struct Commit {
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Committed {
-        callers: Vec<Caller>,
+        callers: Callers,
         response: Response,
         /// The call that has now finished, if it sent its commit to this gateway.
         call: Option<Priority>,
@@ -73,7 +73,7 @@ pub enum Outcome {
         hosts: Arc<[HostId]>,
     },
     Failed {
-        callers: Vec<Caller>,
+        callers: Callers,
         response: Response,
     },
 }
@@ -170,7 +170,7 @@ impl Coordinator {
         let decider = operating.filter(|_| parts.len() > 1).or_else(|| self.queues.decider(&parts));
         let is_claim = operating.is_some_and(|at| parts[at].1.claim().is_some());
         let stand = if is_claim { Stand::Unasked } else { Stand::Never };
-        let proposals = parts.into_iter().map(proposal).collect();
+        let proposals = parts.into_iter().map(proposal).map(Arc::new).collect();
         let round = Round::of_call(caller, call, hosts, Phase::Unsent { proposals, decider }, now);
         let earlier = self.rounds.insert(id, Round { refs, stand, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");

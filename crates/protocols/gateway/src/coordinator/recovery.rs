@@ -71,7 +71,7 @@ impl Coordinator {
             round
         });
         if let (Some(caller), Some(timestamp)) = (caller, round.phase.committed_at()) {
-            let (callers, hosts) = (vec![caller], round.hosts.clone());
+            let (callers, hosts) = ([caller].into(), round.hosts.clone());
             let response = round.success(timestamp);
             return self.report(Outcome::Committed { callers, response, call: None, hosts });
         }
@@ -88,7 +88,7 @@ impl Coordinator {
     /// the outcome, it starts another round.
     pub fn cancel(&mut self, caller: Caller, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
-        round.callers.retain(|&other| other != caller);
+        round.callers.retain(|other| *other != caller);
         round.withdraw(id, transport, now);
         let may_end = match round.phase {
             Phase::Unsent { .. } => true,

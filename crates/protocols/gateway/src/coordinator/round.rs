@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use smallvec::{SmallVec, smallvec};
 use tessel_base::Time;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Proposal, Request};
@@ -11,6 +12,8 @@ use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
 use crate::ids::Caller;
 use crate::rules;
 use crate::transport::{Purpose, Transport};
+
+pub type Callers = SmallVec<[Caller; 1]>;
 
 #[derive(Clone, Debug)]
 pub struct Round {
@@ -22,9 +25,9 @@ pub struct Round {
     /// the commit to this gateway.
     pub refs: Vec<VarId>,
     /// The workers' requests that are waiting for the outcome.
-    pub callers: Vec<Caller>,
+    pub callers: Callers,
     /// The prepares or status queries that have been sent in this phase.
-    pub requests: Vec<RequestId>,
+    pub requests: SmallVec<[RequestId; 2]>,
     /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
     pub seek_help_at: Time,
     pub stand: Stand,
@@ -57,7 +60,7 @@ pub enum Origin {
 pub enum Phase {
     /// A participant seems to be down. No prepare has been sent, so the commit can safely fail.
     /// `decider` is the index of the proposal that is to be sent last, if one is.
-    Unsent { proposals: Vec<Proposal>, decider: Option<usize> },
+    Unsent { proposals: SmallVec<[Arc<Proposal>; 2]>, decider: Option<usize> },
     /// The transaction is a member of a batch, whose outcome is not known yet.
     InBatch,
     /// `missing` participants have yet to vote. `timestamp` is the highest proposed so far. The
@@ -109,7 +112,7 @@ impl Round {
         now: Time,
     ) -> Self {
         let round = Self::new(hosts, phase, Origin::Call { priority, since: now });
-        Self { callers: vec![caller], ..round }
+        Self { callers: smallvec![caller], ..round }
     }
 
     /// A round for a transaction that this gateway knows only by its id and its participants.
@@ -126,7 +129,7 @@ impl Round {
         let purpose =
             if self.stand == Stand::Unasked { Purpose::Claim(id) } else { Purpose::Vote(id) };
         for (at, (proposal, &host)) in proposals.drain(..).zip(self.hosts.iter()).enumerate() {
-            let request = match (Arc::new(proposal), *decider == Some(at)) {
+            let request = match (proposal, *decider == Some(at)) {
                 (proposal, false) => Request::Commit(proposal),
                 (proposal, true) if rules::DeciderIsAskedLast.kept() => {
                     last = Some((host, proposal));
