@@ -30,24 +30,46 @@ const LINGER: Duration = Duration::from_micros(300);
 /// work comes in bursts too, and polling after each burst would double its CPU time.
 const BUSY_SPAN: Duration = Duration::from_millis(50);
 
+/// A saturated loop that serves a crowd of workers begins a turn at most this often. Each turn costs
+/// packets, a flush and wakeups however little it carries, and the crowd needs that CPU time.
+const PACE: Duration = Duration::from_micros(800);
+/// Such a loop also sleeps for at least this long after each turn. A worker of low priority that is
+/// queued on the loop's core does not run until the loop sleeps.
+const MIN_REST: Duration = Duration::from_micros(60);
+/// The kernel lets a sleep last this much longer than was asked.
+const TIMER_SLACK: Duration = Duration::from_micros(50);
+
 /// How much of its time the loop has lately spent at work, and not in waiting or lingering.
 struct Workload {
     span_began: Instant,
     waited: Duration,
     is_busy: bool,
+    /// Whether the loop worked for over two thirds of the last period.
+    is_saturated: bool,
+    turn_began: Instant,
 }
 
 impl Workload {
     fn new(now: Instant) -> Self {
-        Self { span_began: now, waited: Duration::ZERO, is_busy: false }
+        let (waited, is_busy, is_saturated) = Default::default();
+        Self { span_began: now, waited, is_busy, is_saturated, turn_began: now }
     }
 
     fn note_wait(&mut self, began: Instant, now: Instant) {
         self.waited += now - began;
+        self.turn_began = now;
         let span = now - self.span_began;
         if span >= BUSY_SPAN {
-            *self = Self { is_busy: 3 * self.waited < 2 * span, ..Self::new(now) };
+            let (is_busy, is_saturated) = (3 * self.waited < 2 * span, 3 * self.waited < span);
+            *self = Self { is_busy, is_saturated, ..Self::new(now) };
         }
+    }
+
+    /// How long to rest so as to keep the [`PACE`], if the loop is saturated. Work that is due by the
+    /// `deadline` waits only for [`MIN_REST`].
+    fn rest(&self, now: Instant, deadline: Option<Instant>) -> Option<Duration> {
+        let until = deadline.into_iter().fold(self.turn_began + PACE, Instant::min);
+        self.is_saturated.then(|| until.saturating_duration_since(now + TIMER_SLACK).max(MIN_REST))
     }
 }
 
@@ -141,6 +163,8 @@ pub struct Reactor {
     pub has_cores_to_spare: bool,
     /// Whether the next wait is expected to be short, even though the loop may not be busy.
     pub expects_input: bool,
+    /// Whether the node has so many workers that its turns should keep the [`PACE`].
+    pub is_crowded: bool,
 }
 
 impl Reactor {
@@ -150,8 +174,22 @@ impl Reactor {
         let events = Events::with_capacity(EVENTS);
         let has_cores_to_spare = system::has_cores_to_spare();
         let workload = Workload::new(Instant::now());
-        let (linger, expects_input) = Default::default();
-        Ok(Self { poll, events, mailbox, workload, linger, has_cores_to_spare, expects_input })
+        let (linger, expects_input, is_crowded) = Default::default();
+        Ok(Self {
+            poll,
+            events,
+            mailbox,
+            workload,
+            linger,
+            has_cores_to_spare,
+            expects_input,
+            is_crowded,
+        })
+    }
+
+    /// Whether the loop is keeping the [`PACE`].
+    pub fn is_paced(&self) -> bool {
+        self.is_crowded && self.workload.is_saturated
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -166,7 +204,11 @@ impl Reactor {
     ) -> io::Result<impl Iterator<Item = (Owner, &'a Event)> + use<'a>> {
         let (began, mailbox) = (Instant::now(), self.mailbox.clone());
         let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
-        let may_linger = std::mem::take(&mut self.expects_input) || self.workload.is_busy;
+        let expects_input = std::mem::take(&mut self.expects_input);
+        let rest =
+            self.workload.rest(began, deadline).filter(|_| self.is_crowded && !expects_input);
+        std::thread::sleep(rest.unwrap_or_default());
+        let may_linger = expects_input || (self.workload.is_busy && rest.is_none());
         let linger = if may_linger { self.linger } else { Duration::ZERO };
         let until = deadline.into_iter().fold(began + linger, Instant::min);
         if !self.linger(until, || callers().any(Callers::have_called))? {
@@ -218,6 +260,18 @@ fn a_loop_is_busy_by_its_share_of_work_and_not_by_a_burst() {
     assert!(!is_busy_after(20, 50, 10));
     assert!(is_busy_after(1_000, 60, 60));
     assert!(!is_busy_after(1_000, 50, 200));
+}
+
+#[test]
+fn only_a_saturated_loop_rests_and_it_does_so_after_every_turn() {
+    let (start, us) = (Instant::now(), Duration::from_micros);
+    let (mut workload, turn) = (Workload::new(start), start + 2 * BUSY_SPAN);
+    workload.note_wait(start + BUSY_SPAN / 2, start + BUSY_SPAN);
+    assert_eq!(workload.rest(start + BUSY_SPAN, None), None);
+    workload.note_wait(turn - BUSY_SPAN / 10, turn);
+    assert_eq!(workload.rest(turn + us(100), None), Some(PACE - us(100) - TIMER_SLACK));
+    assert_eq!(workload.rest(turn + PACE, None), Some(MIN_REST));
+    assert_eq!(workload.rest(turn + us(100), Some(turn)), Some(MIN_REST));
 }
 
 #[test]

@@ -37,6 +37,10 @@ use crate::reactor::{Owner, Reactor};
 /// How long a turn may spend on reading from workers, and again on writing to them.
 const WORKERS_SLICE: Duration = Duration::from_millis(1);
 
+/// This many workers are a crowd. With fewer, the rate of commits depends more on how soon each is
+/// answered than on the CPU time that it takes.
+const CROWD: usize = 128;
+
 pub struct Network {
     reactor: Reactor,
     acceptor: Acceptor,
@@ -70,6 +74,7 @@ impl Network {
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
         let deadline = deadline.into_iter().chain(self.next_timer()).min();
         let mut callers = Vec::new();
+        self.reactor.is_crowded = self.workers.len() >= CROWD;
         for (owner, event) in self.reactor.wait(deadline, Some(self.workers.shm_channels()))? {
             match owner {
                 Owner::Worker(id) => self.workers.note(id, event),
@@ -180,6 +185,7 @@ impl Network {
     /// Writes once to each connection that has something to send.
     pub fn flush(&mut self, now: Instant) {
         self.links.flush(now, &mut self.inputs);
+        self.workers.leave_bells_to_ringer(self.reactor.is_paced());
         self.workers.flush(WORKERS_SLICE, &mut self.inputs);
     }
 }

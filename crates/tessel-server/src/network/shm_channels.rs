@@ -34,6 +34,8 @@ pub struct ShmChannels {
     vacant: Vec<usize>,
     held_off: Instant,
     to_ring: Vec<Bell>,
+    /// Whether the event loop rings [`FEW_BELLS`] itself. The kernel may then move those workers to its core.
+    pub rings_few: bool,
     /// The queue to the ringer. A machine with few cores has no ringer.
     ringer: Option<SyncSender<Vec<Bell>>>,
 }
@@ -42,7 +44,15 @@ impl ShmChannels {
     pub fn new(has_ringer: bool) -> io::Result<Self> {
         let ringer = has_ringer.then(start_ringer).transpose()?;
         let (seats, vacant, to_ring) = Default::default();
-        Ok(Self { hub: Hub::new()?, seats, vacant, held_off: Instant::now(), to_ring, ringer })
+        Ok(Self {
+            hub: Hub::new()?,
+            seats,
+            vacant,
+            held_off: Instant::now(),
+            to_ring,
+            rings_few: true,
+            ringer,
+        })
     }
 
     pub fn hub(&self) -> &Hub {
@@ -85,7 +95,7 @@ impl ShmChannels {
     }
 
     pub fn ring(&mut self) {
-        if self.to_ring.len() > FEW_BELLS
+        if self.to_ring.len() > if self.rings_few { FEW_BELLS } else { 0 }
             && let Some(ringer) = &self.ringer
             && let Err(TrySendError::Full(bells) | TrySendError::Disconnected(bells)) =
                 ringer.try_send(mem::take(&mut self.to_ring))

@@ -119,6 +119,10 @@ impl Workers {
         &self.shm_channels
     }
 
+    pub fn leave_bells_to_ringer(&mut self, is_wanted: bool) {
+        self.shm_channels.rings_few = !is_wanted;
+    }
+
     /// Admits a worker. If it cannot be given a shared-memory channel, it is served on its socket.
     pub fn admit(
         &mut self,
