@@ -1,4 +1,4 @@
-# The tail on 80 machines
+# The tail
 
 ## The problem
 
@@ -67,3 +67,35 @@ One run of `d97899a`, on machines of 2 cores, with TLS and 24,000 workers. **It 
 - The workers took 100 s to start, against 2 to 4 s among 80 nodes, and 128 leads were given away meanwhile. That was not profiled. Each opens handles on 1,000 hosts.
 - It then kept up with 100,000 a second, where `c7ac247` committed almost nothing. Each second's p99 was 120 to 230 ms. The median machine had 1.43 cores busy, of which the tunnel took 0.59.
 - A power loss cost one second at 87,000. After the restart the counts read 92, 54, 38 and 62 thousand, and then 100 again.
+
+## The tail on 32 cores
+
+With 8 nodes and 2,400 unrelated worker processes, one second's p99 was 6 ms and the next one's several hundred. A scratch build recorded each phase of a turn, flush, snapshot and digest that
+took over 3 ms, and a script read the kernel's accounts of each thread's wait for a core. Policies were switched every three seconds of one run. The workers ran in `SCHED_IDLE`, on Linux 6.18.
+
+**The tail is workers waiting for a core.** In most bad seconds no turn or flush took over 20 ms. Snapshots ran in good seconds as often as in bad, and unlimited admission changed nothing. There are three causes:
+
+1. **A worker that is queued on a loop's core does not run until the loop sleeps,** and a saturated loop seldom does. Keeping the workers off those cores removed the tail at 80,000 a second, and so did a short sleep after each turn.
+2. **The machine is full at 100,000 a second.** Workers took 150 to 170 µs a commit, which is 16 cores, and the nodes took 10. A woken worker then waited 0.6 to 2 ms on average, though 13 to 18% of the CPU was idle. No policy brought that rate within 20 ms.
+3. **The virtual machine's host takes CPU.** With 7 to 13% stolen, the mean wait at 80,000 a second rose from under 0.25 ms to over 1.1.
+
+Each figure is one second's p99 in ms. Seconds with over 2% stolen, and the last ones of a run, are left out. There are few, so only large differences count.
+
+| | 80,000 a second | 100,000 a second | flat out, whatever was stolen |
+| --- | --- | --- | ---: |
+| a turn every 400 µs at most | 58, 53 | 70 to 430 | 131,000 |
+| and no limit on admission | 22, 24 | 52 to 285 | 132,000 |
+| and the loop rings no bell itself | 17, 48, 10, 30 | 63 to 117 | 122,000 |
+| and a sleep of 60 µs after every turn | 11, 12 | 49 to 335 | 115,000 |
+| a turn every 1,000 µs at most | 31, 11 | 29 to 254 | 112,000 |
+| **every 800 µs, with that sleep and no bells** (kept) | 11, 10, 10, 9 | 42 to 164 | 127,000 |
+| each loop pinned to a core that nothing else uses | 9, 8 | 46, 73 | 150,000 |
+
+Before the loop was paced, these were tried at 72,000 and 89,000 a second, and none did better: workers in `SCHED_BATCH` or at niceness 10, nodes at niceness -15 or in `SCHED_RR`, and slices of 100 µs for the node's threads.
+With the data folders in memory, `8085630d` had 22 to 38 ms at 100,000 a second, against over 100 on the disk. Its loops then never waited for a core, where they otherwise did for a tenth of the time. That is not explained.
+
+### As a node is killed
+
+Two waits were removed. Requests that the dead node held kept the admission budget until the next sweep, and the commits that it was coordinating kept their intents for two timeouts.
+**The bystanders' p99 did not improve:** at 60,000 a second it was 73 ms before, and 63 and 652 after, with failovers of 73 to 82 ms. The worse run is not explained.
+The likely floor is the failover itself, since a `look` at a busy bin must wait for an undecided transfer to the lost host, and looks are 5% of the calls.
