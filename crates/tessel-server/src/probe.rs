@@ -42,10 +42,13 @@ impl Probe<'_> {
             Response::Status(status) => *status,
             other => return Err(format!("it answered {other:?}")),
         };
-        if status.release.newest >= tessel_wire::Format::V0_3
-            && let Ok(Response::Headroom(headroom)) = line.ask(Request::Headroom)
-        {
-            status.headroom = headroom;
+        if status.release.newest >= tessel_wire::Format::V0_3 {
+            if let Ok(Response::Headroom(headroom)) = line.ask(Request::Headroom) {
+                status.headroom = headroom;
+            }
+            if let Ok(Response::Awaited(awaited)) = line.ask(Request::Awaited) {
+                status.activity.awaited = awaited;
+            }
         }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)

@@ -1,5 +1,6 @@
 //! What a node is busy with, for an operator. It is sampled, and limited to a few lines.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Activity {
     pub oldest: Vec<Running>,
     /// The keys that transactions are parked on, those with the most first.
     pub parked: Vec<Parking>,
+    /// This is no part of the message. A probe fills it in from a request of its own.
+    #[serde(skip)]
+    pub awaited: Vec<Awaited>,
 }
 
 /// Durations since the node started.
@@ -61,6 +65,24 @@ impl Hot {
     /// The figure by which hot keys are ranked.
     pub fn heat(&self) -> f32 {
         self.writes_per_s + self.conflicts_per_s
+    }
+}
+
+/// The reads and commits that are waiting for other transactions to finish with one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    pub key: Key,
+    pub count: u64,
+    pub longest_us: u64,
+}
+
+impl Awaited {
+    /// The few that have the most waiters, in that order.
+    pub fn worst(all: impl Iterator<Item = Self>) -> Vec<Self> {
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|it| (Reverse((it.count, it.longest_us)), it.key));
+        all.truncate(LINES);
+        all
     }
 }
 

@@ -89,6 +89,7 @@ impl Request {
             | Self::Ping
             | Self::Map
             | Self::Headroom
+            | Self::Awaited
             | Self::Status => Role::Worker,
         }
     }
@@ -134,6 +135,7 @@ impl Request {
             Self::Ping
             | Self::Map
             | Self::Headroom
+            | Self::Awaited
             | Self::Status
             | Self::Why(_)
             | Self::Residences(_)

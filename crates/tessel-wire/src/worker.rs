@@ -98,6 +98,9 @@ pub enum Request {
     /// A request of the reader that has this priority. Any response is `Snapshot`, or `Later`. Since
     /// format 0.3.
     Snapshot(Priority, Box<snapshot::Request>),
+    /// Asks which keys of the hosts that are led here have calls waiting. The response is `Awaited`. Since
+    /// format 0.3.
+    Awaited,
 }
 
 impl Request {
@@ -225,6 +228,8 @@ pub enum Response {
     Headroom(Vec<capacity::Headroom>),
     /// Since format 0.3.
     Snapshot(Box<snapshot::Reply>),
+    /// Since format 0.3.
+    Awaited(Vec<activity::Awaited>),
     /// Another response, compressed.
     #[cfg(next_format)]
     Packed(bytes::Bytes),

@@ -298,6 +298,7 @@ impl Gateway {
     pub fn activity(&self, now: Time) -> Activity {
         let (Self { scheduler, coordinator, parking, .. }, holds) = (self, self.holds());
         Activity {
+            awaited: Vec::new(),
             latency: coordinator.stats().latency.clone(),
             hot: Vec::new(),
             oldest: activity::oldest(scheduler.summaries(), coordinator.summaries(), holds, now),

@@ -81,6 +81,7 @@ impl Gateway {
             Request::Alive
             | Request::Status
             | Request::Headroom
+            | Request::Awaited
             | Request::Backup(..)
             | Request::Snapshot(..)
             | Request::Override { .. }

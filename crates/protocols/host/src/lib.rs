@@ -35,6 +35,7 @@ use std::sync::Arc;
 use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_state::{SpeculativeState, State};
+use tessel_wire::activity::Awaited;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{Decision, FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::{Arrival, Mutation, Outcome, Suspicion};
@@ -225,6 +226,11 @@ impl Leader {
             waiting: self.scheduler.waiting_count() as u64,
             messages: self.messages,
         }
+    }
+
+    /// The keys that requests are waiting for.
+    pub fn awaited(&self, now: Time) -> impl Iterator<Item = Awaited> {
+        self.scheduler.awaited(now)
     }
 
     /// The kernel, for the calls that garbage collection makes.

@@ -20,7 +20,7 @@ use tessel_io::Effect;
 use tessel_io::disk::{DiskEvent, DiskJob, Litter};
 use tessel_replica::{Lead, Replica};
 use tessel_state::Fetched;
-use tessel_wire::activity::Hot;
+use tessel_wire::activity::{Awaited, Hot};
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::capacity::Shortage;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
@@ -242,6 +242,10 @@ impl HostedReplica {
 
     pub fn hot(&self, now: Time) -> impl Iterator<Item = Hot> {
         self.leader.iter().flat_map(move |_| self.heat.hot(now))
+    }
+
+    pub fn awaited(&self, now: Time) -> impl Iterator<Item = Awaited> {
+        self.leader.iter().flat_map(move |leader| leader.awaited(now))
     }
 
     pub fn status(&self) -> CopyStatus {

@@ -418,6 +418,10 @@ impl Node {
             Request::Status => return self.inquire(conn, message.id, Inquiry::Status, now),
             // The driver fills this in.
             Request::Headroom => Response::Headroom(Vec::new()),
+            Request::Awaited => {
+                let all = self.replicas.values().flat_map(|hosted| hosted.awaited(now));
+                Response::Awaited(activity::Awaited::worst(all))
+            }
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)

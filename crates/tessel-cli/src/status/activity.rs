@@ -1,4 +1,4 @@
-//! The whole cluster's hottest variables, oldest transactions and most crowded parks.
+//! The whole cluster's hottest and most awaited variables, oldest transactions and most crowded parks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,7 +6,7 @@ use std::io;
 
 use serde_json::{Value, json};
 use tessel_launch::Survey;
-use tessel_wire::activity::{Hot, LINES, Parking, Running, Stage, Worker};
+use tessel_wire::activity::{Awaited, Hot, LINES, Parking, Running, Stage, Worker};
 use tessel_wire::{Key, NodeId};
 
 use super::Names;
@@ -19,6 +19,7 @@ const PRINTED_LINES: usize = 5;
 /// The nodes' lists, merged.
 pub struct Activity {
     hot: Vec<Hot>,
+    awaited: Vec<Awaited>,
     oldest: Vec<(NodeId, Running)>,
     parked: Vec<(NodeId, Parking)>,
 }
@@ -46,13 +47,16 @@ impl Activity {
         hot.truncate(LINES);
         oldest.truncate(LINES);
         parked.truncate(LINES);
-        Self { hot, oldest, parked }
+        let awaited = survey.nodes.values().flatten().flat_map(|it| &it.activity.awaited);
+        Self { hot, awaited: Awaited::worst(awaited.copied()), oldest, parked }
     }
 
     /// The keys that it lists, each once.
     pub fn keys(&self) -> Vec<Key> {
         let parked = self.parked.iter().map(|(_, parking)| parking.key);
-        let keys: BTreeSet<_> = self.hot.iter().map(|hot| hot.key).chain(parked).collect();
+        let awaited = self.awaited.iter().map(|it| it.key);
+        let keys: BTreeSet<_> =
+            self.hot.iter().map(|hot| hot.key).chain(awaited).chain(parked).collect();
         keys.into_iter().collect()
     }
 
@@ -60,6 +64,10 @@ impl Activity {
         let hot = self.hot.iter().map(|Hot { key, writes_per_s, conflicts_per_s }| {
             let Label { path, kind } = names.of(*key);
             format!("{path}\t{kind}\t{}\t{writes_per_s:.0}\t{conflicts_per_s:.0}", key.host())
+        });
+        let awaited = self.awaited.iter().map(|Awaited { key, count, longest_us }| {
+            let Label { path, kind } = names.of(*key);
+            format!("{path}\t{kind}\t{}\t{count}\t{}", key.host(), span(*longest_us))
         });
         let oldest = self.oldest.iter().map(|(node, it)| {
             let (who, age, hosts) = (who(*node, &it.worker), span(it.age_us), &it.hosts);
@@ -70,6 +78,7 @@ impl Activity {
             format!("{path}\t{kind}\t{count}\t{}\t{}", span(*longest_us), who(*node, first))
         });
         section("hottest variable\tkind\thost\twrites/s\tconflicts/s", hot)?;
+        section("waiting for\tkind\thost\trequests\tlongest", awaited)?;
         section("oldest transaction\tage\tattempt\tdoing\ton", oldest)?;
         section("parked on\tkind\ttransactions\tlongest\twhose", parked)
     }
@@ -85,6 +94,17 @@ impl Activity {
                 "host": hot.key.host(),
                 "writes_per_s": hot.writes_per_s,
                 "conflicts_per_s": hot.conflicts_per_s,
+            })
+        });
+        let awaited = self.awaited.iter().map(|it| {
+            let Label { path, kind } = names.of(it.key);
+            json!({
+                "variable": path,
+                "kind": kind,
+                "id": it.key.var.to_string(),
+                "host": it.key.host(),
+                "requests": it.count,
+                "longest_ms": it.longest_us as f64 / 1e3,
             })
         });
         let oldest = self.oldest.iter().map(|(node, running)| {
@@ -109,6 +129,7 @@ impl Activity {
             })
         });
         status["hottest"] = hot.collect();
+        status["awaited"] = awaited.collect();
         status["oldest"] = oldest.collect();
         status["parked"] = parked.collect();
     }

@@ -98,6 +98,35 @@ async fn status_names_the_hot_variable_the_oldest_transaction_and_what_is_parked
     });
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_the_variable_that_calls_wait_for() {
+    let rig = Rig::new(1);
+    let worker = rig.worker(1).await;
+    let ticket = worker.var(0_u32).await.unwrap();
+    worker.register("ticket", &ticket).await.unwrap();
+    let mut load = JoinSet::new();
+    for _ in 0..6 {
+        let (worker, ticket) = (worker.clone(), ticket.clone());
+        load.spawn(async move {
+            loop {
+                let dawdle = worker.atomically(async |tx| {
+                    let last = ticket.read(tx).await?;
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    ticket.write(tx, last + 1)
+                });
+                _ = dawdle.await;
+            }
+        });
+    }
+    eventually("the line shows", || {
+        let first = rig.tessel(&["status", "--json"]).json()["awaited"][0].clone();
+        (first["variable"] == "ticket" && first["requests"].as_u64() >= Some(3)).then_some(())
+    });
+    eventually("it is put in words", || {
+        rig.tessel(&["status"]).ok().contains("waiting for  ").then_some(())
+    });
+}
+
 #[test]
 fn health_readiness_metrics_and_logs_follow_a_node() {
     let dir = tempfile::tempdir().unwrap();

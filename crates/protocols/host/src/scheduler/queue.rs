@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_set};
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_base::detector::Detector;
+use tessel_wire::activity::Awaited;
 use tessel_wire::host::Reply;
 use tessel_wire::{Access, Key, Priority, limits};
 
@@ -134,6 +135,19 @@ impl Scheduler {
         } else {
             Some(Pending { asker, work, arrived: now, waited: None })
         }
+    }
+
+    /// The keys that gateways' requests are waiting for.
+    pub fn awaited(&self, now: Time) -> impl Iterator<Item = Awaited> {
+        let mut by_key = BTreeMap::new();
+        for waiter in self.waiters.by_asker.values().filter(|it| !matches!(it.work, Work::Fire(_)))
+        {
+            let key = waiter.wait.key();
+            let awaited = by_key.entry(key).or_insert(Awaited { key, count: 0, longest_us: 0 });
+            awaited.count += 1;
+            awaited.longest_us = awaited.longest_us.max((now - waiter.arrived).as_micros() as u64);
+        }
+        by_key.into_values()
     }
 
     /// Records that a request has been answered, or else makes it wait at `wait`.

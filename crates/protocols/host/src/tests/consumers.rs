@@ -38,6 +38,8 @@ fn a_consumer_waits_for_an_older_put_rather_than_see_an_empty_bag() {
     put(&mut b, 11, RUSH);
     b.ask(12, RUSH, Want::Item { taken: Taken::default() }, Lock::None);
     assert_eq!([11, 12].map(|n| b.reply(n)), [None; 2]);
+    let awaited = Vec::from_iter(b.leader.awaited(b.now));
+    assert_eq!(awaited, [Awaited { key: RUSH, count: 2, longest_us: 2000 }]);
     b.send(0, Request::Leave(priority(10)));
     assert!(matches!(b.count_read_by(12), Some(Found::Item { .. })));
 }

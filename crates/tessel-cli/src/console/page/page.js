@@ -195,6 +195,13 @@ function drawActivity(state) {
     ["writes/s", (it) => whole(it.writes_per_s), "number"],
     ["conflicts/s", (it) => whole(it.conflicts_per_s), "number"],
   ]);
+  table("awaited", state.awaited, "No request is waiting for another transaction.", [
+    ["variable", variable],
+    ["kind", (it) => it.kind],
+    ["host", (it) => it.host],
+    ["requests", (it) => whole(it.requests), "number"],
+    ["longest, ms", (it) => whole(it.longest_ms), "number"],
+  ]);
   table("oldest", state.oldest, "No transaction is committing, or holds a lock.", [
     ["worker", (it) => it.worker],
     ["doing", (it) => it.doing],
