@@ -18,6 +18,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go | current |
 | [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first | current |
 | [hot-data](hot-data.md) | what ordered queues, a rush queue, a setting and records cost dispatch | current |
+| [deferred-operations](deferred-operations.md) | takes and additions that the host runs, standing claims, and the look at a rush queue | current |
 | [copies-and-counter-fields](copies-and-counter-fields.md) | a setting that costs no message, and stock in records that moves by escrow | current |
 | [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |
 | [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |

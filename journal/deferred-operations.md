@@ -1,0 +1,74 @@
+# Operations that the host runs at the commit
+
+**The problem.** A pop, or a read and then a write, holds its key from the host's answer until the
+worker's commit. Under load that is a millisecond or more, however short the body is. In traces of 0.2,
+the busiest ordered queue gave about 430 pops a second, and `--ordered --rush` kept 2 to 8% of plain
+`dispatch`. [The figures](hot-data.md) are kept with those of the other variants.
+
+## The options
+
+A study compared these before any was built for good. Its figures are from a prototype on eight cores.
+
+| option | verdict |
+| --- | --- |
+| The host runs a few fixed operations, and the body cannot look at their results. | Chosen. One number went from 8,000 to 160,000 a second, and one queue from 4,000 to 25,000 takes. Programs change a line or two. |
+| Ship bodies to the host, as WebAssembly. | It needs an interpreter in every node for Python, and still needs a decider across hosts. |
+| Deterministic epochs. | One host's failover would stall every epoch. |
+| Release locks early, and let commits depend on each other. | Only it helps unchanged `--plain`, by 2.8 times in a model. Recovery, backups and `resolve` would all have to follow chains. |
+| Hand out a queue's next items before the front is taken. | A body could be shown an item that never was at the front, which P2 forbids. |
+| Read leases on the rush queue. | At 200 rush jobs a second a lease would never be in force. |
+
+## The rule that keeps it small
+
+**A deferred operation means exactly what reading and then writing would.** The worker can always do that
+instead, so every hard case has one answer: run it in place. That covers a cluster that is still on format
+0.2, a host that is down, a large item, a body that reads after the operation, and a call that keeps losing.
+
+The study had claims stand at the host for as long as they liked, with a new rule for wakeups. Here a claim
+stands for half a second at most, and then parks as any call does. An idle worker therefore costs what it
+did, and P4 and failovers needed almost nothing new. The first job after a quiet spell pays for one wakeup.
+
+## The rush queue
+
+Preparing "the rush queue is empty" logs every claim at one host, and keeps that host's puts waiting. So the
+claim's own host has it confirmed empty, once for all the claims that it is about to serve. Those claims
+take effect as of that look, if nothing since has used their keys.
+
+- The first version gave such a claim a timestamp above the look's. The simulator soon found a reader that
+  saw a rush job with a lower timestamp beside a routine job that was still queued. Now the rush queue's host
+  reserves a span of timestamps at which it was empty, and the claims take those.
+- Reliance on a bounded queue having room first counted as a read of it. Every submit then spoiled the next
+  look, all claims fell back on preparing, and the run collapsed.
+- The same happened for a moment at each change of a copied setting, whose writer's lock spoiled three looks
+  in a row. In one run of `--real` the claims' p99 was 2.9 s. Such a wait now counts separately, and the
+  claims that fell back in a run went from about 340 to 6.
+
+## What the simulator found
+
+- Adding 3 and then taking 3 in one commit raised the key's version, and woke its watchers for nothing.
+- A claim that fell back on preparing its guard dropped that condition when it also read at the guard's host.
+- A link that broke on one side only lost the claims that stood for that gateway.
+- A claim that was handed on after a change of leader got its whole patience again.
+
+## Unchanged programs with a rush queue
+
+They still hold a queue's front while they think, but they no longer collapse. There were four causes. The
+figures are single runs of `--classic` with 3 nodes and 600 workers, on eight cores of a busy machine, where
+plain `dispatch` varied from 9,000 to 34,000. So only large factors mean anything.
+
+| change | `--rush` | `--ordered --rush` |
+| --- | --- | --- |
+| none | 4,700 | 1,500, and it did not drain |
+| Ask each host for all of its queues at once, and not only the first host. | 6,100 | 5,600 |
+| Wait for an older put rather than see "empty", and lose twice before taking locks. | 18,900 | 4,700 of 8,000 offered, and it did not drain |
+| Drop an earlier attempt's lock on "empty", and extend "empty" past items that came and went. | | 10,100; it keeps up with 8,000 |
+
+The third row's stall was a cycle that only a timeout of 90 ms broke. A consumer waited for the overflow
+queue with its last attempt's lock on the empty rush queue. A put waited for that lock, and the overflow
+queue's holder had to give way to the put. Each host then made ten claims a second.
+
+## What was not built
+
+A setting in a plain variable still logs a prepare at its host for each commit. One prepared read could
+cover all of a host's commits for a few milliseconds. But each body would still read the setting from
+its host, which a copied variable avoids as well.
