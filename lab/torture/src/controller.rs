@@ -46,7 +46,7 @@ impl<'a> Controller<'a> {
             let tessel = Tessel::connect(addresses).await?;
             let hosts = tessel.hosts().await?;
             let create = async |tx: &tessel::Tx| {
-                let world = World::create(tx, &name, &hosts, now(), seconds, processes)?;
+                let world = World::create(tx, &name, &hosts, now(), seconds, processes).await?;
                 tx.register(&name, &tx.var(world.clone())?).await?;
                 Ok(world)
             };
@@ -113,6 +113,7 @@ impl<'a> Controller<'a> {
         }
         let start = now();
         let tallies = client.world.read_tallies(&client.tessel, processes).await?;
+        let hands = client.world.depot.read_hands(&client.tessel, processes).await?;
         client.call_until_done(0, &Job::Bump { long: true }).await;
         for container in 0..CONTAINERS {
             let take = Job::Take { containers: vec![container], wait: false, pass_on: None };
@@ -143,6 +144,6 @@ impl<'a> Controller<'a> {
             client.clear(root).await?;
         }
         client.tessel.unregister(&self.orders.world).await?;
-        Ok(FinalRead { start, tallies })
+        Ok(FinalRead { start, tallies, hands })
     }
 }

@@ -14,8 +14,9 @@ use tessel::{NodeId, Reason};
 
 use crate::chain::Action;
 use crate::clock::Nanos;
+use crate::depot::Got;
 use crate::dock::{DockCall, View};
-use crate::timer_group::{Effect, TimerCall};
+use crate::timer_group::{Effect, TimerCall, TimerOp};
 
 /// What a call sets out to do. The numbers are indexes into the [`World`](crate::world::World).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +66,45 @@ pub enum Job {
     Dock(DockCall),
     /// Adds one to the setting.
     Retune,
+    /// Adds one to the depot's copied variable.
+    Recopy,
+    /// Puts an item in one of the depot's containers, with a label on the host at this place.
+    Send {
+        container: usize,
+        id: i64,
+        label: Option<usize>,
+    },
+    /// Has a host take an item, and store it in the hand at this place and in any `outbox`.
+    TakeLater {
+        containers: Vec<usize>,
+        wait: bool,
+        hand: usize,
+        outbox: Option<usize>,
+    },
+    /// Empties a hand. It reads that item's label, and the oldest label that the process holds.
+    Unpack {
+        hand: usize,
+    },
+    /// Adds to the tank, within its bounds. With a `hand`, the host does so.
+    Pour {
+        amount: i64,
+        wait: bool,
+        hand: Option<usize>,
+    },
+}
+
+impl Job {
+    /// If it has results, the place of the hand in which it stores the first.
+    pub fn hand(&self) -> Option<usize> {
+        match *self {
+            Self::TakeLater { hand, .. }
+            | Self::TimerGroup(TimerCall { timer_op: TimerOp::ClaimLater { hand, .. }, .. }) => {
+                Some(hand)
+            }
+            Self::Pour { hand, .. } => hand,
+            _ => None,
+        }
+    }
 }
 
 /// Appends to a list, or else reads it.
@@ -103,6 +143,11 @@ pub struct Saw {
     pub dock: Option<View>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub setting: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied: Option<i64>,
+    /// An item's id, and what its label held.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<(i64, i64)>,
     /// Whether it ran to its end, and added one to its task's tally beside its other writes.
     pub tallied: bool,
     pub parked: bool,
@@ -135,7 +180,7 @@ pub enum Event {
     },
     Attempt {
         task: usize,
-        attempt: Attempt,
+        attempt: Box<Attempt>,
     },
     End {
         task: usize,
@@ -146,6 +191,12 @@ pub enum Event {
         doubt: String,
         at: Nanos,
         committed: bool,
+        got: Vec<Got>,
+    },
+    /// The results of the task's latest call, which has committed.
+    Results {
+        task: usize,
+        got: Vec<Got>,
     },
     /// No check uses this. It helps a reader to explain a late call.
     Attached {

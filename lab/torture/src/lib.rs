@@ -8,6 +8,7 @@ mod chain;
 mod check;
 mod clock;
 mod controller;
+mod depot;
 mod disks;
 mod dock;
 mod evictions;

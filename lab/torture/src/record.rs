@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::chain::Action;
 use crate::clock::Nanos;
+use crate::depot::{Got, Hand};
 use crate::evictions::Stays;
 use crate::flood::FloodRecord;
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
@@ -19,6 +20,8 @@ pub struct Record {
     pub calls: Vec<Call>,
     /// Every answer that `resolve` gave for each doubt: when, and whether it had committed.
     pub resolutions: HashMap<String, Vec<(Nanos, bool)>>,
+    /// The results in each of those answers that had any.
+    pub told: HashMap<String, Vec<Vec<Got>>>,
     /// The times at which a process stopped while it held the hot variable's lock.
     pub halts: Vec<Nanos>,
     pub actions: Vec<ChainRecord>,
@@ -52,6 +55,7 @@ pub struct FinalRead {
     pub start: Nanos,
     /// Each task's count of its commits, by process and task, unless it is zero.
     pub tallies: HashMap<(usize, usize), i64>,
+    pub hands: HashMap<Hand, i64>,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +71,8 @@ pub struct Call {
     pub fate: Fate,
     /// When any process first knew the call's fate, or the maximum time if none did.
     pub known: Nanos,
+    /// The results of the operations that it left to a host.
+    pub got: Option<Vec<Got>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -111,10 +117,14 @@ impl Record {
                 }
                 Event::Attempt { task, attempt } => {
                     unfinished.remove(&open[&task]);
-                    self.calls[open[&task]].attempts.push(attempt);
+                    self.calls[open[&task]].attempts.push(*attempt);
                 }
                 Event::End { task, at, ending } => self.calls[open[&task]].end(at, ending),
-                Event::Resolved { doubt, at, committed } => {
+                Event::Results { task, got } => self.calls[open[&task]].got = Some(got),
+                Event::Resolved { doubt, at, committed, got } => {
+                    if !got.is_empty() {
+                        self.told.entry(doubt.clone()).or_default().push(got);
+                    }
                     self.resolutions.entry(doubt).or_default().push((at, committed));
                 }
                 Event::Attached { .. } => {}
@@ -151,6 +161,7 @@ impl Call {
             returned,
             fate: Fate::Unknown,
             known: Nanos::MAX,
+            got: None,
         }
     }
 

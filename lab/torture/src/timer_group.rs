@@ -23,7 +23,7 @@ const CAPACITY: u64 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TimerGroup {
-    jobs: TWorkQueue<i64>,
+    pub jobs: TWorkQueue<i64>,
     delivered: TBoundedBag<i64>,
     timers: [TTimer; TIMERS],
     /// What each of the timers was last armed with.
@@ -33,7 +33,7 @@ pub struct TimerGroup {
     closed: [TCounter; 2],
 }
 
-/// What one call does at a timer group. None of these waits.
+/// What one call does at a timer group. Only `ClaimLater` waits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum TimerOp {
     /// Arms a new timer, and keeps no reference to it.
@@ -56,6 +56,11 @@ pub enum TimerOp {
         job: i64,
     },
     Claim,
+    /// Has a host claim a job, from the timer group `rush` if that has one, and store it in a hand.
+    ClaimLater {
+        rush: Option<usize>,
+        hand: usize,
+    },
     /// These three operations use the lease of the task's last claim, which was for this try of a
     /// job.
     Extend(JobTry),
@@ -191,6 +196,7 @@ impl TimerGroup {
                     result => result?,
                 }
             }
+            TimerOp::ClaimLater { .. } => unreachable!("it has a body of its own"),
             TimerOp::TakeDeadLetter => Effect::DeadLetter(self.jobs.dead_letters().pop(tx).await?),
         }))
     }

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
+use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TRecordMap, TVar, Tessel, Tx};
 
 use crate::chain::Root;
 use crate::clock::{Nanos, SECOND};
+use crate::depot::{self, Depot, Item};
 use crate::dock::Dock;
 use crate::retry::persist;
 use crate::timer_group::{TIMER_GROUPS, TimerGroup};
@@ -16,23 +17,26 @@ use crate::timer_group::{TIMER_GROUPS, TimerGroup};
 pub const ERA: Nanos = SECOND / 2;
 pub const LISTS_PER_HOST: u64 = 2;
 
-/// Money moves only inside a branch, whose accounts are on different hosts.
-pub const BRANCHES: usize = 6;
+/// Money moves only inside a branch, whose accounts are on different hosts. The last branch's
+/// accounts are counter fields in a record map.
+pub const BRANCHES: usize = 7;
 pub const BRANCH_ACCOUNTS: usize = 3;
 pub const ACCOUNTS: usize = BRANCHES * BRANCH_ACCOUNTS;
 pub const OPENING_BALANCE: i64 = 100;
 
 /// A bag, a queue and a bounded queue, in that order, on each of a few hosts.
-pub const CONTAINERS: usize = 9;
+pub const PLAIN_CONTAINERS: usize = 9;
+/// The depot's containers follow, with their kinds in the same order.
+pub const CONTAINERS: usize = PLAIN_CONTAINERS + depot::PLACES.len();
 pub const CAPACITY: u64 = 6;
 
 /// One of each kind of variable.
 pub const TRIGGERS_PER_HOST: usize = 4;
 
 /// How many tasks with a role one process runs. Its timer task comes after them.
-pub const TASKS: usize = 20;
+pub const TASKS: usize = 26;
 pub const TIMER_TASK: usize = TASKS;
-const TALLIES: usize = TIMER_TASK + 1;
+pub const TALLIES: usize = TIMER_TASK + 1;
 
 pub fn is_bag(container: usize) -> bool {
     container.is_multiple_of(3)
@@ -58,6 +62,7 @@ pub struct World {
     /// Transfers and the calls at the hot variable and the dock all read this, which seldom changes.
     pub setting: Cell,
     pub dock: Dock,
+    pub depot: Depot,
     /// On each host, a counter for each task, which counts its commits.
     pub tallies: Vec<TArray<TCounter>>,
     pub roots: Vec<Root>,
@@ -69,13 +74,19 @@ pub struct World {
 pub enum Cell {
     Var(TVar<i64>),
     Counter(TCounter),
-    Bag(TBag<i64>),
-    Queue(TQueue<i64>),
+    Bag(TBag<Item>),
+    Queue(TQueue<Item>),
+    Field(TRecordMap<u64, Account>, u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Account {
+    balance: i64,
 }
 
 impl World {
     /// Creates enough variables for `seconds` of load by `processes` processes.
-    pub fn create(
+    pub async fn create(
         tx: &Tx,
         name: &str,
         hosts: &[HostId],
@@ -85,14 +96,25 @@ impl World {
     ) -> Attempt<Self> {
         let on = |place: usize| tx.on(hosts[place % hosts.len()]);
         let eras = seconds * SECOND / ERA;
-        let account = |place| match (place / BRANCH_ACCOUNTS % 3, place % 2) {
+        let (records, first_record) = (
+            tx.spread_record_map::<u64, Account>(hosts, &["balance"])?,
+            ACCOUNTS - BRANCH_ACCOUNTS,
+        );
+        for key in first_record..ACCOUNTS {
+            records.insert(tx, key as u64, Account { balance: OPENING_BALANCE }).await?;
+        }
+        let account = |place: usize| match (place / BRANCH_ACCOUNTS % 3, place % 2) {
+            _ if place >= first_record => Ok(Cell::Field(records.clone(), place as u64)),
             (0, _) | (1, 0) => on(place).var(OPENING_BALANCE).map(Cell::Var),
             _ => on(place).counter(OPENING_BALANCE).map(Cell::Counter),
         };
-        let container = |place| match (is_bag(place), is_bounded(place)) {
-            (true, _) => on(place).bag().map(Cell::Bag),
-            (_, true) => on(place).bounded_queue(CAPACITY).map(Cell::Queue),
-            _ => on(place).queue().map(Cell::Queue),
+        let container = |nth: usize| {
+            let tx = on(nth.checked_sub(PLAIN_CONTAINERS).map_or(nth, |it| depot::PLACES[it]));
+            match (is_bag(nth), is_bounded(nth)) {
+                (true, _) => tx.bag().map(Cell::Bag),
+                (_, true) => tx.bounded_queue(CAPACITY).map(Cell::Queue),
+                _ => tx.queue().map(Cell::Queue),
+            }
         };
         let trigger = |place| match (on(place / TRIGGERS_PER_HOST), place % TRIGGERS_PER_HOST) {
             (tx, 0) => tx.var(0).map(Cell::Var),
@@ -111,6 +133,7 @@ impl World {
             hot: Cell::Var(on(0).var(0)?),
             setting: Cell::Var(on(0).var(0)?),
             dock: Dock::create(tx, on(1).home(), on(2).home())?,
+            depot: Depot::create(tx, hosts, processes)?,
             tallies: each(hosts.len(), |place| {
                 on(place).counters((processes * TALLIES) as u64, 0)
             })?,
@@ -167,6 +190,7 @@ impl Cell {
             Self::Counter(counter) => counter.host(),
             Self::Bag(bag) => bag.host(),
             Self::Queue(queue) => queue.host(),
+            Self::Field(records, _) => records.host(),
         }
     }
 
@@ -176,6 +200,10 @@ impl Cell {
             Self::Counter(counter) => counter.get(tx).await,
             Self::Bag(bag) => Ok(bag.len(tx).await?.cast_signed()),
             Self::Queue(queue) => Ok(queue.len(tx).await?.cast_signed()),
+            Self::Field(records, key) if key.is_multiple_of(2) => {
+                records.field(tx, *key, "balance").await
+            }
+            Self::Field(records, key) => Ok(records.wait_for(tx, *key).await?.balance),
         }
     }
 
@@ -184,8 +212,16 @@ impl Cell {
         match self {
             Self::Var(var) => var.modify(tx, |value| value + what).await,
             Self::Counter(counter) => counter.add(tx, what),
-            Self::Bag(bag) => bag.put(tx, what),
-            Self::Queue(queue) => queue.push(tx, what).await,
+            Self::Field(records, key) => records.add(tx, *key, "balance", what).await,
+            Self::Bag(_) | Self::Queue(_) => self.put(tx, &Item { id: what, label: None }).await,
+        }
+    }
+
+    pub async fn put(&self, tx: &Tx, item: &Item) -> Attempt<()> {
+        match self {
+            Self::Bag(bag) => bag.put(tx, item),
+            Self::Queue(queue) => queue.push(tx, item).await,
+            _ => unreachable!("a container is a bag or a queue"),
         }
     }
 
@@ -198,8 +234,11 @@ impl Cell {
                 var.write(tx, value - amount).map(|()| amount)
             }
             Self::Counter(counter) => counter.take(tx, amount).await.map(|()| amount),
-            Self::Bag(bag) => bag.take(tx).await,
-            Self::Queue(queue) => queue.pop(tx).await,
+            Self::Bag(bag) => Ok(bag.take(tx).await?.id),
+            Self::Queue(queue) => Ok(queue.pop(tx).await?.id),
+            Self::Field(records, key) => {
+                records.take(tx, *key, "balance", amount).await.map(|()| amount)
+            }
         }
     }
 }

@@ -3,9 +3,9 @@
 //! Items are unique, so a history fits the model if three things hold. Each item is taken exactly
 //! once, and not before it was put. No item of a queue overtakes one that was certainly ahead of
 //! it. Every count, including "empty", lies between the items that were certainly there and those
-//! that may have been.
+//! that may have been. A take counts from when its item's put began, however long it had waited.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::clock::Nanos;
 use crate::findings::{Findings, Promise};
@@ -25,13 +25,31 @@ pub fn check(record: &Record, findings: &mut Findings) {
     if record.final_read.is_none() {
         return;
     }
+    let puts = puts(record);
     for container in 0..CONTAINERS {
         let stays = stays(record, container, findings);
         if !is_bag(container) {
             check_order(container, &stays, findings);
         }
-        check_counts(record, container, &stays, findings);
+        check_counts(record, container, &stays, &puts, findings);
+        for Stay { item, put, take } in stays {
+            if take.saw().copied.is_some() && take.saw().copied < put.saw().copied {
+                findings
+                    .broke(Promise::P2, format!("{take} got {item}, put under a later setting"));
+            }
+        }
     }
+}
+
+/// The call that put each item, by container and item.
+pub fn puts(record: &Record) -> HashMap<(usize, i64), &Call> {
+    let mut puts = HashMap::new();
+    for call in record.committed() {
+        for container in 0..CONTAINERS {
+            puts.extend(put_by(call, container).iter().map(|&item| ((container, item), call)));
+        }
+    }
+    puts
 }
 
 /// The result is sorted by item, which is also the order in which one call put its items.
@@ -69,6 +87,10 @@ fn put_by(call: &Call, into: usize) -> &[i64] {
         {
             std::slice::from_ref(item)
         }
+        Job::Send { container, id, .. } if *container == into => std::slice::from_ref(id),
+        Job::TakeLater { outbox: Some(outbox), .. } if *outbox == into => {
+            call.saw().taken.as_ref().map_or(&[], |(_, item)| std::slice::from_ref(item))
+        }
         _ => &[],
     }
 }
@@ -101,7 +123,13 @@ fn check_order(container: usize, stays: &[Stay], findings: &mut Findings) {
     }
 }
 
-fn check_counts(record: &Record, container: usize, stays: &[Stay], findings: &mut Findings) {
+fn check_counts(
+    record: &Record,
+    container: usize,
+    stays: &[Stay],
+    puts: &HashMap<(usize, i64), &Call>,
+    findings: &mut Findings,
+) {
     let times = |of: fn(&Stay) -> Nanos| {
         let mut times: Vec<_> = stays.iter().map(of).collect();
         times.sort_unstable();
@@ -113,8 +141,10 @@ fn check_counts(record: &Record, container: usize, stays: &[Stay], findings: &mu
     let room = if is_bounded(container) { CAPACITY.cast_signed() } else { i64::MAX };
     for call in record.committed() {
         let Some(count) = count_by(call, container) else { continue };
-        let least = (surely_put(call.start) - maybe_taken(call.known)).max(0);
-        let most = (maybe_put(call.known) - surely_taken(call.start)).min(room);
+        let put = call.saw().taken.and_then(|taken| puts.get(&taken));
+        let start = put.map_or(call.start, |put| put.start.max(call.start));
+        let least = (surely_put(start) - maybe_taken(call.known)).max(0);
+        let most = (maybe_put(call.known) - surely_taken(start)).min(room);
         if !(least..=most).contains(&count) {
             let what = format!(
                 "{call} found {count} items in container {container}, not {least} to {most}"
@@ -127,7 +157,7 @@ fn check_counts(record: &Record, container: usize, stays: &[Stay], findings: &mu
 fn count_by(call: &Call, of: usize) -> Option<i64> {
     match &call.job {
         Job::Count { container } if *container == of => call.saw().counts.first().copied(),
-        Job::Take { containers, .. } => {
+        Job::Take { containers, .. } | Job::TakeLater { containers, .. } => {
             let source = call.saw().taken.map(|(container, _)| container);
             let mut passed_over =
                 containers.iter().take_while(|&&container| Some(container) != source);

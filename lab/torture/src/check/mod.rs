@@ -13,7 +13,9 @@ pub mod outside;
 mod overload;
 mod progress;
 mod restored;
+mod results;
 mod setting;
+mod tank;
 #[cfg(test)]
 mod tests;
 mod timer_groups;
@@ -27,6 +29,7 @@ use crate::record::Record;
 /// Runs every check of our own, and `adya`. Returns the list-append history.
 pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     fates::settle(record, findings);
+    results::settle(record, findings);
     let history = history::of(record);
     lists::check(&history, record.final_read.as_ref().map(|final_read| final_read.start), findings);
     outside::adya(&history, findings);
@@ -34,6 +37,7 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     containers::check(record, findings);
     dock::check(record, findings);
     setting::check(record, findings);
+    tank::check(record, findings);
     timer_groups::check(record, findings);
     hot::check(record, findings);
     restored::check(record, findings);

@@ -4,13 +4,15 @@
 use std::mem;
 use std::ops::Range;
 
+use tessel::Reason;
 use tessel_wire::limits::TRANSACTION_BYTES;
 
+use super::containers;
 use super::health::{Health, Limit};
 use crate::clock::{MILLISECOND, Nanos, SECOND};
 use crate::faults::SLOW_MBIT_PER_SECOND;
 use crate::findings::{Findings, Promise, Violation};
-use crate::journal::Job;
+use crate::journal::{Attempt, Job};
 use crate::record::{Call, Record};
 
 /// The limit from a call's start or wakeup until it returns, parks or moves up in its [`Queue`]. It
@@ -38,6 +40,7 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
     for call in &record.calls {
         check_call(call, &line, health, findings);
     }
+    check_standing(record, health, findings);
     let bumps: Vec<_> =
         record.committed().filter(|call| matches!(call.job, Job::Bump { .. })).collect();
     for &halt in &record.halts {
@@ -47,6 +50,31 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
         findings.count("handovers");
         let what = || format!("a holder that halted at {halt} kept everyone from the hot variable");
         health.time(halt..next, &health.unsettled, &HANDOVER, findings, what);
+    }
+}
+
+fn usual(health: &Health, wait: &Range<Nanos>) -> Nanos {
+    CALL.most + ON_SLOW_LINKS.min(health.slow_links.overlap(wait))
+}
+
+/// The limit for a call that waits at a host: a second to wake, and then the time of any call.
+pub fn served(health: &Health, wait: &Range<Nanos>) -> Limit {
+    Limit { most: SECOND + usual(health, wait), figure: "slowest_service_ms", ..CALL }
+}
+
+/// Every attempt that may wait at a host counts as parked. But it must not wait beside the item that
+/// it gets, and only a wakeup starts the count of its attempts afresh.
+fn check_standing(record: &Record, health: &Health, findings: &mut Findings) {
+    let puts = containers::puts(record);
+    for call in record.calls.iter().filter(|call| call.job.hand().is_some()) {
+        for run in call.attempts.chunk_by(|_, next| next.reason != Reason::Woken) {
+            check_attempts(call, run, health, findings);
+        }
+        let put = call.saw().taken.and_then(|taken| puts.get(&taken));
+        let Some(put) = put.filter(|put| put.known < call.ended()) else { continue };
+        let wait = put.known.max(call.start)..call.ended();
+        let (limit, what) = (served(health, &wait), || format!("{call} stood beside its item"));
+        health.time(wait, health.excuses(call.process), &limit, findings, what);
     }
 }
 
@@ -83,25 +111,23 @@ fn contend(one: &Job, other: &Job) -> bool {
         (Job::Lists(one), Job::Lists(other)) => {
             one.iter().any(|a| other.iter().any(|b| a.key == b.key))
         }
-        (Job::Dock(_), Job::Dock(_)) => true,
+        (Job::Dock(_), Job::Dock(_)) | (Job::Pour { .. }, Job::Pour { .. }) => true,
         _ => joined(one) && joined(other),
     }
 }
 
 fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
-    let usual =
-        |wait: &Range<Nanos>| CALL.most + ON_SLOW_LINKS.min(health.slow_links.overlap(wait));
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
         let places = line.split(call, wait.clone());
         let ahead = places.len() as u64 - 1;
         if ahead > 0 {
-            let most = usual(&wait) + ahead * PER_COMMIT_AHEAD;
+            let most = usual(health, &wait) + ahead * PER_COMMIT_AHEAD;
             let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
             health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
         }
         for wait in places {
-            let limit = Limit { most: usual(&wait), ..CALL };
+            let limit = Limit { most: usual(health, &wait), ..CALL };
             health.time(wait, excuses, &limit, findings, || format!("{call} made no progress"));
         }
     };
@@ -112,18 +138,21 @@ fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Finding
         let (first, last) = (&run[0], &run[run.len() - 1]);
         let start = if place == 0 { call.start } else { first.start };
         time(start..if last.saw.parked { last.end } else { call.ended() }, findings);
+        check_attempts(call, run, health, findings);
+    }
+}
 
-        // An attempt that overlapped a fault or a stall may have lost its locks for that reason, so
-        // it is not counted.
-        let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
-        let disturbances = [excuses, &health.unsettled, &health.stalls];
-        let attempts = 1 + lost
-            .filter(|span| !disturbances.iter().any(|spans| spans.touches(span)))
-            .count() as u64;
-        findings.most("most_attempts", attempts);
-        if attempts > ATTEMPTS {
-            let what = format!("{call} took {attempts} attempts in calm");
-            findings.violations.push(Violation { promise: Promise::P6, timed: true, what });
-        }
+fn check_attempts(call: &Call, run: &[Attempt], health: &Health, findings: &mut Findings) {
+    // An attempt that overlapped a fault or a stall may have lost its locks for that reason, so
+    // it is not counted.
+    let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
+    let disturbances = [health.excuses(call.process), &health.unsettled, &health.stalls];
+    let attempts = 1 + lost
+        .filter(|span| !disturbances.iter().any(|spans| spans.touches(span)))
+        .count() as u64;
+    findings.most("most_attempts", attempts);
+    if attempts > ATTEMPTS {
+        let what = format!("{call} took {attempts} attempts in calm");
+        findings.violations.push(Violation { promise: Promise::P6, timed: true, what });
     }
 }

@@ -99,7 +99,10 @@ fn check_times(record: &Record, life: &Life) -> Verdict {
         let Some(ended) = ends.map(|(_, by)| by.known).min() else { continue };
         let is_excused = life.iter().any(is_moved)
             || (matches!(effect, Armed(_) | PutBack(_)) && was_down(record, call.start, ended));
-        let due = call.start + timer_call.delay.as_nanos() as Nanos;
+        // A claim may have stood since before its job was submitted.
+        let submits = life.iter().filter(|(other, _)| matches!(other, Submitted(_)));
+        let began = submits.map(|(_, by)| by.start).fold(call.start, Nanos::max);
+        let due = began + timer_call.delay.as_nanos() as Nanos;
         require(due <= ended || is_excused, Promise::P2, "came early")?;
     }
     Ok(())

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use tessel::Reason;
 
 use super::health::{Health, Limit};
+use super::progress;
 use crate::clock::{Nanos, SECOND};
 use crate::findings::{Findings, Promise};
 use crate::journal::{Attempt, Job};
@@ -17,6 +18,8 @@ const WAKE: Limit = Limit { promise: Promise::P4, most: SECOND, figure: "slowest
 enum Watched {
     Trigger(usize),
     Container(usize),
+    Tank,
+    Copied,
 }
 
 /// A number that rises with each change of a variable, and the time when that change was known to
@@ -29,19 +32,26 @@ pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
     for call in &record.calls {
         for (place, attempt) in call.attempts.iter().enumerate().filter(|(_, each)| each.saw.parked)
         {
-            let first_unseen = watches(call, attempt).into_iter().filter_map(|(watched, seen)| {
-                let changes = changes.get(&watched)?;
-                Some(changes.get(changes.partition_point(|&(mark, _)| mark < seen))?.1)
-            });
+            let copied = attempt.saw.copied.map(|seen| (Watched::Copied, seen.cast_unsigned()));
+            let first_unseen =
+                watches(call, attempt).into_iter().chain(copied).filter_map(|(watched, seen)| {
+                    let changes = changes.get(&watched)?;
+                    Some(changes.get(changes.partition_point(|&(mark, _)| mark < seen))?.1)
+                });
             let Some(changed) = first_unseen.min() else { continue };
             let rerun = call.attempts.get(place + 1).map_or(call.ended(), |next| next.start);
             findings.count("wakes_timed");
             let what = || format!("{call} stayed parked after a commit at {changed}");
+            let wait = changed.max(attempt.end)..rerun;
+            // A call that has left its wait to a host may have been committing, and not waiting.
+            let was_woken =
+                call.attempts.get(place + 1).is_some_and(|it| it.reason == Reason::Woken);
+            let was_parked = was_woken || call.job.hand().is_none();
             Health::time_beside(
                 health.stalls_of(call.process),
-                changed.max(attempt.end)..rerun,
+                wait.clone(),
                 health.excuses(call.process),
-                &WAKE,
+                &if was_parked { WAKE } else { progress::served(health, &wait) },
                 findings,
                 what,
             );
@@ -57,7 +67,19 @@ fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
         match &call.job {
             Job::Raise { triggers } => counts(triggers, &call.saw().counts)
                 .for_each(|(trigger, count)| note(trigger, count)),
-            Job::Put { container, .. } => note(Watched::Container(*container), call.start),
+            Job::Put { container, .. } | Job::Send { container, .. } => {
+                note(Watched::Container(*container), call.start)
+            }
+            Job::TakeLater { outbox, .. } => {
+                (call.saw().taken.iter().map(|it| &it.0).chain(outbox))
+                    .for_each(|&container| note(Watched::Container(container), call.start))
+            }
+            Job::Pour { .. } => note(Watched::Tank, call.start),
+            Job::Recopy => call
+                .saw()
+                .copied
+                .into_iter()
+                .for_each(|seen| note(Watched::Copied, seen.cast_unsigned())),
             // Taking from a container and putting back into it leaves its count as it was.
             Job::Take { pass_on, .. } => match (call.saw().taken, pass_on) {
                 (Some((from, _)), Some((to, _))) if from == *to => {}
@@ -86,8 +108,13 @@ fn watches(call: &Call, attempt: &Attempt) -> Vec<(Watched, u64)> {
     let container = |&container: &usize| (Watched::Container(container), attempt.end);
     match &call.job {
         Job::Wait { triggers } => counts(triggers, &attempt.saw.counts).collect(),
-        Job::Take { containers, .. } => containers.iter().map(container).collect(),
-        Job::Put { container: full, .. } => vec![container(full)],
+        Job::Take { containers, .. } | Job::TakeLater { containers, .. } => {
+            containers.iter().map(container).collect()
+        }
+        Job::Put { container: full, .. } | Job::Send { container: full, .. } => {
+            vec![container(full)]
+        }
+        Job::Pour { .. } => vec![(Watched::Tank, attempt.end)],
         _ => Vec::new(),
     }
 }

@@ -5,19 +5,22 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rustix::process::{Signal, getpid, kill_process};
-use tessel::{Abort, Attempt, Tx};
+use tessel::{Abort, AnyResult, Attempt, Tx};
 use tokio::time::sleep;
 
 use super::client::Client;
 use crate::clock::now;
 use crate::dock::{DockCall, Parcel};
 use crate::journal::{Event, Job, Saw, Step};
-use crate::timer_group::TimerCall;
+use crate::timer_group::{TimerCall, TimerOp};
 use crate::world;
 use crate::world::{ACCOUNTS, BRANCH_ACCOUNTS};
 
 /// How many increments a waiter waits for.
 const RAISES: i64 = 3;
+
+/// Gives a result, once its attempt has committed.
+type Expected = Box<dyn Fn() -> tessel::Result<AnyResult>>;
 
 #[derive(Clone, Copy)]
 pub struct Body<'a> {
@@ -26,6 +29,7 @@ pub struct Body<'a> {
     pub saw: &'a RefCell<Saw>,
     /// The count that a waiter waits for, which its first attempt sets.
     pub goal: &'a Cell<Option<i64>>,
+    pub laters: &'a RefCell<Vec<Expected>>,
 }
 
 impl Body<'_> {
@@ -48,6 +52,13 @@ impl Body<'_> {
             &Job::TimerGroup(timer_call) => self.timer_call(tx, timer_call).await,
             &Job::Dock(dock_call) => self.dock_call(tx, dock_call).await,
             Job::Retune => self.retune(tx).await,
+            Job::Recopy => self.recopy(tx).await,
+            &Job::Send { container, id, label } => self.send(tx, container, id, label).await,
+            Job::TakeLater { containers, wait, hand, outbox } => {
+                self.take_later(tx, containers, *wait, *hand, *outbox).await
+            }
+            &Job::Unpack { hand } => self.unpack(tx, hand).await,
+            &Job::Pour { amount, wait, hand } => self.pour(tx, amount, wait, hand).await,
         }
     }
 
@@ -211,9 +222,14 @@ impl Body<'_> {
             &self.client.world.timer_groups[timer_call.timer_group],
             self.client.lease.borrow().clone(),
         );
-        let effect = timer_group.serve(tx, timer_call, &mut lease).await?;
-        self.client.lease.replace(lease);
-        self.saw.borrow_mut().effect = effect;
+        if let TimerOp::ClaimLater { rush, hand } = timer_call.timer_op {
+            let timer_groups: Vec<_> = rush.into_iter().chain([timer_call.timer_group]).collect();
+            self.claim_later(tx, &timer_groups, timer_call.delay, hand).await?;
+        } else {
+            let effect = timer_group.serve(tx, timer_call, &mut lease).await?;
+            self.client.lease.replace(lease);
+            self.saw.borrow_mut().effect = effect;
+        }
         self.tally(tx, &world::Cell::Counter(timer_group.opened[timer_call.side].clone()))
     }
 
@@ -223,13 +239,13 @@ impl Body<'_> {
         Ok(())
     }
 
-    fn tally(self, tx: &Tx, beside: &world::Cell) -> Attempt<()> {
+    pub(super) fn tally(self, tx: &Tx, beside: &world::Cell) -> Attempt<()> {
         self.client.world.tally(beside, self.client.process, self.task)?.add(tx, 1)?;
         self.saw.borrow_mut().tallied = true;
         Ok(())
     }
 
-    fn park(self, tx: &Tx) -> Attempt<()> {
+    pub(super) fn park(self, tx: &Tx) -> Attempt<()> {
         self.saw.borrow_mut().parked = true;
         tx.retry()
     }

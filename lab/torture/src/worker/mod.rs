@@ -7,6 +7,7 @@ mod bodies;
 mod call;
 mod chain_task;
 mod client;
+mod depot_bodies;
 pub mod orders;
 mod roles;
 mod timer_task;
@@ -88,17 +89,23 @@ impl Worker {
     async fn task(&self, client: &Client, task: usize, finish: &Finish) -> Result<()> {
         let mut script = Script::new(&client.world, self.seed, self.process, task);
         while !finish.is_ordered() {
-            let (job, deadline) = (script.job(), script.deadline());
+            let job = script.job();
+            let deadline = script.deadline(&job);
             let stop = async {
                 match (deadline, &job) {
                     (Some(limit), _) => sleep(limit).await,
-                    (_, Job::Put { .. } | Job::Take { .. } | Job::Wait { .. }) => {
-                        finish.ordered().await
-                    }
+                    (
+                        _,
+                        Job::Put { .. }
+                        | Job::Take { .. }
+                        | Job::Wait { .. }
+                        | Job::Send { .. }
+                        | Job::TakeLater { .. },
+                    ) => finish.ordered().await,
                     _ => pending().await,
                 }
             };
-            if let (Ending::InDoubt(doubt), _) = client.call(task, &job, stop).await {
+            if let (Ending::InDoubt(doubt), ..) = client.call(task, &job, stop).await {
                 self.share_doubt(&doubt)?;
             }
             sleep(script.rest()).await;

@@ -7,9 +7,10 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 
 use crate::clock::now;
+use crate::depot::{ID_STEP, OUTBOXES, ROUTINE, RUSH};
 use crate::dock::DockCall;
 use crate::journal::{Job, Step};
-use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CONTAINERS, ERA, TASKS, World, is_bag};
+use crate::world::{BRANCH_ACCOUNTS, BRANCHES, ERA, PLAIN_CONTAINERS, TASKS, World, is_bag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -23,6 +24,9 @@ pub enum Role {
     LongBumper,
     Shipper,
     Docker,
+    Sender,
+    Picker,
+    Pourer,
 }
 
 /// The tasks of every worker.
@@ -31,6 +35,7 @@ pub const ROLES: [Role; TASKS] = {
     [
         Lister, Lister, Lister, Banker, Banker, Producer, Consumer, Consumer, Consumer, Raiser,
         Waiter, Waiter, Waiter, Waiter, Bumper, LongBumper, Shipper, Shipper, Shipper, Docker,
+        Sender, Picker, Picker, Picker, Pourer, Pourer,
     ]
 };
 
@@ -53,9 +58,10 @@ impl<'a> Script<'a> {
     /// How long to rest before the next call. It keeps a run's record small enough to judge.
     pub fn rest(&mut self) -> Duration {
         let most_ms = match self.role {
-            Role::Consumer | Role::Waiter | Role::Bumper => 20,
+            Role::Consumer | Role::Waiter | Role::Bumper | Role::Picker => 20,
             Role::Lister | Role::Banker | Role::Shipper => 40,
-            Role::Producer | Role::Docker => 80,
+            Role::Producer | Role::Docker | Role::Sender => 80,
+            Role::Pourer => 160,
             Role::Raiser => 400,
             Role::LongBumper => 2_000,
         };
@@ -63,8 +69,16 @@ impl<'a> Script<'a> {
     }
 
     /// One call in eight has a deadline, many of them short enough to end while a commit is in
-    /// flight.
-    pub fn deadline(&mut self) -> Option<Duration> {
+    /// flight. More of the calls that wait at the depot have one, which may end while they stand.
+    pub fn deadline(&mut self, job: &Job) -> Option<Duration> {
+        let is_hurried = match job {
+            Job::Pour { wait, .. } => *wait,
+            Job::TakeLater { .. } => self.rng.random_ratio(1, 3),
+            _ => false,
+        };
+        if is_hurried {
+            return Some(Duration::from_secs_f64(10_f64.powf(self.rng.random_range(-3.0..0.3))));
+        }
         let most_us = if self.rng.random_ratio(1, 8) { 3_000 } else { 300_000 };
         let limit = Duration::from_micros(self.rng.random_range(0..most_us));
         Some(limit).filter(|_| self.rng.random_ratio(1, 8))
@@ -91,7 +105,43 @@ impl<'a> Script<'a> {
             Role::Docker if self.rng.random_ratio(1, 100) => Job::Retune,
             Role::Docker if self.rng.random() => Job::Dock(DockCall::Unload),
             Role::Docker => Job::Dock(DockCall::Inspect { queue_first: self.rng.random() }),
+            Role::Sender if self.rng.random_ratio(1, 200) => Job::Recopy,
+            Role::Sender => self.sending(),
+            Role::Picker => self.picking(),
+            Role::Pourer => Job::Pour {
+                amount: self.rng.random_range(1..=4) * if self.rng.random() { 1 } else { -1 },
+                wait: self.rng.random(),
+                hand: self.rng.random_ratio(4, 5).then(|| self.place()),
+            },
         }
+    }
+
+    fn sending(&mut self) -> Job {
+        let container = self.rng.random_range(PLAIN_CONTAINERS..=RUSH);
+        if self.rng.random_ratio(1, 10) {
+            return Job::Count { container };
+        }
+        let id = self.next_unique() * ID_STEP + container as i64;
+        Job::Send { container, id, label: self.rng.random_ratio(1, 2).then(|| self.place()) }
+    }
+
+    fn picking(&mut self) -> Job {
+        let (hand, outbox) = (self.place(), OUTBOXES[self.rng.random_range(0..OUTBOXES.len())]);
+        let rush = self.rng.random_ratio(2, 3).then_some(RUSH);
+        let routine = ROUTINE[self.rng.random_range(0..ROUTINE.len())];
+        let containers = rush.into_iter().chain(routine.iter().copied()).collect();
+        let wait = self.rng.random_ratio(3, 4);
+        match self.rng.random_range(0..10) {
+            0 => Job::Take { containers, wait, pass_on: None },
+            1 => Job::Unpack { hand },
+            2..4 => Job::TakeLater { containers: vec![outbox], wait: false, hand, outbox: None },
+            4 => Job::TakeLater { containers, wait, hand, outbox: Some(outbox) },
+            _ => Job::TakeLater { containers, wait, hand, outbox: None },
+        }
+    }
+
+    fn place(&mut self) -> usize {
+        self.rng.random_range(0..self.world.hosts.len())
     }
 
     fn lists(&mut self) -> Job {
@@ -125,7 +175,7 @@ impl<'a> Script<'a> {
     }
 
     fn producing(&mut self) -> Job {
-        let container = self.rng.random_range(0..CONTAINERS);
+        let container = self.rng.random_range(0..PLAIN_CONTAINERS);
         if self.rng.random_ratio(1, 4) {
             return Job::Count { container };
         }
@@ -134,9 +184,13 @@ impl<'a> Script<'a> {
     }
 
     fn consuming(&mut self) -> Job {
-        let next = self.rng.random_range(0..CONTAINERS);
+        let next = self.rng.random_range(0..PLAIN_CONTAINERS);
         let pass_on = is_bag(next).then(|| (next, self.next_unique()));
-        Job::Take { containers: self.few(CONTAINERS), wait: self.rng.random_ratio(2, 3), pass_on }
+        Job::Take {
+            containers: self.few(PLAIN_CONTAINERS),
+            wait: self.rng.random_ratio(2, 3),
+            pass_on,
+        }
     }
 
     /// One or two different indexes below `count`.

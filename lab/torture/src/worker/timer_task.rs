@@ -21,8 +21,16 @@ pub async fn run(worker: &Worker, client: &Client, finish: &Finish) -> anyhow::R
     while !finish.is_ordered() {
         let timer_group =
             held.map_or(rng.random_range(0..TIMER_GROUPS), |(timer_group, _)| timer_group);
-        let number = numbers.next().expect("it never ends");
-        let timer_op = choose(held.map(|(_, job_try)| job_try), number, &mut rng);
+        // A job's number tells its timer group.
+        let number =
+            numbers.next().expect("it never ends") * TIMER_GROUPS as i64 + timer_group as i64;
+        let timer_op = match choose(held.map(|(_, job_try)| job_try), number, &mut rng) {
+            TimerOp::Claim if rng.random_ratio(1, 3) => TimerOp::ClaimLater {
+                rush: Some(rng.random_range(0..TIMER_GROUPS)).filter(|&it| it != timer_group),
+                hand: rng.random_range(0..client.world.hosts.len()),
+            },
+            timer_op => timer_op,
+        };
         let longest_ms = if rng.random_ratio(1, 4) { 1500 } else { 60 };
         let delay = Duration::from_millis(rng.random_range(0..longest_ms));
         let job = Job::TimerGroup(TimerCall {
@@ -32,15 +40,17 @@ pub async fn run(worker: &Worker, client: &Client, finish: &Finish) -> anyhow::R
             side: rng.random_range(0..2),
         });
         let deadline = rng.random_ratio(1, 8).then(|| rng.random_range(0..10_000));
+        let deadline = deadline.or_else(|| job.hand().map(|_| rng.random_range(0..200_000)));
         let stop = async {
             let Some(deadline) = deadline else { return pending().await };
             sleep(Duration::from_micros(deadline)).await;
         };
-        let (ending, saw) = client.call(TIMER_TASK, &job, stop).await;
-        held = match (ending, saw.effect) {
+        let (ending, saw, got) = client.call(TIMER_TASK, &job, stop).await;
+        let claimed = got.first().and_then(|it| Some(JobTry { job: it.number, tries: it.tries? }));
+        held = match (ending, saw.effect.or(claimed.map(Effect::Claimed))) {
             // One lease in eight is abandoned.
             (Ending::Ok, Some(Effect::Claimed(job_try) | Effect::Extended(job_try))) => {
-                rng.random_ratio(7, 8).then_some((timer_group, job_try))
+                rng.random_ratio(7, 8).then_some((job_try.job as usize % TIMER_GROUPS, job_try))
             }
             (Ending::InDoubt(doubt), _) => worker.share_doubt(&doubt).map(|()| None)?,
             _ => None,

@@ -1,6 +1,7 @@
 //! Each check is run on a small correct record, and on one with a planted violation. Times are in
 //! ms.
 
+mod at_the_depot;
 mod overloaded;
 mod reclaiming;
 mod restoring;

@@ -41,8 +41,10 @@ fn a_woken_body_that_is_killed_halfway_is_timed_as_a_wakeup_and_then_as_a_call()
     let judged = |woken: Option<u64>, killed| {
         let Call { job, start: at, mut attempts, .. } = waiter(0, 0);
         let (task, reason) = (0, Reason::Woken);
-        let parks =
-            [Event::Begin { task, at, job }, Event::Attempt { task, attempt: attempts.remove(0) }];
+        let parks = [
+            Event::Begin { task, at, job },
+            Event::Attempt { task, attempt: attempts.remove(0).into() },
+        ];
         let resumed = woken.map(|ms| Event::Resumed { task, at: ms * MILLISECOND, reason });
         let mut record = record([raise()]);
         record.add(2, parks.into_iter().chain(resumed).collect());
