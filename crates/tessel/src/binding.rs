@@ -55,6 +55,12 @@ pub fn share(tx: &Tx) -> Tx {
     tx.share()
 }
 
+/// The timestamp of a [shared](share) attempt that wrote something, once its call has succeeded.
+/// Commits take effect in the order of their timestamps.
+pub fn committed_at(tx: &Tx) -> Option<u64> {
+    tx.notes.lock().committed_at.map(|timestamp| timestamp.0)
+}
+
 /// Ends an attempt whose call has passed its limit. Its operations fail from now on, and no
 /// [`Branch`] can catch that.
 pub fn time_out(tx: &Tx) {

@@ -51,6 +51,7 @@ pub struct Tx {
 #[derive(Default)]
 pub(crate) struct Notes {
     pub(crate) actions: Vec<Action>,
+    pub(crate) committed_at: Option<tessel_wire::Timestamp>,
     /// When the attempt first looked at a [`Delay`](crate::Delay).
     pub(crate) now: Option<Instant>,
     /// When the first of the delays that it found running ends.

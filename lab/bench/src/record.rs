@@ -83,6 +83,8 @@ pub struct Timing {
     /// When its last attempt's body ended. The commit lies between this and `ended`.
     pub sent: Micros,
     pub ended: Micros,
+    /// Its commit's timestamp, unless it wrote nothing or was in doubt.
+    pub timestamp: Option<std::num::NonZeroU64>,
     /// Runs of its body, for whatever reason.
     pub attempts: u32,
     /// The attempts that followed a park.

@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::pending;
+use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::{Signal, getpid, kill_process};
-use tessel::{Attempt, Error, Failure, Tessel, Tx};
+use tessel::{Attempt, Error, Failure, Tessel, Tx, binding};
 use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -286,7 +287,7 @@ impl Worker {
         let in_a_row = &Cell::new(0);
         let observed = async move |tx: &Tx| {
             in_a_row.set(timing.borrow_mut().count_attempt(tx.reason(), in_a_row.get()));
-            last.set(Some(body(tx).await?));
+            last.set(Some((body(tx).await?, binding::share(tx))));
             timing.borrow_mut().sent = now();
             Ok(())
         };
@@ -311,7 +312,9 @@ impl Worker {
                 }
             }
         };
-        Ok((last.take().filter(|_| committed), Timing { ended: now(), ..timing.take() }))
+        let (result, tx) = last.take().filter(|_| committed).unzip();
+        let timestamp = tx.as_ref().and_then(binding::committed_at).and_then(NonZeroU64::new);
+        Ok((result, Timing { ended: now(), timestamp, ..timing.take() }))
     }
 
     /// Has this worker's process killed, once its records are sent. No call may be open.

@@ -111,7 +111,9 @@ fn dispatch_with_leases_and_workers_that_are_killed() {
 fn dispatch_with_a_rush_queue() {
     for flags in ["--rush", "--rush --plain"] {
         let flags = format!("dispatch --bins 5000 --seconds 2 {flags}");
-        checked(&passes_alone(&flags, "rush_p99_ms"), &[RUSH_FIRST]);
+        let result = passes_alone(&flags, "rush_p99_ms");
+        checked(&result, &[RUSH_FIRST]);
+        assert!(result["jobs_with_timestamps"].as_u64() > Some(0), "{result}");
     }
 }
 

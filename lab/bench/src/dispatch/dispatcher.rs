@@ -63,9 +63,8 @@ pub struct Dispatcher<B> {
     fate: Cell<Fate>,
     credits: Semaphore,
     orders: Sample,
-    /// The worker's total wait for a core, as read at its last park or at the start of the round,
-    /// whichever is later.
-    waited_for_core: Cell<Option<Micros>>,
+    /// When the worker's total wait for a core was last read, and what it was.
+    waited_for_core: Cell<(Micros, Option<Micros>)>,
 }
 
 impl<B: Bodies> Dispatcher<B> {
@@ -116,7 +115,7 @@ impl<B: Bodies> Dispatcher<B> {
 
     async fn play(&self, round: &Round) -> Result<()> {
         let (worker, Workload { picker, rush, .. }) = (&*self.worker, &self.workload);
-        self.waited_for_core.set(worker.waited_for_core());
+        self.waited_for_core.set((now(), worker.waited_for_core()));
         self.credits.forget_permits(usize::MAX);
         self.credits.add_permits(CREDITS as usize);
         let requests = worker.offer(round, f64::from(REQUESTS) / 100.0, |due| {
@@ -238,8 +237,12 @@ impl<B: Bodies> Dispatcher<B> {
             wake();
             reader.read(tx).await?;
             let note_park = || {
-                self.waited_for_core.set(self.worker.waited_for_core());
-                parked.set(Some(now()));
+                // A reading is a system call, and only helps to explain parks of over a second.
+                let at = now();
+                if at - self.waited_for_core.get().0 >= SECOND {
+                    self.waited_for_core.set((at, self.worker.waited_for_core()));
+                }
+                parked.set(Some(at));
             };
             if B::CLAIMS_STAND {
                 // The body cannot tell whether its claim will wait, so it counts as parked from now on.
@@ -264,7 +267,7 @@ impl<B: Bodies> Dispatcher<B> {
     }
 
     fn record_park(&self, since: Micros, until: Micros) {
-        let readings = self.worker.waited_for_core().zip(self.waited_for_core.get());
+        let readings = self.worker.waited_for_core().zip(self.waited_for_core.get().1);
         let without_core = readings.map(|(after, before)| after - before);
         let park = Park { worker: self.worker.number, queue: self.own, since, until, without_core };
         self.worker.record(Record::Parked(park));

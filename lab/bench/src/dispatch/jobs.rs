@@ -41,6 +41,7 @@ struct Life {
     submit: Commit,
     /// When the call that first claimed it began.
     claim_began: Micros,
+    claimer: u32,
     claim: Commit,
 }
 
@@ -64,7 +65,7 @@ impl Ledger for Jobs {
             Operation::Claim(serial, _) => {
                 let life = self.life(serial);
                 (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
-                life.claim_began = call.timing.due;
+                (life.claim_began, life.claimer) = (call.timing.due, call.worker);
                 serial
             }
             Operation::ClaimAgain(serial, _) => {
@@ -124,6 +125,11 @@ impl Jobs {
         self.lives().map(|(_, life)| u64::from(life.redeliveries)).sum()
     }
 
+    /// How many jobs the checks can order by timestamps.
+    pub fn with_timestamps(&self) -> usize {
+        self.lives().filter_map(|(_, life)| life.submit.timestamp.and(life.claim.timestamp)).count()
+    }
+
     pub fn check_once(&self) -> Check {
         let faults = self.lives().filter_map(|(serial, life)| {
             let Life { queue, claims, picks, lapses, redeliveries, .. } = *life;
@@ -164,15 +170,16 @@ impl Jobs {
     /// A claim takes effect after its own call began, after its job's submit began, and before it
     /// is acknowledged. It is a fault only if one rush job was queued for all of that time: its
     /// submit was acknowledged earlier, and the commit that claimed it was sent later. So a history
-    /// that is strictly serializable always passes. Only each job's first claim is considered.
+    /// that is strictly serializable always passes. It is also a fault if the claim's timestamp is
+    /// between those two commits'. Only each job's first claim is considered.
     pub fn check_rush_first(&self, clock_error: Micros) -> Check {
         let rushed = self.lives().filter(|(_, life)| life.queue == Some(RUSH));
         let stays: Vec<_> = rushed.map(|(item, life)| life.stay(item)).collect();
         let rush_queue = Occupancy::new(&stays, clock_error);
         let faults = self.lives().filter_map(|(job, life)| {
             life.queue.filter(|&queue| queue != RUSH && life.claims > 0)?;
-            let waiting =
-                rush_queue.throughout(life.claim_began.max(life.due), life.claim.ended)?;
+            let claim = Commit { sent: life.claim_began.max(life.due), ..life.claim };
+            let waiting = rush_queue.throughout(claim, claim)?;
             Some(format!("job {job} was claimed before rush job {waiting}"))
         });
         Check::none_of("no claim took a routine job while a rush job waited", faults)
@@ -187,9 +194,16 @@ impl Jobs {
     }
 
     /// Finds the parks that were woken late. Only time in which a job was certainly queued counts.
+    /// A claim that stood until its job came has no rerun, so that job counts until the claim returns.
     pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
         let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
+        let mut served_late = FxHashMap::<u32, Vec<_>>::default();
         for (serial, life) in self.lives() {
+            let has_stood = life.claim.sent < life.submit.sent;
+            if has_stood && life.claim.ended > life.submit.ended + SECOND {
+                let wait = life.submit.ended..life.claim.ended;
+                served_late.entry(life.claimer).or_default().push((serial, wait));
+            }
             let there =
                 life.submit.ended..if life.claims > 0 { life.claim.sent } else { Micros::MAX };
             if let Some(queue) = life.queue.filter(|_| there.end > there.start + SECOND) {
@@ -199,6 +213,7 @@ impl Jobs {
         let late = |&park: &Park| {
             let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }, RUSH];
             let jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
+            let jobs = jobs.chain(served_late.get(&park.worker).into_iter().flatten());
             let wakes = jobs.map(|(job, there)| {
                 let from = park.since.max(there.start);
                 LateWake { park, job: *job, from, beside: park.until.min(there.end) - from }
@@ -376,6 +391,48 @@ mod tests {
         assert!(!passes(&[Operation::Submit(JOB, RUSH)], 4, 0));
         assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
         assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
+    }
+
+    #[test]
+    fn a_standing_claim_that_is_served_late_is_a_fault() {
+        let passes = |ended| {
+            let mut claim = Call::at(0, 0, CLAIM);
+            claim.timing.ended = ended;
+            let mut jobs = Jobs::default();
+            jobs.enter(&claim);
+            jobs.enter(&Call::at(SECOND, 1, SUBMIT));
+            jobs.enter_park(Park {
+                worker: 0,
+                queue: QUEUE,
+                since: 0,
+                until: ended,
+                without_core: None,
+            });
+            jobs.late_wakes(0).is_empty()
+        };
+        assert!(passes(2 * SECOND) && !passes(2 * SECOND + 1));
+    }
+
+    #[test]
+    fn timestamps_order_the_calls_that_overlap_in_time() {
+        let stamped = |operations: [&Operation; 4]| {
+            let mut jobs = Jobs::default();
+            for (timestamp, operation) in (1..).zip(operations) {
+                let mut call = Call::at(0, 0, operation.clone());
+                call.timing.timestamp = std::num::NonZeroU64::new(timestamp);
+                jobs.enter(&call);
+            }
+            let [order, bound] = jobs.check_queues(1, 0);
+            [order, bound, jobs.check_rush_first(0)].map(|check| check.ok())
+        };
+        let other = Serial { count: 3, ..JOB };
+        let [behind, rush] = [QUEUE, RUSH].map(|queue| Operation::Submit(other, queue));
+        let claim = Operation::Claim(other, 0);
+        assert_eq!(stamped([&SUBMIT, &CLAIM, &behind, &claim]), [true; 3]);
+        assert_eq!(stamped([&SUBMIT, &behind, &CLAIM, &claim]), [true, false, true]);
+        assert_eq!(stamped([&SUBMIT, &behind, &claim, &CLAIM]), [false, false, true]);
+        assert_eq!(stamped([&SUBMIT, &rush, &claim, &CLAIM]), [true; 3]);
+        assert_eq!(stamped([&SUBMIT, &rush, &CLAIM, &claim]), [true, true, false]);
     }
 
     #[test]

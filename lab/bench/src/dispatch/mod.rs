@@ -175,6 +175,7 @@ impl<'a> Dispatch<'a> {
             Some(_) => Err(anyhow!("the outcomes of some moves are unknown")),
         };
         report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
+        report.set("jobs_with_timestamps", jobs.with_timestamps());
         report.checks.push(jobs.check_once());
         if options.is_ordered() {
             report.checks.extend(jobs.check_queues(queue::CAPACITY, clock_error));

@@ -55,7 +55,7 @@ fn a_hand_that_holds_anything_but_a_last_take_is_a_fault() {
     let mut last = LastTakes::default();
     assert!(last.allow(None) && !last.allow(Some(item(0))));
     for (count, sent, ended) in [(0, 0, 1), (1, 2, 5), (2, 3, 6)] {
-        last.enter(item(count), Commit { sent, ended });
+        last.enter(item(count), Commit { sent, ended, timestamp: None });
     }
     assert_eq!([0, 1, 2].map(|count| last.allow(Some(item(count)))), [false, true, true]);
     assert!(!last.allow(None));

@@ -6,7 +6,7 @@ use crate::clock::Micros;
 use crate::harness::ledger::{Ledger, Wait};
 use crate::order;
 use crate::order::{Commit, Stay};
-use crate::record::{Call, Operation, Outcome, Serial, Timing};
+use crate::record::{Call, Operation, Outcome, Serial};
 use crate::report::Check;
 
 #[derive(Default)]
@@ -27,15 +27,15 @@ impl Ledger for Contents {
         if call.outcome != Outcome::Done {
             return None;
         }
-        let Timing { sent, ended, .. } = call.timing;
+        let commit = Commit::from(call.timing);
         self.size += if matches!(call.operation, Operation::Take(_)) { -1 } else { 1 };
         match call.operation {
             Operation::Put(serial) => {
-                self.items.entry(serial).or_default().put = Some(Commit { sent, ended });
+                self.items.entry(serial).or_default().put = Some(commit);
             }
             Operation::Take(Some(serial)) => {
                 let item = self.items.entry(serial).or_default();
-                (item.take, item.takes) = (Some(Commit { sent, ended }), item.takes + 1);
+                (item.take, item.takes) = (Some(commit), item.takes + 1);
             }
             _ => {}
         }
