@@ -105,17 +105,22 @@ fn entries_after_a_leaders_snapshot_survive_a_crash_before_its_restart() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_snapshot_that_does_not_fit_is_given_up_and_the_store_goes_on() {
-    let root = enrolled(&map(1));
-    let mut running = Running::start(&root);
-    running.append(BUSY, 2, 10);
-    std::os::unix::fs::symlink("/dev/full", stored_file(&root, "snapshot-1.new")).unwrap();
-    let snapshot = snapshot_at(BUSY, 2);
-    running.store.submit([DiskJob::Snapshot(BUSY, snapshot.clone().into())]);
-    assert_eq!(running.next().unwrap(), DiskEvent::Unsaved(BUSY, snapshot.point));
-    running.append(BUSY, 3, 10);
-    running.save(BUSY, snapshot);
-    drop(running);
-    assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(3, 10)]);
+    for is_saved_later in [false, true] {
+        let root = enrolled(&map(1));
+        let mut running = Running::start(&root);
+        running.append(BUSY, 2, 10);
+        std::os::unix::fs::symlink("/dev/full", stored_file(&root, "snapshot-1.new")).unwrap();
+        let snapshot = snapshot_at(BUSY, 2);
+        running.store.submit([DiskJob::Snapshot(BUSY, snapshot.clone().into())]);
+        assert_eq!(running.next().unwrap(), DiskEvent::Unsaved(BUSY, snapshot.point));
+        running.append(BUSY, 3, 10);
+        if is_saved_later {
+            running.save(BUSY, snapshot);
+        }
+        drop(running);
+        let kept = &[entry(2, 10), entry(3, 10)][usize::from(is_saved_later)..];
+        assert_eq!(read_back(&root).unwrap()[&BUSY].entries, kept);
+    }
 }
 
 #[test]
