@@ -25,12 +25,14 @@ from collections import namedtuple
 from pathlib import Path
 
 import dead_nodes
+import depot
 import detours
 import faults
 import filling
 import joins
 import judge
 import languages
+import laters
 import load
 import restarts
 import stops
@@ -97,6 +99,7 @@ class Run:
             untimed=options.untimed,
             contention=options.contention,
         )
+        load.full_listeners.append(lambda message: self.record("full", message=message))
         self.has_recovered = True
         self.program = None  # The worker of `--contention` that has joined as one more node.
         self.recovery_limit = contention.TIMEOUT if options.contention else RECOVERY_LIMIT
@@ -215,7 +218,7 @@ class Run:
                 [
                     worker
                     for worker in self.workers.values()
-                    if worker.role in ("mixed", "shipper", "bulk", "parker")
+                    if worker.role in ("mixed", "shipper", "picker", "bulk", "parker")
                 ]
             )
             # Only time shows that a killed worker's last commit is no longer on its way.
@@ -422,6 +425,7 @@ class Run:
             load.persist(load.create_world, t)
         workers = [self.hire("mixed", machine) for machine in self.machines]
         workers += [self.hire("shipper", machine) for machine in self.machines[-3:-1]]
+        workers += [self.hire("picker", machine) for machine in self.machines[-3:-1]]
         self.await_workers("ready", workers + self.hire_languages())
         self.probe_security()
         self.cause_trouble(self.trouble_workers)
@@ -466,6 +470,7 @@ class Run:
             ("mixed", self.machines),
             ("parker", local[:2] + remote),
             ("shipper", local[-2:] + remote[:1]),
+            ("picker", local[:2] + remote[1:]),
             ("bulk", [local[-1], remote[0]] * options.bulk),
             ("flood", [local[0], local[-1], remote[1]] * options.flood),
             ("crowd", [remote[0]] * options.crowd),
@@ -492,7 +497,9 @@ class Run:
         if not (self.has_recovered and have_stopped):
             return  # The run has failed, and no one can say what should be garbage.
         baseline += 1  # The export is a variable too.
-        self.await_reclaiming("idle", baseline + record.links_held())
+        self.await_reclaiming(
+            "idle", baseline + record.links_held() + laters.links_in_doubts(record)
+        )
         (self.folder / "exit").touch()
         # Half of the workers exit, and the others are killed with their handles.
         self.await_workers("exit", list(self.workers.values())[::2])
@@ -516,6 +523,12 @@ class Run:
                     except tessel.Forgotten as error:
                         answer = repr(error)
                     self.record("resolved", call=call.id, answer=answer, by_owner=False)
+                    if answer is True and any(op[0] == "later" for op in call.ops):
+                        told = self.attempt(
+                            t.resolve_with_results, call.end["doubt"], timeout=limit
+                        )
+                        got = [depot.plain(later.get()) for later in told]
+                        self.record("results", call=call.id, got=got, by_owner=False)
         except tessel.Error as error:
             self.expect("E3", False, f"a healed cluster could not resolve a doubt: {error!r}")
         receipts, backups = (

@@ -18,12 +18,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+import laters
 import load
 from contention import verdict as contention
 
 WAKE_LIMIT, MOST_ATTEMPTS, CALM_LIMIT, TROUBLED_LIMIT, RECLAIM_LIMIT = 1.0, 50, 2.0, 10.0, 300
 CROWD_LIMIT = 60
 OTHER_OUTCOMES = {"mixed": {"Refusal"}, "finish": {"LeaseLost"}, "oversized": {"TooLarge"}}
+ONLY_READ = {"audit", "look", "measure", "inspect", "ponder", "snapshot", "walk", "behead"}
 
 
 def read_events(folder):
@@ -53,6 +55,7 @@ class Call:
             "open",
             math.inf,
         )
+        self.results = []
         self.is_applied, self.known = (
             False,
             math.inf,
@@ -82,6 +85,8 @@ class Record:
                 self.calls[event["call"]].attempts.append(event)
             elif event["event"] == "resolved":
                 self.calls[event["call"]].answers.append(event)
+            elif event["event"] == "results":
+                self.calls[event["call"]].results.append(event)
             elif event["event"] == "end":
                 call = self.calls[event["call"]]
                 call.end, call.outcome, call.ended = event, event["outcome"], event["at"]
@@ -92,6 +97,7 @@ class Record:
             (event.get("state") for event in self.events["survey"] if event["of"] == "final"), None
         )
         self.settle_fates()
+        laters.enter(self)
 
     def settle_fates(self):
         """A killed worker's last call, if nothing else tells, was applied if its task has one
@@ -294,6 +300,13 @@ def differences(record, state, calls):
             for item, n in boxes[name].items()
             if n
         )
+    stored = {call.receipt: op[1] for call, op in ops_of(calls, "hand")}
+    for name, found in state["hands"].items():
+        if found != stored.get(name):
+            yield f"the hand of task {name} has {found}, and not the result {stored.get(name)}"
+    amounts = [op[1] for _, op in ops_of(calls, "pour")]
+    if state["tank"] != [len(amounts), sum(amounts)]:
+        yield f"the tank has {state['tank']}, after {len(amounts)} pours of {sum(amounts)} in all"
     yield from (
         f"{what} is not as it was written" for what, is_same in state["same"] if not is_same
     )
@@ -435,6 +448,8 @@ def order(record):
     for line in record.lines.values():
         for place in (place for place in line if place + 1 in line):
             edges[line[place]].append(line[place + 1])
+    for (earlier, _), (later, _) in itertools.pairwise(laters.pours_in_order(record)):
+        edges[earlier.token].append(later.token)
     ends = sorted((call.known if call.is_applied else call.ended, call.token) for call in calls)
     for moment, (_, token) in enumerate(ends):
         edges[token].append(moment)
@@ -538,9 +553,12 @@ def containers(record):
         earlier = bisect.bisect_left(stays[box], (began,))
         return earlier and longest[box][earlier - 1][0] > ended and longest[box][earlier - 1][1]
 
+    starts = {call.token: call.began for call in record.applied}
     for call, (_, box) in ops_of(record.applied, "empty"):
         record.examined["S5"] += 1
-        if item := stayed(box, call.began, call.known):
+        # A take may have waited since before its item was put.
+        puts = [starts.get(op[2], 0) for op in call.ops if op[0] == "take"]
+        if item := stayed(box, max([call.began, *puts]), call.known):
             yield (
                 "S5",
                 f"{record.describe(call)} found {box} empty, though {item} was there throughout",
@@ -592,7 +610,29 @@ def timers_and_jobs(record):
             yield "S9", f"job {job} had {len(tries[job])} claims, and ended by: {verb} {number}"
 
 
+def explains_full(record: Record, began: float, ended: float, message: str) -> bool:
+    """Whether a fault was then filling the disk or the memory that the error names."""
+    # The others believe a node's shortage for 3 s after it has died.
+    details = (it for fault in record.faults_during(began - 3, ended) for it in fault["details"])
+    fillings = (re.match(r"(?:full|fill the) (disk|memory)\D*(.*)", it) for it in details)
+    return any(
+        re.search(rf"{filling[1]} of node {node}\b", message)
+        for filling in filter(None, fillings)
+        for node in re.findall(r"\d+", filling[2])
+    )
+
+
 def errors(record):
+    for event in record.events["full"]:
+        pauses = (
+            it for it in record.events["worker_paused"] if it["worker"] == event.get("worker")
+        )
+        began = min([it["began"] for it in pauses if event["at"] < it["at"] + 1] + [event["at"]])
+        if not explains_full(record, began, event["at"], event["message"]):
+            yield (
+                "E2",
+                f"at {event['at'] - record.start:.2f} s, no fault explains: {event['message']}",
+            )
     for call in (call for call in record.calls.values() if call.end):
         promise = (
             "R1"
@@ -606,10 +646,8 @@ def errors(record):
             | OTHER_OUTCOMES.get(call.kind, set())
             | ({"Timeout", "InDoubt"} if call.begin["timeout"] else set())
         )
-        if call.outcome == "Full":
-            # The others believe a node's shortage for 3 s after it has died.
-            faults = record.faults_during(call.began - 3, call.ended)
-            if any(re.match("full|fill", it) for fault in faults for it in fault["details"]):
+        if call.outcome == "Full" and call.kind not in ONLY_READ:
+            if explains_full(record, call.began, call.ended, call.end["message"]):
                 allowed.add("Full")
         if call.kind == "snapshot":
             promise = "S22"
@@ -685,8 +723,13 @@ def late_wakes(record):
             park.ended if park.end else record.events["load_ended"][0]["at"] + 60
         ]
         for attempt, rerun in zip(park.attempts, next_starts, strict=False):
+            # A body that leaves its wait to a host returns. It may then commit with no rerun.
+            stood = attempt["at"] < ring.began
+            limit = WAKE_LIMIT + CALM_LIMIT * (
+                park.outcome == "ok" and attempt is park.attempts[-1]
+            )
             if (
-                attempt["ended"] == "unwound"
+                (attempt["ended"] == "unwound" or stood)
                 and ring.end
                 and (park.end or park.worker not in record.killed)
             ):
@@ -694,10 +737,7 @@ def late_wakes(record):
                     park.worker, min(rerun, max(attempt["at"], ring.ended)), rerun
                 )
                 waits.append(ended - began)
-                if (
-                    ended - began > WAKE_LIMIT
-                    and ended - began - record.stalled(began, ended) > WAKE_LIMIT
-                ):
+                if ended - began > limit and ended - began - record.stalled(began, ended) > limit:
                     yield (
                         "W1",
                         f"{ended - began:.2f} s to wake {park.begin['bell']}: "
@@ -883,6 +923,7 @@ def operations(record):
 
 # These need the fate of every call, which only the final state settles.
 NEED_FATES = [receipts, backups, versions, one_state, containers, places, timers_and_jobs]
+NEED_FATES += [laters.one_result, laters.sums]
 # These depend on how fast the machine is, so a run with `--untimed` leaves them out.
 NEED_TIME = [unreachable, deadlines, attempts, delays, recovery]
 CHECKS = [

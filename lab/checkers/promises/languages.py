@@ -61,7 +61,8 @@ class Client:
             for name, cell in world.cells.items()
             if name.startswith(("hot", "account")) or name in ELEMENTS
         }
-        lent |= world.counters | {name: world.boxes[name] for name in BOXES}
+        lent |= {name: it for name, it in world.counters.items() if not isinstance(it, load.Field)}
+        lent |= {name: world.boxes[name] for name in BOXES}
         lent |= {f"receipts{n}": array for n, array in enumerate(world.receipts)}
         lent |= {"keyed": world.keyed, "bells": world.bells}
         load.persist(t.atomically, lambda tx: tx.register(loan, tx.var(list(lent.values()))))

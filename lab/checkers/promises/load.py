@@ -14,12 +14,17 @@ Each attempt notes what it saw and did, as a list of operations:
 import random
 import time
 import zlib
+from collections.abc import Callable
+from typing import Any
 
 import tessel
 
 BALANCE, ACCOUNTS, BANKS, BLOBS, SLOTS, BOUND, TRIES, TASKS = 100, 8, 3, 7, 6, 4, 3, 1 << 16
 BLOB_BYTES, LONGEST_DELAY = (1 << 20) - 64, 1.0
 DOCKS = ["queue3", "queue4"]
+BRIM = 10
+#: Each is told of every `Full` that is not part of a call's record, so that the judge sees it too.
+full_listeners: list[Callable[[str], None]] = []
 
 
 class Refusal(Exception):
@@ -56,7 +61,18 @@ def create_world(t):
         boxes[dock] = t.queue(host=at(n))
         cells[f"{dock}.unloaded"] = t.var(["0", 0], host=at(n))
         counters |= {f"{dock}.{what}": t.counter(host=at(1 - n)) for what in ("count", "weight")}
+    cells["copied"] = t.copied(hosts, ["0", None])
+    boxes |= {"queue.rush": t.queue(host=at(0)), "bag.out": t.bag(host=at(0))}
+    boxes |= {"queue.near": t.queue(BOUND, host=at(1)), "bag.near": t.bag(host=at(1))}
+    boxes |= {"queue.far": t.queue(host=at(2)), "bag.far": t.bounded_bag(BOUND, host=at(2))}
+    boxes["queue.out"] = t.queue(host=at(3))
+    records = t.spread_record_map(hosts, ["balance"])
+    t.atomically(lambda tx: [records.insert(tx, n, {"balance": BALANCE}) for n in range(ACCOUNTS)])
     world = dict(
+        records=records,
+        tank=t.var({"units": 0}, host=at(4)),
+        pours=t.var(0, host=at(4)),
+        hands=[t.array(TASKS, None, host=host) for host in hosts],
         cells=cells,
         counters=counters,
         boxes=boxes,
@@ -100,6 +116,16 @@ class Slot:
         return item
 
 
+class Field:
+    """The counter field of a record in a record map, used as a counter."""
+
+    def __init__(self, table: Any, key: int) -> None:
+        self.host, self.get = table.host, lambda tx: table.get(tx, key)["balance"]
+        self.add = lambda tx, amount: table.add(tx, key, "balance", amount)
+        self.take = lambda tx, amount: table.take(tx, key, "balance", amount)
+        self.deduct = lambda tx, amount: table.deduct(tx, key, "balance", amount)
+
+
 class World:
     def __init__(self, t):
         vars(self).update(t.atomically(t.lookup("world").read))
@@ -107,6 +133,8 @@ class World:
         self.cells |= {f"element{n}": self.arrays[n % 3][n // 3] for n in range(600)}
         self.cells |= {f"key{n}": Keyed(self.keyed, n) for n in range(8)}
         self.boxes |= {f"slot{n}": Slot(self.slots, n) for n in range(SLOTS)}
+        for n in range(ACCOUNTS):
+            self.counters[f"account{BANKS * ACCOUNTS + n}"] = Field(self.records, n)
 
 
 class Attempt:
@@ -116,7 +144,7 @@ class Attempt:
 
     def __init__(self, tx, world, token, seed):
         self.tx, self.world, self.token, self.rng = tx, world, token, random.Random(seed)
-        self.ops, self.written_hosts = [], []
+        self.ops, self.written_hosts, self.laters = [], [], []
 
     def note(self, *op):
         self.ops.append(op)
@@ -144,9 +172,9 @@ class Attempt:
         change(self.tx, abs(amount))
         self.wrote(counter, "add", name, amount)
 
-    def put(self, name):
+    def put(self, name, item=None):
         box = self.world.boxes[name]
-        (box.push if isinstance(box, tessel.TQueue) else box.put)(self.tx, self.token)
+        (box.push if isinstance(box, tessel.TQueue) else box.put)(self.tx, item or self.token)
         self.wrote(box, "put", name, self.token)
         if isinstance(box, Slot):
             self.add("filled", 1)
@@ -154,7 +182,7 @@ class Attempt:
     def take(self, name):
         box = self.world.boxes[name]
         item = (box.pop if isinstance(box, tessel.TQueue) else box.take)(self.tx)
-        self.wrote(box, "take", name, item)
+        self.wrote(box, "take", name, item[0] if isinstance(item, list) else item)
         if isinstance(box, Slot):
             self.add("filled", -1)
         return item
@@ -176,10 +204,10 @@ class Attempt:
         )
 
 
-def transfer(a):
+def transfer(a, banks=range(BANKS)):
     if a.rng.random() < 0.5:
         a.read("setting")
-    first = a.rng.randrange(BANKS) * ACCOUNTS
+    first = a.rng.choice(banks) * ACCOUNTS
     source, *targets = [
         f"account{n}"
         for n in a.rng.sample(range(first, first + ACCOUNTS), a.rng.choice([2, 2, 3, 5]))
@@ -201,8 +229,8 @@ def transfer(a):
     )
 
 
-def audit(a):
-    first = a.rng.randrange(BANKS) * ACCOUNTS
+def audit(a, banks=range(BANKS)):
+    first = a.rng.choice(banks) * ACCOUNTS
     names = [f"account{n}" for n in a.rng.sample(range(first, first + ACCOUNTS), ACCOUNTS)]
     balances = [
         a.world.counters[name].get(a.tx) if name in a.world.counters else a.read(name)
@@ -318,7 +346,9 @@ def take_stock(a: Attempt, tasks: list[int]) -> None:
         a.note("read", f"key{key}", keyed.get(key, ["0"])[0])
     slots = len(list(a.tx.scan(a.world.slots)))
     a.note("same", "a map's scan and counter", slots, a.world.counters["filled"].get(a.tx))
+    a.read("copied")
     audit(a)
+    audit(a, [BANKS])
     measure(a)
     look(a, tasks)
 
@@ -441,12 +471,18 @@ def swap(a, chain):
     return holder and holder.read(a.tx)
 
 
+def note_if_full(error: Exception) -> None:
+    for listener in full_listeners if isinstance(error, tessel.Full) else []:
+        listener(str(error))
+
+
 def persist(action, *args, **options):
     """Repeats an action while it ends as `Unreachable` or `Full`, which apply nothing."""
     while True:
         try:
             return action(*args, **options)
-        except (tessel.Unreachable, tessel.Full):
+        except (tessel.Unreachable, tessel.Full) as error:
+            note_if_full(error)
             time.sleep(0.1)
 
 
@@ -501,9 +537,31 @@ def survey(t, receipts, attempt=once):
 
         return [item for items in iter(lambda: run(some), []) for item in items]
 
+    def empty_hands(tx):
+        held = tx.read_many(hands)
+        for hand, item in zip(hands, held, strict=True):
+            if item is not None:
+                hand.write(tx, None)
+        return held
+
+    def unpacked(item):
+        """One of the depot's items, without its chain."""
+        if item[2]:
+            state["same"].append([f"the chain of {item[0]}", run(is_whole, item[2])])
+        return item[:2]
+
+    hands = [
+        world.hands[int(index)][int(task)] for task, index in (it.split("@") for it in receipts)
+    ]
+    state["hands"] = {
+        name: unpacked(held) if isinstance(held, list) else held
+        for name, held in zip(receipts, run(empty_hands), strict=True)
+    }
+    state["tank"] = run(lambda tx: [world.pours.read(tx), world.tank.read(tx)["units"]])
     time.sleep(LONGEST_DELAY + 1.5)  # Every timer and lease has then had time to fire.
     for name, box in world.boxes.items():
-        state["boxes"][name] = drain(box.pop if isinstance(box, tessel.TQueue) else box.take)
+        items = drain(box.pop if isinstance(box, tessel.TQueue) else box.take)
+        state["boxes"][name] = [unpacked(it)[0] if isinstance(it, list) else it for it in items]
     state["boxes"]["jobs"] = drain(finish_job) + drain(world.jobs.dead_letters.pop)
     chains = drain(world.heap.take) + [
         run(lambda tx, shelf: [shelf.read(tx), shelf.write(tx, None)][0], shelf)

@@ -76,7 +76,10 @@ def survey(of="final", **state):
     return event(
         "survey",
         of=of,
-        state=dict(cells={}, counters={}, boxes={}, receipts={}, same=[], flood=0) | state,
+        state=dict(
+            cells={}, counters={}, boxes={}, receipts={}, same=[], flood=0, hands={}, tank=[0, 0]
+        )
+        | state,
     )
 
 
@@ -121,6 +124,25 @@ def unloaded(*numbers):
     return call(9, 20, 21, *ops, kind="unload") + survey(boxes={"queue3": rest})
 
 
+def later(number, began, ended, asked, *answers, **options):
+    """A call that left an operation to a host. The first of its answers is its caller's."""
+    return call(number, began, ended, ["later", *asked], RECEIPT, **options) + [
+        dict(event="results", at=ended, call=str(number), got=got, by_owner=not place)
+        for place, got in enumerate(answers)
+    ]
+
+
+def served(ended):
+    events = call(1, 1, 1, kind="park", bell="b", end={"at": ended})
+    return events + call(2, 2, 2.01, kind="ring", bell="b")
+
+
+def refused(message="the disk of node 1", **options):
+    return call(1, 1, 2, outcome="Full", end={"message": message}, **options)
+
+
+FILLING = fault(0, 5, details=["full disk [1]"])
+FETCH, ITEM = ["take", ["queue.rush", "queue0"], None], ["1/1", "queue0"]
 RECEIPT, PUT, TAKE = ["receipt", "r"], ["put", "queue0", "1/1"], ["take", "queue0", "1/1"]
 BOTH, PUSHES = (
     call(1, 1, 9, *update("x"), *update("y")),
@@ -129,6 +151,85 @@ BOTH, PUSHES = (
 
 # The check, the promise, what is wrong, and a record that has the flaw if `bad` is true.
 PLANTED = [
+    (
+        "one_result",
+        "E12",
+        "a doubt's result is lost",
+        lambda bad: later(2, 3, 4, FETCH, [ITEM] * (not bad), outcome="InDoubt", answers=[True]),
+    ),
+    (
+        "one_result",
+        "E12",
+        "another process is told another result",
+        lambda bad: later(2, 3, 4, FETCH, [ITEM], [["9/1", "queue0"]] * bad),
+    ),
+    (
+        "final_state",
+        "D2",
+        "a result is not stored",
+        lambda bad: later(2, 3, 4, FETCH, [ITEM]) + survey(hands={"r": None if bad else ITEM}),
+    ),
+    (
+        "final_state",
+        "D2",
+        "a killed worker's take leaves its item behind",
+        lambda bad: (
+            call(1, 1, 2, PUT)
+            + later(2, 3, 4, FETCH, outcome="open")
+            + survey(receipts={"r": 1}, hands={"r": ITEM}, boxes={"queue0": ["1/1"] * bad})
+        ),
+    ),
+    (
+        "final_state",
+        "D2",
+        "an addition is lost",
+        lambda bad: later(1, 1, 2, ["pour", 3], [1, 3]) + survey(tank=[1, 0 if bad else 3]),
+    ),
+    (
+        "containers",
+        "S5",
+        "a take that stood passes over a rush item",
+        lambda bad: (
+            call(3, 2, 3, ["put", "queue.rush", "3/1"])
+            + call(1, 4 if bad else 2, 5, PUT)
+            + later(2, 1, 6, FETCH, [ITEM])
+        ),
+    ),
+    ("sums", "S24", "a wrong sum", lambda bad: later(1, 1, 2, ["pour", 3], [1, 3 + bad])),
+    (
+        "sums",
+        "S24",
+        "a sum past its guard",
+        lambda bad: later(1, 1, 2, ["pour", 10 + bad], [1, 10 + bad]),
+    ),
+    (
+        "order",
+        "S1",
+        "a later addition has an earlier sum",
+        lambda bad: (
+            later(1, 3 if bad else 1, 4, ["pour", 1], [1, 1]) + later(2, 1, 2, ["pour", 1], [2, 2])
+        ),
+    ),
+    ("late_wakes", "W1", "a standing take is served late", lambda bad: served(6 if bad else 3)),
+    ("errors", "E2", "`Full` with no fault", lambda bad: refused() + FILLING * (not bad)),
+    (
+        "errors",
+        "E2",
+        "a read is refused as `Full`",
+        lambda bad: refused(kind="audit" if bad else "produce") + FILLING,
+    ),
+    (
+        "errors",
+        "E2",
+        "`Full` names a node that has room",
+        lambda bad: refused(f"the disk of node {1 + bad}") + FILLING,
+    ),
+    (
+        "errors",
+        "E2",
+        "a loop retries a `Full` that nothing explains",
+        lambda bad: event("full", 20 if bad else 2, message="the disk of node 1") + FILLING,
+    ),
     (
         "receipts",
         "D1",
@@ -496,6 +597,9 @@ PLANTED = [
 ]
 
 
+CHECKS = {check.__name__: check for check in judge.CHECKS}
+
+
 class PlantedRecords(unittest.TestCase):
     def test_each_flaw_is_found_and_its_repair_passes(self):
         for name, promise, flaw, events in PLANTED:
@@ -507,13 +611,12 @@ class PlantedRecords(unittest.TestCase):
                         + event("load_ended")
                     )
                     broken = {
-                        promise
-                        for promise, _ in getattr(judge, name)(judge.Record(setting + events(bad)))
+                        promise for promise, _ in CHECKS[name](judge.Record(setting + events(bad)))
                     }
                     self.assertEqual(broken, {promise} if bad else set())
 
     def test_every_check_has_a_planted_flaw(self):
-        self.assertEqual({check.__name__ for check in judge.CHECKS}, {name for name, *_ in PLANTED})
+        self.assertEqual(set(CHECKS), {name for name, *_ in PLANTED})
 
 
 if __name__ == "__main__":

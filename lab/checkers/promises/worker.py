@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import depot
 import docks
 import handles
 import languages
@@ -61,9 +62,10 @@ class Task:
         self.t, self.world, self.slot, self.chains = t, world, number * TASKS_EACH + index, []
         self.rng = random.Random(f"{seed} {self.slot}")
 
-    def call(self, body, *args, hurried=0.15, via=None, kind=None, **labels):
+    def call(self, body, *args, hurried=0.15, longest=-0.3, via=None, kind=None, **labels):
         """Returns what the body did if the call succeeded, and otherwise None. A call of the kind
-        `snapshot` runs its body on one.
+        `snapshot` runs its body on one. A timeout is of up to 10 ** `longest` seconds. A body that
+        leaves operations to a host gives their results.
         """
         t, call, call_seed, hooks = (
             via or self.t,
@@ -71,7 +73,13 @@ class Task:
             self.rng.getrandbits(32),
             [],
         )
-        timeout = 10 ** self.rng.uniform(-3.5, -0.3) if self.rng.random() < hurried else None
+        timeout = 10 ** self.rng.uniform(-3.5, longest) if self.rng.random() < hurried else None
+        laters = []
+
+        def accept(results):
+            values = [later.get() for later in results]
+            record("results", call=call, got=list(map(depot.plain, values)), by_owner=True)
+            return values
 
         def run(tx):
             a, began, ended = (
@@ -81,6 +89,7 @@ class Task:
             )
             try:
                 value = body(a, *args)
+                laters[:] = a.laters
                 if a.written_hosts:
                     index = self.world.hosts.index(a.rng.choice(a.written_hosts))
                     self.world.receipts[index][self.slot].add(tx, 1)
@@ -114,11 +123,13 @@ class Task:
             else:
                 token, value = t.atomically(run, timeout=timeout)
             record("end", call=call, outcome="ok", token=token, hooks=hooks)
-            return value
+            return accept(laters) if laters else value
         except tessel.InDoubt as doubt:
             record("end", call=call, outcome="InDoubt", doubt=doubt.id, hooks=hooks)
             try:
                 record("resolved", call=call, answer=persist(t.resolve, doubt.id), by_owner=True)
+                if laters and (results := persist(t.resolve_with_results, doubt.id)) is not None:
+                    return accept(results)
             except Exception as error:
                 record("resolved", call=call, answer=repr(error), by_owner=True)
         except Exception as error:
@@ -197,6 +208,26 @@ class Task:
         while self.thinks():
             self.call(self.rng.choices(list(mix), list(mix.values()))[0])
 
+    def pick(self) -> None:
+        """Works at the depot. A call that waits has a timeout, which may end while it stands."""
+        plain = {depot.send: 25, depot.fetch: 3, depot.restock: 8, depot.recopy: 0.3}
+        mix = plain | {depot.fetch_later: 45, depot.pour: 15, depot.claim_later: 3 * is_timed}
+        while self.thinks():
+            body, waits = (
+                self.rng.choices(list(mix), list(mix.values()))[0],
+                self.rng.random() < 0.6,
+            )
+            if body in plain:
+                self.call(body)
+                continue
+            match self.call(body, self.slot, waits, hurried=waits or 0.15, longest=0.2):
+                case [tessel.Claim() as claim]:
+                    self.call(load.finish, claim)
+                case [[_, _, chain]] if chain:
+                    self.chains.append(chain)
+            if len(self.chains) > 12:
+                self.call(load.walk, self.chains.pop(0))
+
     def send_bulk(self):
         while not stopping.wait(self.rng.random()):
             self.call(load.oversized if self.rng.random() < 0.1 else load.blobs, hurried=0.1)
@@ -257,6 +288,27 @@ class Task:
                 wait,
                 lambda tx: tx.register(name, table),
                 lambda tx: tx.replace(f"bell{self.slot}", table),
+            )
+        if kind == "later":
+            rush, routine = t.queue(**on), t.queue(host=self.rng.choice(self.world.hosts))
+            rung = self.rng.choice([rush, routine])
+            return lambda tx: tx.take_later(rush, routine), lambda tx: rung.push(tx, 1), nothing
+        if kind in ("sum", "copied"):
+            cell = t.var(0, **on) if kind == "sum" else t.copied(self.world.hosts, 0)
+            return (
+                lambda tx: (
+                    cell.add_later(tx, -1, min=0) if kind == "sum" else tx.check(cell.read(tx))
+                ),
+                lambda tx: cell.write(tx, 1),
+                lambda tx: cell.write(tx, 0),
+            )
+        if kind == "field":
+            bins = t.record_map(["count", "other"], **on)
+            t.atomically(bins.insert, 0, {"count": 0, "other": 0})
+            return (
+                lambda tx: bins.take(tx, 0, "count"),
+                lambda tx: bins.add(tx, 0, "count"),
+                lambda tx: bins.add(tx, 0, "other"),
             )
         if kind == "room":
             full = t.queue(1, **on)
@@ -321,7 +373,8 @@ async def flood(world):
             try:
                 await t.atomically(raise_many, rng.sample(world.flood, 3), rng.randrange(1990))
                 commits += 1
-            except (tessel.Unreachable, tessel.Full):
+            except (tessel.Unreachable, tessel.Full) as error:
+                load.note_if_full(error)
                 await asyncio.sleep(0.1)
 
     callers = asyncio.gather(*(keep_calling() for _ in range(4000)))
@@ -339,7 +392,8 @@ async def crowd(world):
         while True:
             try:
                 return await t.atomically(body, *args)
-            except (tessel.Unreachable, tessel.Full):
+            except (tessel.Unreachable, tessel.Full) as error:
+                load.note_if_full(error)
                 await asyncio.sleep(0.1)
 
     async def raise_count(tx, gate, parked, caller):
@@ -438,12 +492,14 @@ def use_language(t, world, natives):
 
 def main():
     threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
+    load.full_listeners.append(lambda message: record("full", message=message))
     t = persist(tessel.connect, addresses)
     world = persist(load.World, t)
     new = (Task(t, world, index) for index in range(TASKS_EACH))
     if role == "parker":
         other = persist(tessel.connect, addresses[::-1])
         kinds = "var element either key name room counter sem bag queue mvar chan".split()
+        kinds += ["later", "sum", "copied", "field"]
         jobs = [
             (task.park_on, kind, Task(other, world, 16 + n))
             for n, (kind, task) in enumerate(zip(kinds, new, strict=False))
@@ -465,6 +521,7 @@ def main():
         count, job = {
             "mixed": (6, "work"),
             "shipper": (8, "ship"),
+            "picker": (6, "pick"),
             "bulk": (2, "send_bulk"),
             "hoarder": (1, "hoard"),
             "bystander": (1, "stand_by"),
