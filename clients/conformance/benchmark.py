@@ -53,7 +53,7 @@ def make_busy_keys(t: tessel.Tessel, item_bytes: int) -> None:
     t.replace("transfers/number", t.var(0))
     t.replace("transfers/queue", queue := t.queue())
     for item in range(ITEMS):
-        t.atomically(queue.push, str(item).zfill(item_bytes))
+        t.atomically(queue.push, str(item).ljust(item_bytes))
 
 
 def check_queue(t: tessel.Tessel) -> None:
