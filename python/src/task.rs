@@ -1,14 +1,14 @@
 //! A future of the library's, for Python to block on or to poll.
 
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tessel::{AnyHandle, Dynamic, binding};
+use tessel::{AnyHandle, Dynamic, binding, blocking};
 use tessel_ffi::later::Results;
 use tessel_ffi::{Fault, Limit, span};
 use tokio::time::timeout;
@@ -52,7 +52,10 @@ type Work = BoxFuture<'static, Result<Reply, Fault>>;
 
 /// A future for Python. It does nothing until it is run, and can be run to its end only once.
 #[pyclass(frozen, module = "tessel._native")]
-pub struct Task(Local<(Caller, Mutex<Option<Work>>)>);
+pub struct Task {
+    state: Local<(Caller, Mutex<Option<Work>>)>,
+    seldom_waits: bool,
+}
 
 #[pymethods]
 impl Task {
@@ -66,6 +69,12 @@ impl Task {
     /// Blocks without the GIL. If `signals`, an exception from a signal's handler ends the wait.
     fn wait(&self, py: Python, signals: bool) -> PyResult<Py<PyAny>> {
         let (tessel, mut work) = (self.caller()?.session.tessel()?, self.take()?);
+        if self.seldom_waits
+            && let Poll::Ready(result) =
+                poll_once(&self.caller()?.session, &tessel, &mut work, Waker::noop())
+        {
+            return self.deliver(py, result);
+        }
         loop {
             let slice = async {
                 match signals {
@@ -85,14 +94,10 @@ impl Task {
     fn poll(&self, py: Python, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
         let session = &self.caller()?.session;
         let (tessel, mut work, waker) = (session.tessel()?, self.take()?, bell.waker(number)?);
-        let poll = || {
-            let _timers = session.runtime.enter();
-            binding::batch(tessel.as_async(), || work.poll_unpin(&mut Context::from_waker(&waker)))
-        };
-        match with_thread_locals(poll) {
+        match poll_once(session, &tessel, &mut work, &waker) {
             Poll::Ready(result) => Ok(Some((self.deliver(py, result)?,))),
             Poll::Pending => {
-                *lock(&self.0.get()?.1) = Some(work);
+                *lock(&self.state.get()?.1) = Some(work);
                 Ok(None)
             }
         }
@@ -100,14 +105,19 @@ impl Task {
 
     /// Drops whatever is left of it.
     fn cancel(&self) {
-        _ = self.0.get().map(|(_, work)| lock(work).take());
+        _ = self.state.get().map(|(_, work)| lock(work).take());
     }
 }
 
 impl Task {
     /// A task for work that enforces the call's limit itself.
     pub fn new(caller: Caller, work: Work) -> Self {
-        Self(Local::new((caller, Mutex::new(Some(work)))))
+        Self { state: Local::new((caller, Mutex::new(Some(work)))), seldom_waits: false }
+    }
+
+    /// Has [`Self::wait`] try it once with the GIL. Among many threads, to get that back costs far more.
+    pub fn seldom_waiting(self) -> Self {
+        Self { seldom_waits: true, ..self }
     }
 
     /// A task for work that is safe to drop. It is dropped when the call's limit is reached.
@@ -120,11 +130,11 @@ impl Task {
     }
 
     fn caller(&self) -> PyResult<&Caller> {
-        Ok(&self.0.get()?.0)
+        Ok(&self.state.get()?.0)
     }
 
     fn take(&self) -> PyResult<Work> {
-        let work = lock(&self.0.get()?.1).take();
+        let work = lock(&self.state.get()?.1).take();
         work.ok_or_else(|| raise("Misuse", "this operation has been run already"))
     }
 
@@ -136,4 +146,16 @@ impl Task {
             Reply::Attempt(tx) => Tx::new(tx, self.caller()?.clone()).into_py_any(py),
         }
     }
+}
+
+fn poll_once(
+    session: &Session,
+    tessel: &blocking::Tessel,
+    work: &mut Work,
+    waker: &Waker,
+) -> Poll<Result<Reply, Fault>> {
+    with_thread_locals(|| {
+        let _timers = session.runtime.enter();
+        binding::batch(tessel.as_async(), || work.poll_unpin(&mut Context::from_waker(waker)))
+    })
 }

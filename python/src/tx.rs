@@ -61,7 +61,10 @@ impl Tx {
     /// See [`operations::apply`].
     fn apply(&self, target: &Reference, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let (target, args) = (target.handle.clone(), arguments(&args)?);
-        self.task(|tx| async move { operations::apply(&tx, &target, &verb, args).await })
+        let is_deferred = verb == "add_later" || verb.ends_with("_result");
+        let task =
+            self.task(|tx| async move { operations::apply(&tx, &target, &verb, args).await })?;
+        Ok(if is_deferred { task.seldom_waiting() } else { task })
     }
 
     /// As [`Self::apply`], for an operation that never waits and has no result. It needs no task.
@@ -76,7 +79,7 @@ impl Tx {
     /// See [`later::take`].
     fn take(&self, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
         let args = arguments(&args)?;
-        self.task(|tx| async move { later::take(&tx, &verb, args).await })
+        self.task(|tx| async move { later::take(&tx, &verb, args).await }).map(Task::seldom_waiting)
     }
 
     /// See [`operations::name`].
