@@ -70,14 +70,15 @@ fn words_if_small(layout: Layout) -> Option<usize> {
 
 // SAFETY: by the module's two invariants, a recycled block is as good as a new one from mimalloc.
 unsafe impl GlobalAlloc for Recycler {
-    #[inline]
+    // With these inlined into every caller, rustc 1.95 crashes in LLVM in the dev profile.
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(words) = words_if_small(layout) else { return unsafe { MiMalloc.alloc(layout) } };
         let recycled = STACKS.try_with(|stacks| stacks.pop(words)).ok().flatten();
         recycled.unwrap_or_else(|| unsafe { mi_malloc(layout.size()).cast() })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let keep = |words| STACKS.try_with(|it| unsafe { it.push(words, block) }) == Ok(true);
         if !words_if_small(layout).is_some_and(keep) {
