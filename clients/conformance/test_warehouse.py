@@ -92,8 +92,9 @@ def test_the_books_balance_though_a_node_is_killed(tmp_path, transport):
 def test_the_benchmark_runs_in_each_language_and_loses_no_stock(tmp_path):
     with cluster_of(3, tmp_path) as cluster, tessel.connect(cluster.address) as t:
         bins = benchmark.stock_bins(t, "records")
+        benchmark.make_busy_keys(t, item_bytes=16)
         for program in benchmark.CONTENDERS.values():
             before = t.atomically(lambda tx: tx.read_many(bins))
-            benchmark.measure([*program, "256", "0.3", "records"], cluster.address)
+            benchmark.measure([*program, "256", "0.3", "records", "transfers"], cluster.address)
             benchmark.check_stock(t, bins)
             assert t.atomically(lambda tx: tx.read_many(bins)) != before
