@@ -58,9 +58,19 @@ A count is stored plus one, so that escrow's own bound also shows that the recor
 tombstone, and the purging of maps frees it. The counts come before the records in the same table, so a
 dump can join them in one pass.
 
-The price of not reading the record is that a 62-bit hash stands for the key. An insert detects a
-collision and is refused. A change to a *missing* key could match another key's count, with a chance of
-about 1 in 10¹¹ in a part of 30 million.
+A count is found by a 62-bit hash. An insert detects a collision and is refused. At first nothing else
+checked the key, so a change to a *missing* key could reach another key's count. By chance that is about
+1 in 10¹¹ in a part of 30 million, but XXH64 can be inverted, and 1,024 tries gave such a key.
+
+| way to tie a change to its key | outcome |
+| --- | --- |
+| read the record first | It adds a round trip to every `add` and `deduct`. Not built. |
+| remember the records that a session has read | With millions of records most changes would miss. Not built. |
+| more hash bits, in a second counter | It costs memory for each record, and is still not exact. Not built. |
+| the commit says how the record's cell must begin (`Write::Expect`) | Chosen. It adds the key to the commit, and one lookup at the host. Its cost was not measured. |
+
+A `take`, a rerun and a read of a count ask the host anyway, and now fetch the record in the same request.
+So does a change whose key holds a handle, since a handle is not in the bytes.
 
 | build with debug assertions | commits/s | attempts | nodes, µs | workers, µs | bytes a bin |
 | --- | ---: | ---: | ---: | ---: | ---: |

@@ -336,6 +336,9 @@ pub enum Write {
     SetResult(Key, u8),
     /// As `Put`, with such a result.
     PutResult(VarId, u8),
+    /// Changes nothing, but the commit is refused unless the cell's bytes began with these before it. It
+    /// ties a change of a counter field to its record's key. A [`ReadCondition`] has no room for bytes.
+    Expect(Key, Value),
 }
 
 impl Write {
@@ -345,6 +348,7 @@ impl Write {
             Self::Set(key, _) | Self::Add(key, _) | Self::SetResult(key, _) => key,
             Self::Put(var, _) | Self::Take(Key { var, .. }) | Self::PutResult(var, _) => var.head(),
             Self::Update(ref update) => update.key,
+            Self::Expect(key, _) => key,
             // A take with no sources is refused before anything relies on this.
             Self::TakeFirst(ref take) => {
                 take.sources.first().map_or(VarId::root(HostId::DIRECTORY), |it| it.var).head()
@@ -365,6 +369,7 @@ impl Write {
         match self {
             Self::TakeFirst(take) => size_of_val(&take.sources[..]) + size_of_val(&take.guard[..]),
             Self::Update(update) => update.path.iter().map(|it| size_of_val(it) + it.len()).sum(),
+            Self::Expect(_, start) => start.weight(),
             _ => self.value().map_or(0, Value::weight),
         }
     }

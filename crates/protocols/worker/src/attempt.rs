@@ -53,6 +53,8 @@ pub struct Attempt {
     pub presumed: SmallMap<Key, Bounds>,
     /// The head among those whose bounds are that there is room for a put.
     pub presumed_room: Option<Key>,
+    /// The counter fields among them, each with its record's cell and how that is presumed to begin.
+    pub presumed_records: BTreeMap<Key, (Key, Value)>,
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
     pub may_defer: bool,
     pub results: Vec<Later>,
@@ -174,11 +176,16 @@ impl Attempt {
     }
 
     pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Halt> {
-        let needed = self.needed(key, amount)?;
-        self.check_presumed(key)?;
-        self.require(key, needed, i64::MAX)?;
+        let needed = self.require_enough(key, amount)?;
         self.changes.change(key, Change::Add(-needed.min));
         Ok(())
+    }
+
+    /// Retries unless `amount` could be taken. Returns the bounds that the stored count is within.
+    pub fn require_enough(&self, key: Key, amount: i64) -> Result<Bounds, Halt> {
+        let needed = self.needed(key, amount)?;
+        self.check_presumed(key)?;
+        self.require(key, needed, i64::MAX).map(|()| needed)
     }
 
     pub fn deduct(&mut self, key: Key, amount: i64) -> Result<(), Halt> {
@@ -209,7 +216,12 @@ impl Attempt {
     }
 
     /// The body is about to learn something of a count, which must agree with what it has deducted.
-    fn check_presumed(&self, key: Key) -> Result<(), Halt> {
+    pub fn check_presumed(&self, key: Key) -> Result<(), Halt> {
+        if let Some((cell, start)) = self.presumed_records.get(&key)
+            && !self.read_stored(*cell)?.bytes().starts_with(start.bytes())
+        {
+            return Err(Halt::Stop(Stop::Conflict));
+        }
         match self.presumed.get(&key).map(|&bounds| self.require(key, bounds, i64::MAX)) {
             Some(Err(Halt::Stop(Stop::Retry))) => Err(Halt::Stop(Stop::Conflict)),
             checked => checked.unwrap_or(Ok(())),

@@ -1,7 +1,10 @@
 //! The counter fields of records, which are counts in a [record table](tessel_wire::Shape::RecordTable).
 //!
-//! A field's cell holds its count plus one, or zero if there is no such record. So the bound that
-//! escrow checks for a change also shows that the record exists, and the record need not be read.
+//! A field's cell holds its count plus one, or zero if no record has it. The cell is found by a hash, so
+//! a key that is missing may lead to another key's count.
+//!
+//! - A count is changed only by a commit that has read its record, or that has the host check the key.
+//! - A body learns nothing of a count that it has changed until the key has been checked.
 
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Format, Key, Shape, Value};
@@ -32,13 +35,42 @@ pub fn stored_field(key: Key, count: Option<i64>) -> Result<i64, Error> {
     }
 }
 
+/// Where the record with some key would be, and how to know it.
+pub struct RecordKey<F> {
+    /// The cell that would hold it.
+    pub cell: Key,
+    /// Bytes with which only a cell that holds it can begin, if there are any.
+    pub start: Option<Value>,
+    /// Whether a cell with this value holds it.
+    pub is_in: F,
+}
+
 impl Tx {
     /// Changes a field by escrow. Returns false, and changes nothing, if its record does not exist.
     /// On a call's first attempt, only a take asks whether it does.
-    pub async fn change_field(&self, key: Key, change: FieldChange) -> Result<bool, Stop> {
-        self.run(|attempt| match attempt.change_field(key, change) {
-            Err(Halt::Stop(Stop::Retry)) if attempt.count(key)? == 0 => Ok(false),
-            changed => changed.map(|()| true),
+    pub async fn change_field(
+        &self,
+        record: RecordKey<impl Fn(&Value) -> bool>,
+        key: Key,
+        change: FieldChange,
+    ) -> Result<bool, Stop> {
+        self.run(|attempt| {
+            let exists =
+                !rules::FieldsNeedTheirRecord.kept() || attempt.has_record(&record, key, change)?;
+            if exists { attempt.change_field(key, change).map(|()| true) } else { Ok(false) }
+        })
+        .await
+    }
+
+    /// Some records' cells and some fields' counts, in one round.
+    pub async fn read_records(
+        &self,
+        cells: &[Key],
+        fields: &[Key],
+    ) -> Result<(Vec<Value>, Vec<Option<i64>>), Stop> {
+        self.run(|attempt| {
+            let counts = each(fields, |key| attempt.count(key).map(field_count));
+            both(each(cells, |cell| attempt.read(cell)), counts)
         })
         .await
     }
@@ -113,12 +145,46 @@ impl Attempt {
         })
     }
 
+    /// Whether the record exists, or may be presumed to. What `change` needs is asked in the same round.
+    fn has_record(
+        &mut self,
+        RecordKey { cell, start, is_in }: &RecordKey<impl Fn(&Value) -> bool>,
+        key: Key,
+        change: FieldChange,
+    ) -> Result<bool, Halt> {
+        let (taken, may_presume) = match change {
+            FieldChange::Add(_) => (0, self.may_presume),
+            FieldChange::Deduct(amount) => (amount, self.may_presume),
+            FieldChange::Take(amount) => (amount, false),
+        };
+        let taken = stored_field(key, Some(taken))?;
+        let is_unseen = [*cell, key].iter().all(|&it| self.view.known(it).is_none());
+        if let Some(start) = start
+            && may_presume
+            && is_unseen
+            && !self.changes.touches(*cell)
+        {
+            let record = (*cell, start.clone());
+            if *self.presumed_records.entry(key).or_insert_with(|| record.clone()) == record {
+                return Ok(true);
+            }
+        }
+        let stored = match self.read(*cell) {
+            Ok(stored) => stored,
+            Err(Halt::Ask(mut asks)) => {
+                if let Err(Halt::Ask(more)) = self.require_enough(key, taken) {
+                    asks.extend(more);
+                }
+                return Err(Halt::Ask(asks));
+            }
+            Err(stop) => return Err(stop),
+        };
+        self.check_presumed(key).map(|()| is_in(&stored))
+    }
+
     /// Takes the one that stands for the record along with the amount, and puts that one back.
     fn change_field(&mut self, key: Key, change: FieldChange) -> Result<(), Halt> {
         match change {
-            FieldChange::Add(amount) if !rules::FieldsNeedTheirRecord.kept() => {
-                return Ok(self.add(key, amount)?);
-            }
             FieldChange::Add(_) => self.deduct(key, 1)?,
             FieldChange::Take(amount) => self.take(key, stored_field(key, Some(amount))?)?,
             FieldChange::Deduct(amount) => self.deduct(key, stored_field(key, Some(amount))?)?,
@@ -128,5 +194,16 @@ impl Attempt {
             self.add(key, amount)?;
         }
         Ok(())
+    }
+}
+
+/// Both results, or else all that the two must ask for.
+fn both<A, B>(first: Result<A, Halt>, second: Result<B, Halt>) -> Result<(A, B), Halt> {
+    match (first, second) {
+        (Err(Halt::Ask(mut asks)), Err(Halt::Ask(more))) => {
+            asks.extend(more);
+            Err(Halt::Ask(asks))
+        }
+        (first, second) => Ok((first?, second?)),
     }
 }

@@ -60,7 +60,7 @@ pub use self::copied::{Copied, Copies, HostCopy};
 pub use self::deferred::{Later, Store, Supply};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
-pub use self::fields::{FieldChange, field_count, stored_field};
+pub use self::fields::{FieldChange, RecordKey, field_count, stored_field};
 pub use self::operations::OperationId;
 pub use self::resolve::Resolution;
 use self::session::Session;

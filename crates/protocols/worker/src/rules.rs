@@ -32,7 +32,7 @@ tessel_base::rules! {
     AssumptionsAreChecked,
     /// A body is shown two cached values only if their validity intervals overlap.
     AssumptionsOverlap,
-    /// An addition to a counter field relies on its record existing.
+    /// A change to a counter field relies on the record with its very key existing.
     FieldsNeedTheirRecord,
 
     // Timers and leases.

@@ -114,6 +114,11 @@ impl Write {
         matches!(self, Self::TakeFirst(_) | Self::Update(_))
     }
 
+    /// Whether it is an operation, or stores a result.
+    pub fn is_step(&self) -> bool {
+        self.is_operation() || self.stored_result().is_some()
+    }
+
     /// The number of the result that it stores, if it stores one.
     pub fn stored_result(&self) -> Option<u8> {
         match *self {
@@ -174,7 +179,6 @@ pub fn are_well_formed(parts: &[(HostId, Part)]) -> bool {
     if operations == 0 {
         return stores().next().is_none();
     }
-    let is_step = |write: &Write| write.is_operation() || write.stored_result().is_some();
     let is_sound = |host: HostId, take: &TakeFirst| {
         let guard_host = take.guard.first().map(|var| var.host);
         (1..=MAX_STEPS).contains(&take.sources.len())
@@ -184,7 +188,7 @@ pub fn are_well_formed(parts: &[(HostId, Part)]) -> bool {
             && guard_host.is_none_or(|it| operations == 1 && it != host && it != HostId::DIRECTORY)
     };
     parts.iter().filter(|(_, part)| part.has_operations()).count() == 1
-        && parts.iter().all(|(_, part)| part.writes.is_sorted_by_key(is_step))
+        && parts.iter().all(|(_, part)| part.writes.is_sorted_by_key(Write::is_step))
         && operations + stores().count() <= MAX_STEPS
         && stores().all(|number| usize::from(number) < operations)
         && parts.iter().all(|(host, part)| part.takes().all(|take| is_sound(*host, take)))

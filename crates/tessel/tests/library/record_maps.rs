@@ -93,3 +93,39 @@ async fn their_calls_can_be_spawned() {
     let entries = tokio::spawn(async move { tessel.atomically(body).await }).await.unwrap();
     assert_eq!(entries.unwrap(), [(7, bin(2))]);
 }
+
+/// The second key was found by inverting the hash of the first's field `count`.
+#[tokio::test]
+async fn a_missing_key_never_reaches_the_count_that_has_its_hash() {
+    let (key, twin) = (1_u64 << 40, 103_520_315_426_743_498_u64);
+    let (tessel, _folder) = alone().await;
+    let bins = tessel.record_map::<u64, Bin>(COUNTERS).await.unwrap();
+    tessel.atomically(async |tx| bins.insert(tx, &key, bin(10)).await).await.unwrap();
+    let inserted = tessel.atomically(async |tx| bins.insert(tx, &twin, bin(1)).await).await;
+    assert!(inserted.unwrap_err().to_string().contains("same hash"));
+    for operation in 0..4 {
+        let body = async |tx: &Tx| {
+            match operation {
+                0 => bins.add(tx, &twin, "count", 1).await?,
+                1 => bins.deduct(tx, &twin, "count", 1).await?,
+                2 => bins.take(tx, &twin, "count", 1).await?,
+                _ => _ = bins.field::<u64>(tx, &twin, "count").await?,
+            }
+            Ok(())
+        };
+        let then_read = async |tx: &Tx| {
+            body(tx).await?;
+            assert_eq!(bins.get(tx, &key).await?, Some(bin(10)));
+            Ok(())
+        };
+        for result in [tessel.atomically(body).await, tessel.atomically(then_read).await] {
+            assert!(result.unwrap_err().to_string().contains("has no record"), "{operation}");
+        }
+    }
+    let add = async |tx: &Tx| bins.add(tx, &key, "count", 1).await.map(|()| tx.attempt());
+    assert_eq!(tessel.atomically(add).await.unwrap(), 1);
+    assert_eq!(
+        tessel.atomically(async |tx| bins.get(tx, &key).await).await.unwrap(),
+        Some(bin(11))
+    );
+}

@@ -2,11 +2,14 @@
 
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Value};
-use tessel_worker::{Copied, Copies, FieldChange, Stop};
+use tessel_worker::{Copied, Copies, FieldChange, RecordKey, Stop};
 
 use super::body::{Attempted, Body};
 use crate::dice::Dice;
 use crate::model::{self, Act, Op, Thing};
+
+/// Every record begins with this key.
+const KEY: &[u8] = b"key";
 
 /// A copied variable is named by its first copy, and a record by its cell.
 #[derive(Clone, Debug)]
@@ -27,6 +30,8 @@ pub enum KindStep {
     SetRecord(Key, Option<i64>),
     /// Changes a record's count, unless there is no such record.
     ChangeField(Key, FieldChange),
+    /// The same for a key that is never stored, though it has that record's hashes.
+    ChangeStranger(Key, FieldChange),
 }
 
 impl KindStep {
@@ -41,12 +46,16 @@ impl KindStep {
 
     pub(crate) fn on_record(cell: Key, dice: &mut Dice) -> Self {
         let amount = dice.within(0..=5) as i64;
-        match dice.below(10) {
+        match dice.below(11) {
             0 | 1 => Self::SetRecord(cell, Some(amount)),
             2 => Self::SetRecord(cell, None),
             3 => Self::GetRecord(cell),
             4..7 => Self::ChangeField(cell, FieldChange::Add(amount)),
             7 => Self::ChangeField(cell, FieldChange::Take(amount)),
+            8 => {
+                let change = dice.pick(&[FieldChange::Add, FieldChange::Take, FieldChange::Deduct]);
+                Self::ChangeStranger(cell, change(amount))
+            }
             _ => Self::ChangeField(cell, FieldChange::Deduct(amount)),
         }
     }
@@ -65,6 +74,9 @@ impl Body<'_> {
             KindStep::GetRecord(cell) => self.get_record(cell).await.map(drop),
             KindStep::SetRecord(cell, count) => self.set_record(cell, count).await,
             KindStep::ChangeField(cell, change) => self.change_field(cell, change).await,
+            KindStep::ChangeStranger(cell, change) => {
+                Ok(self.change_as(b"stranger", cell, change).await.map(drop)?)
+            }
         }
     }
 
@@ -108,12 +120,30 @@ impl Body<'_> {
 
     async fn set_record(&self, cell: Key, count: Option<i64>) -> Attempted {
         let (field, old) = (model::field_of(cell), self.get_record(cell).await?);
-        let record = count.map(|_| self.fresh()).unwrap_or_default();
+        let record = count
+            .map(|_| Value::from(&[KEY, self.fresh().bytes()].concat()[..]))
+            .unwrap_or_default();
         self.tx.write_record(cell, record.clone(), &[(field, count)])?;
         self.note(Op::On(cell, Act::Write(record)));
         self.note(Op::On(field, Act::Take(old)));
         self.note(Op::On(field, Act::Add(count.map_or(0, |count| count + 1))));
         Ok(())
+    }
+
+    /// Changes the count for `key`, and notes the record if that was read.
+    async fn change_as(&self, key: &[u8], cell: Key, change: FieldChange) -> Result<bool, Stop> {
+        let is_in = |stored: &Value| {
+            self.note(Op::On(cell, Act::Read(stored.clone())));
+            stored.bytes().starts_with(key)
+        };
+        let record = RecordKey { cell, start: Some(key.into()), is_in };
+        let field = model::field_of(cell);
+        let exists = self.tx.change_field(record, field, change).await?;
+        if !exists {
+            // The count is fetched along with the record.
+            self.note(Op::On(field, Act::Count(self.tx.count(field).await?)));
+        }
+        Ok(exists)
     }
 
     async fn change_field(&self, cell: Key, change: FieldChange) -> Attempted {
@@ -124,12 +154,11 @@ impl Body<'_> {
             FieldChange::Deduct(amount) => (deduct, amount + 1, 1),
             FieldChange::Take(amount) => (Act::Take as fn(i64) -> Act, amount + 1, 1),
         };
-        let result = self.tx.change_field(field, change).await;
+        let result = self.change_as(KEY, cell, change).await;
         let acts = match result {
             Ok(true) => vec![take(down), Act::Add(up)],
-            Ok(false) => vec![Act::Count(0)],
             Err(Stop::Retry) => vec![Act::Short(down)],
-            Err(_) => Vec::new(),
+            Ok(false) | Err(_) => Vec::new(),
         };
         acts.into_iter().for_each(|act| self.note(Op::On(field, act)));
         Ok(result.map(drop)?)

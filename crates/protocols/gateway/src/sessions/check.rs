@@ -114,7 +114,10 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
 /// No host may log a shape that one of its replicas might not know.
 fn check_shapes(request: &Request, format: Format) -> Verdict {
     let Request::Commit { parts, .. } = request else { return Ok(()) };
-    let is_known = format >= Format::V0_3 || !parts.iter().any(|it| it.1.creates_record_table());
+    let has_records = |(_, part): &(HostId, Part)| {
+        part.creates_record_table() || part.writes.iter().any(|it| matches!(it, Write::Expect(..)))
+    };
+    let is_known = format >= Format::V0_3 || !parts.iter().any(has_records);
     require(is_known, Shape::NO_RECORD_TABLES)
 }
 

@@ -112,6 +112,7 @@ impl Uses {
             let last = self.keys.entry(write.cell()).or_default();
             match write {
                 Write::Put(..) | Write::PutResult(..) => last.put = self.latest,
+                Write::Expect(..) => last.read = self.latest,
                 _ => last.written = self.latest,
             }
         }
@@ -133,6 +134,7 @@ impl Uses {
         };
         let is_clear_to_write = |write: &Write| match write {
             Write::Take(item) => is_clear(write.cell(), true) && is_clear(*item, true),
+            Write::Expect(key, _) => is_clear(*key, false),
             _ => self.keys.get(&write.cell()).is_none_or(|it| it.of_any_kind() < mark),
         };
         part.conditions.iter().all(|condition| is_clear(condition.key(), false))

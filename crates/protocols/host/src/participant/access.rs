@@ -79,6 +79,10 @@ impl<'a> Preview<'a> {
         let heads = part.conditions.iter().filter_map(|&condition| head_if_missing(condition));
         accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
         for write in &part.writes {
+            if let Write::Expect(key, _) = *write {
+                accesses.push(KeyAccess::new(key, Access::READ));
+                continue;
+            }
             let variable = self.variable(write.cell().var).ok_or(Refusal::Missing(write.cell()))?;
             match write.storing(Value::default()) {
                 Some(_) if !is_plain(variable) => return Err(Refusal::WrongKind(write.cell())),
@@ -125,7 +129,7 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
     let writable = |write: &Write| match write {
         Write::Set(_, value) | Write::Put(_, value) => is_storable(value),
         Write::Take(key) => key.index != 0,
-        Write::Add(..) | Write::SetResult(..) | Write::PutResult(..) => true,
+        Write::Add(..) | Write::SetResult(..) | Write::PutResult(..) | Write::Expect(..) => true,
         Write::TakeFirst(_) | Write::Update(_) => false,
     };
     part.creates.iter().all(creatable)
@@ -134,8 +138,8 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
         && are_distinct(taken(part))
 }
 
-/// Whether the versions that the part read are current, the variables that it creates are new, and
-/// the items that it takes are still there.
+/// Whether the versions that the part read are current, the records that it expects are there, the
+/// variables that it creates are new, and the items that it takes are still there.
 pub fn versions_match(state: &State, part: &Part) -> bool {
     let matches = |condition: &ReadCondition| match *condition {
         ReadCondition::Version(key, version) => state.version(key) == version,
@@ -143,7 +147,16 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
         // The part read a speculative value of a batch that was sent without it.
         ReadCondition::LeftBy(..) => !rules::SpeculativeValueIsChecked.kept(),
     };
+    let is_expected = |write: &Write| {
+        match write {
+        Write::Expect(key, start) => state.cell(*key).is_some_and(
+            |cell| matches!(&cell.content, Content::Value(it) if it.bytes().starts_with(start.bytes())),
+        ),
+        _ => true,
+    }
+    };
     part.conditions.iter().all(matches)
+        && part.writes.iter().all(is_expected)
         && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())
         && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
 }

@@ -159,6 +159,7 @@ impl Participant {
         let key = write.cell();
         let variable = step.state().variable(key.var).expect("a valid part's variables exist");
         let Effect { cell, besides } = match write {
+            Write::Expect(..) => return None,
             Write::Set(_, cell) if variable.timer().is_some() => {
                 variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
             }

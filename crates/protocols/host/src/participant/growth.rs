@@ -46,7 +46,7 @@ fn grows(part: &Part, state: &State) -> bool {
             // The size of a result that another host has yet to give is unknown.
             Write::PutResult(..) => added += LEAST_BYTES,
             Write::SetResult(key, _) => _ = cells.insert(key, LEAST_BYTES),
-            Write::Add(..) | Write::TakeFirst(_) | Write::Update(_) => {}
+            Write::Add(..) | Write::TakeFirst(_) | Write::Update(_) | Write::Expect(..) => {}
         }
     }
     for (key, weight) in cells {

@@ -201,4 +201,10 @@ fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
     for (&key, &bounds) in &attempt.presumed {
         parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
     }
+    for (cell, start) in attempt.presumed_records.values() {
+        let writes = &mut parts.entry(cell.host()).or_default().writes;
+        // Deferred steps come last in a part.
+        let at = writes.partition_point(|write| !write.is_step());
+        writes.insert(at, tessel_wire::Write::Expect(*cell, start.clone()));
+    }
 }

@@ -4,6 +4,8 @@
 //! [record table](Shape::RecordTable). A record is stored as in a map, but each of its counter fields
 //! holds a *pointer*: the index of the count, which follows from the key and the field's name.
 
+use std::collections::BTreeSet;
+
 use tessel_wire::{Shape, Value, VarId};
 use twox_hash::XxHash64;
 
@@ -68,6 +70,9 @@ impl RecordLayout {
         if Self::pointers(record).count() != counts.len() {
             let why = format!("a record map keeps the extension type {POINTER} for its counters");
             return Err(Error::Unencodable(why));
+        }
+        if BTreeSet::from_iter(counts.iter().map(|it| it.0)).len() != counts.len() {
+            return Err(Error::Invalid("two counter fields have the same hash at this key".into()));
         }
         Ok(counts)
     }

@@ -129,9 +129,7 @@ impl<K, V> TRecordMap<K, V> {
         field: &str,
         change: FieldChange,
     ) -> Attempt<()> {
-        let slot = Slot::of(tx, &self.any, &key).await?;
-        let exists = tx.core.change_field(slot.counter(field)?, change).await?;
-        if exists { Ok(()) } else { Err(slot.missing().into()) }
+        Slot::of(tx, &self.any, &key).await?.change(field, change).await
     }
 
     fn typed<T: Serialize + DeserializeOwned>(&self, tx: &Tx, value: &Dynamic) -> Result<T> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tessel_wire::{Key, Value, VarId};
-use tessel_worker::field_count;
+use tessel_worker::{FieldChange, RecordKey, field_count};
 
 use super::layout::{RecordLayout, field_of};
 use crate::key::Canonical;
@@ -62,7 +62,7 @@ impl<'a> Slot<'a> {
     }
 
     /// The cell of a counter field.
-    pub fn counter(&self, name: &str) -> Result<Key> {
+    fn counter(&self, name: &str) -> Result<Key> {
         let Self { map, layout, .. } = self;
         if !self.is_counter(name) {
             let all = layout.counters.join("`, `");
@@ -72,7 +72,24 @@ impl<'a> Slot<'a> {
         Ok(self.cell.var.at(RecordLayout::count_index(self.key.hashed.bytes(), name)))
     }
 
-    pub fn missing(&self) -> Error {
+    /// Changes a counter field.
+    pub async fn change(&self, name: &str, change: FieldChange) -> Attempt<()> {
+        let is_in = |stored: &Value| matches!(self.parse(stored), Ok((Some(_), _)));
+        let record = RecordKey { cell: self.cell, start: self.start()?, is_in };
+        let exists = self.tx.core.change_field(record, self.counter(name)?, change).await?;
+        if exists { Ok(()) } else { Err(self.missing().into()) }
+    }
+
+    /// The bytes of a cell that holds this key, as far as its record. No other key's bytes begin with a
+    /// key's, but they do not tell one handle from another.
+    fn start(&self) -> Result<Option<Value>> {
+        let entries = [(&self.key.place.key, Dynamic::Nil)];
+        let cell = value::encode(&&entries[..], self.tx.welcome.cluster)?;
+        let start = cell.bytes().split_last().filter(|_| cell.refs().is_empty());
+        Ok(start.map(|(_nil, start)| start.into()))
+    }
+
+    fn missing(&self) -> Error {
         Error::Invalid(format!("{} has no record with the key {}", self.map, self.key.place.key))
     }
 
@@ -138,21 +155,20 @@ impl<'a> Slot<'a> {
     }
 }
 
-/// One field of each of these records. It reads either that field's counts, or the records without any.
+/// One field of each of these records. It reads the records, and no counts but that field's.
 pub(super) async fn read_fields(tx: &Tx, slots: &[Slot<'_>], name: &str) -> Attempt<Vec<Dynamic>> {
-    let fields: Vec<_> = if slots.first().is_some_and(|slot| slot.is_counter(name)) {
-        let cells = slots.iter().map(|slot| slot.counter(name)).collect::<Result<Vec<_>>>()?;
-        let counts = tx.core.count_many(&cells).await?;
-        counts.into_iter().map(|stored| field_count(stored).map(Dynamic::from)).collect()
-    } else {
-        let cells = Vec::from_iter(slots.iter().map(|slot| slot.cell));
-        let stored = tx.core.read_many(&cells).await?;
-        slots
-            .iter()
-            .zip(&stored)
-            .map(|(slot, it)| slot.field_in(it, name))
-            .collect::<Attempt<_>>()?
-    };
+    let cells = Vec::from_iter(slots.iter().map(|slot| slot.cell));
+    let counters = slots.iter().filter(|slot| slot.is_counter(name)).map(|slot| slot.counter(name));
+    let counters = counters.collect::<Result<Vec<_>>>()?;
+    let (stored, counts) = tx.core.read_records(&cells, &counters).await?;
+    let mut fields = Vec::with_capacity(slots.len());
+    for (at, (slot, stored)) in slots.iter().zip(&stored).enumerate() {
+        let field = slot.field_in(stored, name)?;
+        fields.push(match counts.get(at) {
+            Some(count) => field.and(count.map(Dynamic::from)),
+            None => field,
+        });
+    }
     let Some(missing) = fields.iter().position(Option::is_none) else {
         return Ok(fields.into_iter().flatten().collect());
     };
