@@ -30,6 +30,8 @@ pub struct History {
     pub last_applied: BTreeMap<AttemptId, Time>,
     /// How many `ops` an attempt had when it first deferred an operation.
     pub deferred_after: BTreeMap<AttemptId, usize>,
+    /// When an attempt's worker began to run its deferred operations itself, by asking for a read.
+    pub taken_over: BTreeMap<AttemptId, Time>,
     /// The claims of jobs that attempts have deferred, each with the length of its lease.
     deferred_claims: BTreeMap<AttemptId, (Later, Duration)>,
     /// What the commits of such claims came to.
@@ -373,6 +375,14 @@ impl History {
                 match queries.first() {
                     Some((_, Query::Confirm { at, .. })) => {
                         self.attempt_mut(self.priorities[priority]).confirmed = Some(*at)
+                    }
+                    Some((_, Query::Read { .. })) => {
+                        if let Some(&id) = self.priorities.get(priority)
+                            && self.deferred_after.contains_key(&id)
+                            && self.attempt(id).returned.is_some()
+                        {
+                            self.taken_over.entry(id).or_insert(self.now);
+                        }
                     }
                     Some((_, Query::ConfirmedRead(_))) => {
                         self.confirmed_reads.insert((worker, message.id));

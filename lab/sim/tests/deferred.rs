@@ -10,7 +10,7 @@ use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::deferred::Deferred;
 use tessel_sim::history::End;
-use tessel_sim::{Fault, KindStep, Patience, Step, World, ms, rules};
+use tessel_sim::{Fault, Hardware, KindStep, Patience, Step, World, ms, rules};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::{HostId, Key, NodeId, Query, Shape, VarId, reclaim};
 use tessel_worker::{Items, Store};
@@ -332,4 +332,19 @@ fn known_issue_a_parked_pop_gets_an_item_though_newer_claims_stand() {
         assert!(is_done(world, pop), "the pop starved");
         Ok(())
     });
+}
+
+/// An older claim gets the item. The other's patience ends while a large entry is in the log.
+#[test]
+fn a_claim_hears_of_a_durable_change_though_a_large_entry_follows() {
+    let mut world = World::new(Hardware { mbit_per_second: Some(50), ..Hardware::plain(3, 3) }, 1);
+    world.run_for(ms(1000));
+    let [jobs] = queues(&mut world, [1]).unwrap();
+    let [_, second] = [1, 2].map(|worker| begin(&mut world, worker, [claim(&[jobs])]));
+    transact(&mut world, 0, [Put(jobs)]).unwrap();
+    world.run_for(ms(400));
+    world.call(0, Vec::from_iter((1..=8).map(|at| Fill(A.var.at(at), 1_000_000))));
+    world.run_for(ms(595));
+    let attempts = &world.history().calls[second].attempts;
+    assert!(attempts.len() > 1 || attempts[0].retried.is_some(), "the claim still stands");
 }

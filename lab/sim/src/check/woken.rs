@@ -45,7 +45,9 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
     };
     let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began).min(history.now);
     let deferred = attempt.deferred.iter().flat_map(|(operation, _)| operation.keys());
-    let deferred = deferred.map(|key| (key, attempt.retried.unwrap_or(reran)));
+    // A worker that runs the operations itself is like a rerun, whose reads and commit may take longer.
+    let stood_until = history.taken_over.get(&id).copied().or(attempt.retried).unwrap_or(reran);
+    let deferred = deferred.map(|key| (key, stood_until));
     let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, reran));
     // A request that is handed back waits for a second in its worker.
     let limit = if history.has_few_last_chances { 2 * SECOND } else { SECOND };

@@ -307,7 +307,9 @@ impl Leader {
             let claim = self.claims.lines.get_mut(ticket).expect("it stands until it is answered");
             let has_changed =
                 fingerprint(&claim.commit.proposal.part, step.state()) != claim.fingerprint;
-            self.turn_away(ticket, if has_changed { Unmet::Woken } else { Unmet::Retry }, step);
+            // A wakeup waits for the whole log. A worker that is told to retry reads the change at once.
+            let wakes = has_changed && !self.scheduler.large.would_delay(&claim.commit.proposal);
+            self.turn_away(ticket, if wakes { Unmet::Woken } else { Unmet::Retry }, step);
         }
         self.retry_ready(step);
         self.poll_looks(step);

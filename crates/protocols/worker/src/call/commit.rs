@@ -173,7 +173,7 @@ impl Call {
         self.confirm_conditions(attempt, must_stand).await
     }
 
-    pub(super) async fn confirm_conditions(
+    async fn confirm_conditions(
         &mut self,
         attempt: &Attempt,
         must_stand: bool,

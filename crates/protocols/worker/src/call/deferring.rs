@@ -12,7 +12,7 @@ use std::mem;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
-use tessel_wire::{Bounds, HostId, ReadCondition, Refusal, VarId, Write};
+use tessel_wire::{Bounds, HostId, Query, ReadCondition, Refusal, VarId, Write};
 
 use super::commit::{Parts, Sent};
 use super::{Call, Finish};
@@ -178,9 +178,16 @@ impl Call {
             && self.worker.session().may_stand()
     }
 
-    async fn is_stale(&mut self, attempt: &Attempt) -> Result<bool, Error> {
-        Ok(!attempt.view.is_empty()
-            && Box::pin(self.confirm_conditions(attempt, true)).await? != Finish::Done)
+    /// The answer is only advice, so it need not wait for any host's log as a confirmation would.
+    async fn is_stale(&mut self, Attempt { view, .. }: &Attempt) -> Result<bool, Error> {
+        if view.is_empty() || view.has_speculative_value() {
+            return Ok(!view.is_empty());
+        }
+        let check = |(host, conditions)| (host, Query::Extend { conditions, at: view.start() });
+        let queries = view.conditions().map(check).collect();
+        let (priority, attempt) = (self.locks().priority, self.locks().attempt);
+        let answers = Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
+        Ok(!view.is_confirmed_by(&answers))
     }
 
     /// The parts of a commit that takes from the supplies in `aim`, and may stand until `until`.
