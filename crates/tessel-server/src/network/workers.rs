@@ -39,10 +39,14 @@ const SPARE_BYTES: usize = limits::TRANSACTION_BYTES;
 /// With this much unsent, a worker's connection is closed.
 const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
 
-/// What to tell a worker in place of a refusal that its `format` lacks. Both mean that nothing was applied.
+/// What to tell a worker in place of a response that its `format` lacks. Both give the same outcome.
 fn in_format(message: &ToWorker, format: Format) -> Option<ToWorker> {
-    let Response::Refused(Refusal::Full(shortage)) = message.response else { return None };
-    let response = Response::Invalid(shortage.to_string());
+    let response = match &message.response {
+        Response::Refused(Refusal::Full(shortage)) => Response::Invalid(shortage.to_string()),
+        // An older worker may resolve a newer one's commit.
+        Response::Returned(returns) => Response::Committed(returns.timestamp),
+        _ => return None,
+    };
     (format < Format::V0_3).then_some(ToWorker { response, ..*message })
 }
 
@@ -281,4 +285,14 @@ fn receive(
 ) -> Result<(), Broken> {
     let deliver = |message| inputs.push(Input::Worker(id, message));
     worker.connection.receive(buffer, REQUEST_BYTES, deliver)
+}
+
+#[test]
+fn an_older_worker_is_told_of_a_commit_without_its_results() {
+    let (timestamp, results) = (Timestamp(7), Vec::new());
+    let response = Response::Returned(tessel_wire::deferred::Returns { timestamp, results }.into());
+    let message = ToWorker { id: RequestId(1), clock: timestamp, credits: 1, response };
+    let told = |format| in_format(&message, format).map(|it| it.response);
+    assert_eq!(told(Format::V0_2), Some(Response::Committed(timestamp)));
+    assert_eq!(told(Format::V0_3), None);
 }
