@@ -8,6 +8,7 @@
 //! commit. A body that has been told nothing yet may also presume that one bag or queue has room. That is
 //! checked before the body is told anything more.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 

@@ -183,8 +183,8 @@ impl Call {
         if view.is_empty() || view.has_speculative_value() {
             return Ok(!view.is_empty());
         }
-        let check = |(host, conditions)| (host, Query::Extend { conditions, at: view.start() });
-        let queries = view.conditions().map(check).collect();
+        let check = |conditions| Query::Extend { conditions, at: view.start() };
+        let queries = view.conditions().map(|(host, it)| (host, check(it.collect()))).collect();
         let (priority, attempt) = (self.locks().priority, self.locks().attempt);
         let answers = Box::pin(self.worker.query(priority, attempt, queries, Vec::new())).await?;
         Ok(!view.is_confirmed_by(&answers))
