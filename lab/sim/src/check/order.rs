@@ -50,9 +50,17 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     let mut transactions = transactions(history, serial)?;
     locate_cuts(&mut transactions);
     transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
+    // Queues do not always change in the order of acceptance, so a cut may have been located wrongly.
+    find_order(&transactions).or_else(|_| {
+        transactions.iter_mut().for_each(|tx| tx.lacks_from = None);
+        find_order(&transactions)
+    })
+}
+
+fn find_order(transactions: &[Transaction]) -> Verdict {
     let mut search = Search {
         placed: vec![false; transactions.len()],
-        transactions: &transactions,
+        transactions,
         state: FxHashMap::default(),
         dead_ends: FxHashSet::default(),
         first_stuck: Vec::new(),
