@@ -12,6 +12,7 @@ was possible in the state that its body went on to read.
 | A claim that moved its item into its own guard was slow, since the look waited for the claim's own undecided put. | By reading. | It has its guard prepared from the start. |
 | A large entry in the log held a claim up for seconds (P4). After each conflict the worker confirmed its reads, and a claim whose patience had ended was woken only once the whole log was durable. | Seeds of `--large --deferred`. | The worker checks its reads without waiting for the disk. Behind a large entry the host says to retry, and the worker reads the change. |
 | A worker of format 0.2 that resolved a newer worker's commit was sent results that it could not decode. | By reading. | It is sent only the timestamp. |
+| The record of a dead worker's take kept the variables in its results for as long as the record could be resolved (P5). | One of 5,000 seeds. | Once the session is known to be gone, results with handles are dropped from the record. |
 | A parked ordinary pop got none of 100 items, while three claims stood. A claim takes an item in the turn in which it comes, and the pop needs a round trip. | A story. | **Open.** The host could keep an item for a woken pop, but it cannot yet tell that pop's watch from an idle claim's. |
 
 ## The model check

@@ -253,6 +253,19 @@ fn releases_follow_holds() {
     });
 }
 
+/// The worker dies before it has released its commit, whose record is then kept for others to resolve.
+#[test]
+fn a_dead_workers_results_keep_nothing() {
+    holds(|world| {
+        let [jobs] = queues(world, [1])?;
+        post_only_handle(world, jobs)?;
+        world.hold(|packet| matches!(packet.reply(), Some(Reply::Returned(_))));
+        begin(world, 1, [claim(&[jobs])]);
+        world.inflict(Fault::KillWorker(1));
+        release(world)
+    });
+}
+
 // Standing.
 
 /// A claim has been told of an item, and its other host is preparing when a newer claim arrives.

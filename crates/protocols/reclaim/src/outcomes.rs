@@ -127,6 +127,15 @@ impl Orphans {
     /// Drops the records that have been kept for long enough, having first logged that they may be
     /// missing.
     pub fn forget(&mut self, keep: Retention, pace: Pace, now: Time, host: &mut SpeculativeState) {
+        // A record outlasts its session by far, and must not keep variables for that long.
+        let gone = self.sessions.values().filter(|orphan| orphan.gone_since.is_some());
+        for &id in gone.flat_map(|orphan| &orphan.commits) {
+            if let Some(Outcome::Returned(returns)) = host.state().outcome(id)
+                && returns.refs().next().is_some()
+            {
+                host.mutation(Mutation::Outcome(id, Some(Outcome::Committed(returns.timestamp))));
+            }
+        }
         let is_due = |since: Time| now - since >= pace.0.saturating_mul(keep.0);
         let due = self.sessions.extract_if(.., |_, orphan| orphan.gone_since.is_some_and(is_due));
         for id in due.flat_map(|(_, orphan)| orphan.commits) {
