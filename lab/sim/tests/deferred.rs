@@ -255,15 +255,16 @@ fn releases_follow_holds() {
 
 /// The worker dies before it has released its commit, whose record is then kept for others to resolve.
 #[test]
-fn a_dead_workers_results_keep_nothing() {
-    holds(|world| {
-        let [jobs] = queues(world, [1])?;
-        post_only_handle(world, jobs)?;
-        world.hold(|packet| matches!(packet.reply(), Some(Reply::Returned(_))));
-        begin(world, 1, [claim(&[jobs])]);
-        world.inflict(Fault::KillWorker(1));
-        release(world)
-    });
+fn a_dead_workers_results_keep_nothing() -> Verdict {
+    let hardware = Hardware { retention: tessel_reclaim::Retention(1000), ..Hardware::plain(3, 3) };
+    let world = &mut World::ready_on(hardware, 0)?;
+    let [jobs] = queues(world, [1])?;
+    post_only_handle(world, jobs)?;
+    world.hold(|packet| matches!(packet.reply(), Some(Reply::Returned(_))));
+    begin(world, 1, [claim(&[jobs])]);
+    world.inflict(Fault::KillWorker(1));
+    release(world)?;
+    world.judge(Fences::MayStay)
 }
 
 // Standing.

@@ -127,7 +127,7 @@ impl Orphans {
     /// Drops the records that have been kept for long enough, having first logged that they may be
     /// missing.
     pub fn forget(&mut self, keep: Retention, pace: Pace, now: Time, host: &mut SpeculativeState) {
-        // A record outlasts its session by far, and must not keep variables for that long.
+        // A record outlasts its session by minutes, and must not keep variables for that long.
         let gone = self.sessions.values().filter(|orphan| orphan.gone_since.is_some());
         for &id in gone.flat_map(|orphan| &orphan.commits) {
             if let Some(Outcome::Returned(returns)) = host.state().outcome(id)
