@@ -48,7 +48,8 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
     // A worker that runs the operations itself is like a rerun, whose reads and commit may take longer.
     let stood_until = history.taken_over.get(&id).copied().or(attempt.retried).unwrap_or(reran);
     let deferred = deferred.map(|key| (key, stood_until));
-    let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, reran));
+    let waited_until = if attempt.retried.is_some() { reran } else { stood_until };
+    let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, waited_until));
     // A request that is handed back waits for a second in its worker.
     let limit = if history.has_few_last_chances { 2 * SECOND } else { SECOND };
     for (key, answered) in deferred.chain(read) {
