@@ -26,4 +26,5 @@ was possible in the state that its body went on to read.
 | `guarded` | any one | 511,743 |
 | `crossed-guards` | none | 1,017,778 |
 
-The model leaves out handles in results, updates, and the end of a claim's patience.
+The search of `taken` with a failover and a move was stopped unfinished after 75 s on eight threads, with
+nothing found. The model leaves out handles in results, updates, and the end of a claim's patience.
