@@ -48,6 +48,8 @@ The proofs are in `replica/pairing.rs`, `node/rivals.rs` and `replica/skipping.r
 - An order that only changed a pair's home waited for the dead member, and `tessel remove --gone` waited with it.
 - Declaring a node gone seemed safe once the command had checked its hosts. In 3 of 6,000 seeds a pair formed around that node before the order reached it, and
   nothing could ever serve the host again. An override now lets the third member stand in. That is not automatic, since the gone node might return beside an old disk.
+- The first stand-in was the member that had last been dropped. Amid a move, the gone node may have given the newcomer a vote, and committed writes with it. The
+  survivor and the dropped member then outvoted the newcomer, and lost writes that a running node had. Both now stand in, so each quorum has both.
 
 ## The cost
 

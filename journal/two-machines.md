@@ -86,8 +86,23 @@ joins and replacements during an outage, which is when they are needed, or alway
 but nothing enforces it. With `--twins --machines`, 6 of 5,500 seeds failed while a machine could be destroyed beside a survivor's live original, and none
 of 5,500 once it could not. The second and third histories are expected failures in `tessel-cli/tests/processes/machines.rs`.
 
-With `--reshape` as well, one seed in 4,000 still reports different digests (3932). Its trace shows a destroyed node's paused original beginning a check in a
-term that is then used again, at another index. That is the false alarm above, by a process that the simulator does not forget. The check has been left as it is.
+## A copy of the lost machine's folder
+
+With `--reshape` as well, one seed in 4,000 still reported different digests, and it was taken for the false alarm above. That guess was wrong for seed 1867 of
+`--pairs --twins --machines --reshape` at `72bd9908`. Node 2 led term 5 and its machine was destroyed. Node 4 then led term 5 too, and a folder from before
+the loss came back. Raft assumes that no term has two leaders, and that nothing committed is lost, and the loss of a majority breaks both. Stories in
+`lab/sim/tests/dead_nodes/lost_machine.rs` show three kinds of harm, and `replica/src/lost_terms.rs` has a rule for each:
+
+| the copy has | harm | rule |
+| --- | --- | --- |
+| entries of a lost term | It wins an election, and acknowledged writes are lost. | The recovery leaps over 2^20 terms. |
+| a lost configuration | It does not wait for the node that has the last write, and elects one that lacks it. | A configuration from before a leap shortens no wait. |
+| lost entries in its snapshot | It never catches up, since Raft replaces nothing that is committed. | It is discarded once its leader contradicts it. |
+
+Two options were rejected on paper. If elections needed a second machine's vote, no term could be lost, but nor could a dead second machine be replaced.
+Discarding every replica whose log ends before a leap is simpler, but that may be the survivor, and the only copy on its machine. The leap needs nothing new
+on the wire or on disk. It costs two more bytes wherever a term is written, and at worst one more election during a recovery. It is a bound, and no proof: it fails
+if one machine holds half a million elections alone, or leaps again in a recovery and is lost again before the survivor hears of that.
 
 ## What it costs
 

@@ -511,7 +511,12 @@ impl Node {
             (self.has_ended(), matches!(message, replica::Message::Answer { .. }));
         match self.replicas.get_mut(&host) {
             _ if has_ended => {}
-            Some(hosted) => hosted.replica.handle_message(from, message, now),
+            Some(hosted) => {
+                hosted.replica.handle_message(from, message, now);
+                if hosted.replica.has_lost_commits() {
+                    self.match_replicas(now);
+                }
+            }
             None => self.answer_for_no_replica(from, host, &message),
         }
         if is_answer {

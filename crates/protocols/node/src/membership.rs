@@ -287,7 +287,9 @@ impl Node {
         let map = self.map().clone();
         let is_surplus = |&host: &HostId, hosted: &mut HostedReplica| {
             let is_held = map.holders(host).any(|node| node == self.id);
-            !(is_held || hosted.replica.is_ahead_of_map()) || hosted.replica.is_stale_lone_replica()
+            !(is_held || hosted.replica.is_ahead_of_map())
+                || hosted.replica.is_stale_lone_replica()
+                || hosted.replica.has_lost_commits()
         };
         for (host, hosted) in self.replicas.remove_if(is_surplus) {
             hosted.discard(now, &mut self.from_leaders);

@@ -13,6 +13,7 @@
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `second_machine` has a commit wait for two machines, if one holds a majority of the replicas;
+//! - `lost_terms` keeps what only a lost machine had from counting, if a copy of its folder returns;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `timekeeping` counts the time for which the host has no leader;
@@ -35,6 +36,7 @@ mod lag;
 mod leader_state;
 mod leader_transfer;
 mod log;
+mod lost_terms;
 mod pairing;
 mod patience;
 mod peers;
@@ -122,6 +124,8 @@ pub struct Replica {
     applied_configuration: Option<Point>,
     spread: Spread,
     rescue: Rescue,
+    /// See `lost_terms`.
+    has_lost_commits: bool,
     retiring: bool,
     sizes: Sizes,
     consensus: Consensus,
@@ -218,6 +222,7 @@ impl Replica {
             applied_configuration: None,
             spread: Spread::default(),
             rescue: Rescue::default(),
+            has_lost_commits: false,
             retiring: false,
         };
         replica.checker.note_restart(me);
@@ -481,6 +486,7 @@ impl Replica {
             self.lag.hear_of(commit);
         }
         match body {
+            _ if self.is_contradicted_by(&body) => self.has_lost_commits = true,
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Slowness { delays, probation_ticks } if current => {

@@ -3,7 +3,7 @@
 //! The entries are consecutive, starting with the one after `base`. Only applied entries are
 //! trimmed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use tessel_wire::NodeId;
 use tessel_wire::log::{Configuration, Entry, Point};
@@ -105,11 +105,11 @@ impl Log {
         self.stand_in.as_ref().filter(|stand_in| stand_in.at == self.last_logged().at)
     }
 
-    /// Gives `node` a vote that no entry records.
-    pub fn let_stand_in(&mut self, node: NodeId) {
+    /// Gives `nodes` votes that no entry records.
+    pub fn let_stand_in(&mut self, nodes: &BTreeSet<NodeId>) {
         let stand_in = self.stand_in.insert(self.last_logged().clone());
-        stand_in.learners.retain(|&learner| learner != node);
-        stand_in.voters.push(node);
+        stand_in.learners.retain(|learner| !nodes.contains(learner));
+        stand_in.voters.extend(nodes);
     }
 
     pub fn settled_configuration(&self) -> &Configuration {

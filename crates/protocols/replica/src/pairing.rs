@@ -53,6 +53,7 @@ use tessel_wire::log::Configuration;
 use tessel_wire::{Format, NodeId, Replication};
 
 use super::Replica;
+use crate::rules;
 use crate::timing::{LOG_OUT_TICKS, LOST_TICKS, PAIRING_TICKS};
 
 /// What a replica knows that bears on logging a member out.
@@ -173,17 +174,24 @@ impl Replica {
     /// Lets the third member stand in, if this replica's partner is `gone` and was declared so.
     pub(super) fn replace_partner(&mut self, gone: NodeId) {
         let (now, assignment) = (self.configuration(), &self.assignment);
-        // Until the pair is committed, the third member's quorums may still count. It may also be a learner again.
-        let before = self.consensus.log().settled_configuration().nodes();
-        let third = (before.chain(now.nodes()).chain(assignment.visited.iter().copied()))
-            .find(|node| !now.voters.contains(node));
+        // Until the pair is committed, the third member's quorums may still count. Once it is, the partner may
+        // have given the next learner a vote. If those are two nodes, every quorum must have both.
+        let is_out = |node: &NodeId| !now.voters.contains(node);
+        let before = self.consensus.log().settled_configuration();
+        let dropped = before.voters.iter().copied().find(is_out);
+        let next = now.learners.last().copied();
+        let next = next.filter(|_| dropped.is_none() || rules::EveryPossibleVoterStandsIn.kept());
+        let mut stand_ins = BTreeSet::from_iter(dropped.into_iter().chain(next));
+        if stand_ins.is_empty() {
+            stand_ins.extend(before.nodes().chain(assignment.visited.iter().copied()).find(is_out));
+        }
         let are_partners = now.voters == [self.me, gone] || now.voters == [gone, self.me];
-        if let Some(third) = third
+        if !stand_ins.is_empty()
             && are_partners
             && assignment.replicas.len() > 2
             && assignment.gone.contains(&gone)
         {
-            self.consensus.let_stand_in(third);
+            self.consensus.let_stand_in(&stand_ins);
             self.applied_configuration = None;
             self.apply_configuration();
         }

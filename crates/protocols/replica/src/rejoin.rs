@@ -43,8 +43,7 @@ use tessel_wire::{NodeId, Term};
 
 use super::Replica;
 use super::peers::Peers;
-use crate::rules;
-use crate::timing;
+use crate::{lost_terms, rules, timing};
 
 /// Where a founded log starts.
 const FIRST: Point = Point { term: Term(1), index: 1 };
@@ -387,12 +386,15 @@ impl Replica {
         from: NodeId,
         term: Term,
         end: Point,
-        known_replicas: KnownReplicas,
+        mut known_replicas: KnownReplicas,
     ) {
         if end == Point::default() {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
+        if lost_terms::may_be_lost(self.rejoin.known_replicas.since, end) {
+            known_replicas.since = known_replicas.since.max(self.rejoin.known_replicas.since);
+        }
         self.rejoin.hear_of(from, known_replicas);
         let is_first = self.rejoin.is_asking() && rules::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
@@ -428,7 +430,8 @@ impl Replica {
         if !self.rejoin.is_asking() || (!may_join() && rules::AskBeforeVoting.kept()) {
             return;
         }
-        self.start_after(self.rejoin.term);
+        let lost = self.last_lost_term(self.rejoin.furthest_end().term);
+        self.start_after(self.rejoin.term.max(lost.unwrap_or_default()));
         self.rejoin.phase = Phase::Behind;
         for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
             self.peers.renew_question(node);

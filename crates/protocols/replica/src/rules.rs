@@ -19,6 +19,12 @@ tessel_base::rules! {
     MovesEndOnTwoMachines,
     /// A restarted replica that finds a majority's disks gone also asks the nodes of unfinished moves.
     LostMajorityAsksAllVisited,
+    /// After a machine with a majority is lost, the host uses no term that the machine may have used.
+    LostTermsAreLeapt,
+    /// A configuration that may have been lost with that machine shortens no restarted replica's wait.
+    LostConfigurationsAreDoubted,
+    /// A replica is discarded if it took entries for committed that were lost with that machine.
+    LostCommitsAreDiscarded,
 
     // Restarting.
 
@@ -65,6 +71,8 @@ tessel_base::rules! {
     LaterRunsVoidVotes,
     /// In a pair, a restarted replica takes no part while an earlier run of its node could count.
     PairNeedsEndedRuns,
+    /// After an override, the last of a pair counts each node that may have voted with its lost partner.
+    EveryPossibleVoterStandsIn,
 
     // Counting the time without a leader.
 

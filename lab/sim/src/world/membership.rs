@@ -35,6 +35,8 @@ pub enum Order {
     Undrain(NodeId),
     /// It is noted as absent, as the placement controller would after 45 seconds.
     Miss(NodeId),
+    /// It is declared gone, even amid a move.
+    GoneAnyway(NodeId),
     /// Each host is to have this many replicas.
     Replicas(Replication),
 }
@@ -95,6 +97,10 @@ impl World {
             }
             Order::Undrain(node) if is_staying(&node) => drop(map.standings.remove(&node)),
             Order::Miss(node) if is_staying(&node) => drop(map.absent.insert(node)),
+            Order::GoneAnyway(node) => {
+                self.machine(node).condemned = true;
+                map.standings.insert(node, Standing::Gone);
+            }
             Order::Replicas(count) => map.set_replication(count),
             _ => return false,
         }

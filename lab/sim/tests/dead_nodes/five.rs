@@ -2,7 +2,6 @@
 
 use tessel_sim::{Order, Packet, rules};
 use tessel_wire::Replication;
-use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, ElectionKind, Message};
 
 use super::*;
@@ -65,6 +64,18 @@ fn the_directory_alone_does_so_on_five_machines_whatever_the_setting() {
         happen(world, [B, C, D, E].map(|node| Fault::Restart(node, Comeback::Intact)), SKIP_MS);
         assert!(world.leader(HostId::DIRECTORY).is_some() && world.leader(HOST).is_none());
         Ok(())
+    });
+}
+
+/// The directory has no machine to move to, and keeps its five.
+#[test]
+fn five_machines_serve_every_host_after_two_are_lost_a_minute_apart() {
+    holds(&Hardware::plain(5, 1), |world| {
+        happen(world, [Fault::PowerOff(A)], 60_000);
+        assert!(world.map().replicas_on(A).all(|host| host == HostId::DIRECTORY));
+        happen(world, [Fault::PowerOff(B)], 2000);
+        assert!(world.map().hosts.keys().all(|&host| world.leader(host).is_some()));
+        write(world, C)
     });
 }
 

@@ -1,6 +1,7 @@
 //! Stories in which nodes restart beside one that is dead, or seems so, and no operator helps.
 
 mod five;
+mod lost_machine;
 mod pairs;
 
 use tessel_base::Rule;
@@ -9,6 +10,7 @@ use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Serial, Verdict, order};
 use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Hardware, World, catching, ms};
+use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, Key, NodeId, VarId};
 
@@ -85,6 +87,12 @@ fn attempt(world: &mut World, node: NodeId, step: tessel_sim::Step, for_ms: u64)
 fn replica(world: &World, node: NodeId) -> ReplicaStatus {
     let copies = world.node(node).expect("the node is up").status().copies;
     copies.into_iter().find(|it| it.host == HOST).expect("the node has a replica").replica
+}
+
+/// Whether `packet` is for the host's replica on `node`, and is neither a question nor an answer.
+fn is_for(packet: &tessel_sim::Packet, node: NodeId) -> bool {
+    let is_of_host = matches!(packet.message, PeerMessage::Replica(HOST, _));
+    is_of_host && packet.to == node && packet.body().is_some()
 }
 
 fn is_waiting(world: &World, node: NodeId) -> bool {

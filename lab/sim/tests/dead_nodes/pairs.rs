@@ -78,6 +78,41 @@ fn an_override_lets_the_third_stand_in_for_one_of_a_pair_that_was_declared_gone(
     });
 }
 
+/// C is being replaced. B has the entry that drops C, and hears no more. A gives the newcomer a vote, commits
+/// a write with it, and is lost. B and C must not outvote the newcomer.
+#[test]
+fn an_override_does_not_pass_over_a_learner_that_the_gone_node_gave_a_vote() {
+    needs(rules::EveryPossibleVoterStandsIn, &Hardware::plain(7, 1), |world| {
+        happen(world, [Fault::Isolate(C)], 1000);
+        world.inflict(Fault::Order(Order::Miss(C)));
+        let limit = world.now() + ms(10_000);
+        while replica(world, B).voters != [A, B] {
+            assert!(world.step(limit), "C was never dropped");
+        }
+        world.hold(|packet| is_for(packet, B));
+        while replica(world, A).voters == [A, B] {
+            assert!(world.step(limit), "the newcomer never got a vote");
+        }
+        let newcomer = replica(world, A).voters.into_iter().max().unwrap();
+        regroup(world, &[A, newcomer]);
+        write(world, A)?;
+        happen(world, [Fault::Kill(A)], 0);
+        world.held().clear();
+        world.release();
+        // The directory may need the newcomer's vote.
+        world.hold(move |packet| {
+            [packet.from, packet.to].contains(&newcomer)
+                && !matches!(packet.message, PeerMessage::Replica(HostId::DIRECTORY, _))
+        });
+        happen(world, [Fault::Heal], 2000);
+        happen(world, [Fault::Order(Order::GoneAnyway(A))], 500);
+        assert!(world.map().has_dismissed(A));
+        world.tell_nodes(&Request::Override { host: HOST, gone: A });
+        attempt(world, B, Read(KEY), 2000);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_power_cut_at_any_step_of_logging_out_or_in_loses_nothing() {
     for (out_ms, in_ms) in (0..16).flat_map(|step| [(600 + 10 * step, 0), (2500, 25 * step)]) {

@@ -35,6 +35,8 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 use tessel_wire::log::{Ballot, Configuration, Entry, Point};
@@ -218,8 +220,8 @@ impl Consensus {
     }
 
     /// See [`Log::let_stand_in`]. Call [`Self::set_configuration`] next.
-    pub fn let_stand_in(&mut self, node: NodeId) {
-        self.raft.mut_store().log.let_stand_in(node);
+    pub fn let_stand_in(&mut self, nodes: &BTreeSet<NodeId>) {
+        self.raft.mut_store().log.let_stand_in(nodes);
     }
 
     /// See [`Log::trim`].

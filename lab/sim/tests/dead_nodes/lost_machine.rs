@@ -1,0 +1,87 @@
+//! A and B share a machine, which goes on without C and is then destroyed. Once the host has recovered, B
+//! comes back on a copy of its folder from just before the loss.
+
+use tessel_sim::{Order, rules};
+
+use super::*;
+
+const D: NodeId = NodeId(4);
+
+fn on(layout: &'static str) -> Hardware {
+    Hardware { layout, ..Hardware::plain(layout.len(), 1) }
+}
+
+/// A and B commit a write that is never acknowledged, and then elect a dozen leaders.
+fn go_on_without_c(world: &mut World) {
+    world.inflict(Fault::PowerOff(C));
+    world.call(0, [Set(KEY)]);
+    world.run_for(ms(100));
+    world.inflict(Fault::KillWorker(0));
+    elect_leaders(world);
+}
+
+fn elect_leaders(world: &mut World) {
+    for _ in 0..12 {
+        happen(world, [Fault::Isolate(A)], 1000);
+        happen(world, [Fault::Heal], 1000);
+    }
+}
+
+fn lose_machine(world: &mut World) {
+    happen(world, [Fault::BackUp(B), Fault::Destroy(A)], 100);
+    assert!(world.node(B).is_none());
+    happen(world, [A, B, C].map(|node| Fault::Restart(node, Comeback::Intact)), 3000);
+}
+
+#[test]
+fn the_copy_does_not_win_an_election_by_its_lost_terms() {
+    needs(rules::LostTermsAreLeapt, &on("aab"), |world| {
+        go_on_without_c(world);
+        lose_machine(world);
+        write(world, A)?;
+        happen(world, [A, B, C].map(Fault::Kill), 0);
+        world.inflict(Fault::Restart(B, Comeback::Old));
+        happen(world, [A, C].map(|node| Fault::Restart(node, Comeback::Intact)), 2000);
+        attempt(world, B, Read(KEY), 1000);
+        Ok(())
+    });
+}
+
+/// The copy's snapshot has writes that no second machine ever had.
+#[test]
+fn the_copy_does_not_keep_lost_writes_in_its_snapshot() {
+    let hardware = Hardware { log_limit: 2, ..on("aab") };
+    let story = |world: &mut World| {
+        go_on_without_c(world);
+        lose_machine(world);
+        write(world, A)?;
+        happen(world, restart(B, Comeback::Old), 0);
+        world.run_until("the copy to catch up", |world| replica(world, B).role == Role::Follower)
+    };
+    holds(&hardware, story);
+    assert!(rules::LostCommitsAreDiscarded.broken_in(|| tell(&hardware, 0, story)).is_err());
+}
+
+/// By the copy, C has been dropped for D. But only B and C have the last write.
+#[test]
+fn the_copy_waits_for_a_node_that_only_a_lost_configuration_dropped() {
+    needs(rules::LostConfigurationsAreDoubted, &Hardware { log_limit: 2, ..on("aabb") }, |world| {
+        happen(world, [Fault::Kill(C)], 1000);
+        world.hold(|packet| is_for(packet, D));
+        happen(world, [Fault::Order(Order::Miss(C))], 0);
+        world.run_until("C to be dropped", |world| replica(world, B).voters.len() == 2)?;
+        elect_leaders(world);
+        world.hold(|packet| is_for(packet, A) && packet.configurations().next().is_some());
+        lose_machine(world);
+        write(world, C)?;
+        regroup(world, &[C]);
+        happen(world, restart(B, Comeback::Old), 2000);
+        world.held().clear();
+        world.release();
+        happen(world, restart(C, Comeback::Intact).into_iter().chain([Fault::Heal]), 2000);
+        happen(world, [Fault::Kill(C)], 1000);
+        happen(world, [Fault::Order(Order::Miss(C))], 3000);
+        attempt(world, A, Read(KEY), 1000);
+        Ok(())
+    });
+}
