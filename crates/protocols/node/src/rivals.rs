@@ -82,8 +82,13 @@ impl Node {
                 self.outbox.send(peer, PeerMessage::RunState(run, RunState::Ended));
             }
             self.outbox.send(peer, PeerMessage::AskToVouch);
-        } else if replica.is_paired_with(peer) && self.predecessors().is_empty() {
-            self.outbox.send(peer, PeerMessage::RunState(self.run(), RunState::Unrivalled));
+        } else if replica.is_paired_with(peer) {
+            if self.predecessors().is_empty() {
+                self.outbox.send(peer, PeerMessage::RunState(self.run(), RunState::Unrivalled));
+            }
+            // The peer may have said as much before this replica's log had the pair.
+            self.trail(peer);
+            self.save_trail(peer);
         }
     }
 

@@ -39,6 +39,23 @@ fn after_45_seconds_both_survivors_come_back_from_a_power_cut_and_one_may_have_l
     }
 }
 
+/// B hears that A is unrivalled before it knows that they are a pair.
+#[test]
+fn one_that_has_been_rebuilt_vouches_for_the_other_after_a_power_cut() {
+    for comeback in [Comeback::Old, Comeback::Empty] {
+        holds(&three(), |world| {
+            world.inflict(Fault::BackUp(B));
+            pair_up(world)?;
+            happen(world, restart(B, comeback), 2000);
+            happen(world, [A, B].map(Fault::PowerOff), 100);
+            world.inflict(Fault::Restart(A, Comeback::Empty));
+            happen(world, [Fault::Restart(B, Comeback::Intact)], 1000);
+            assert!(!world.needs_word(A), "{comeback:?}");
+            write(world, B)
+        });
+    }
+}
+
 #[test]
 fn both_survivors_stop_together_and_come_back_on_other_machines() {
     holds(&three(), |world| {
