@@ -34,6 +34,10 @@ release could raise its host's clock to the highest. Both would be new variants 
 - **Charging a stalled pause in full.** Two cuts that a fault had stalled earned a rest of 32 s, and the
   simulator reported a reader that made no progress. What a pause counts for can now only double from
   one to the next.
+- **Letting a rerun wait for its cut as a snapshot does.** In torture's seed 4651, faults and load made the
+  pauses long, and reads of one or two keys waited 5 to 15 s for a rest to end. Many had counted as slow only
+  because their confirmation was late. That time no longer counts, and a rerun takes locks after half a
+  second. So while cuts are scarce, a slow reader holds up writers as it did before.
 
 ## What it costs
 

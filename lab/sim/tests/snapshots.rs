@@ -161,6 +161,36 @@ fn a_slow_reader_is_rerun_on_a_cut_and_holds_up_no_writer() {
 }
 
 #[test]
+fn a_rerun_whose_cut_is_slow_to_come_takes_locks() {
+    holds(3, |world| {
+        world.hold(|packet| matches!(message(packet), Some(Message::Pace)));
+        world.repeat(0, [Sleep(ms(10)), Set(A), Set(B)], ms(300));
+        let call = world.call(1, [Read(A), Sleep(ms(100)), Read(B)]);
+        assert_eq!(end_of(world, call)?, End::Done);
+        assert!(attempts(world, call).starts_with(&[false, false]));
+        assert_prompt(world, 1, 1200);
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_quick_reader_whose_confirmation_is_late_needs_no_cut() {
+    holds(3, |world| {
+        let call = world.call(2, [Read(A), Read(B), Sleep(ms(30))]);
+        world.run_for(ms(20));
+        world.hold(|packet| {
+            packet.from == THREE && matches!(packet.request(), Some(Request::Query(..)))
+        });
+        world.complete(0, [Set(B)])?;
+        world.run_for(ms(100));
+        world.release();
+        assert_eq!((end_of(world, call)?, attempts(world, call)), (End::Done, vec![false, false]));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_slow_reader_needs_only_its_own_hosts() {
     holds(2, |world| {
         world.inflict(Fault::Kill(TWO));

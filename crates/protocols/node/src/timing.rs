@@ -28,5 +28,7 @@ pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
 
 /// A cut starts again if a host takes longer than this over one of its rounds.
 pub const CUT_ROUND_TIMEOUT: Duration = MAX_BACKLOG;
+/// The longest that a transaction's rerun waits for a cut, before it takes locks instead.
+pub const RERUN_PATIENCE: Duration = part(WAKE_DEADLINE, 1, 2);
 /// Reads of a snapshot fail once the node that has their image has been silent for this long.
 pub const IMAGE_LOST_AFTER: Duration = UNREACHABLE_AFTER;

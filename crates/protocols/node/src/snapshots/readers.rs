@@ -2,6 +2,9 @@
 //!
 //! The node renews a reader's leases for as long as its connection and its lifetime last. If the
 //! connection ends they are left to expire, so that the worker can resume at another node.
+//!
+//! A reader that names its hosts is a transaction's rerun, which can use locks instead. So it is refused
+//! if its cut is slow to come.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,7 +28,9 @@ pub struct Readers {
 }
 
 struct Opening {
-    caller: Caller,
+    /// It is `None` once the caller has been refused.
+    caller: Option<Caller>,
+    refused_at: Time,
     scope: Scope,
     life_ms: u64,
     /// The node that has been asked for the cut, unless that request may have been lost.
@@ -54,11 +59,13 @@ impl Readers {
         if self.is_full(caller.conn) {
             return post.refuse(caller, "snapshots", limits::OPEN_REQUESTS);
         }
+        let mut refused_at = post.now + timing::RERUN_PATIENCE;
         if scope.needed.is_empty() {
-            scope.needed = post.all_hosts();
+            (scope.needed, refused_at) = (post.all_hosts(), Time::NEVER);
         }
-        let request = RequestId::default();
-        let opening = Opening { caller, scope, life_ms, cutter: None, request, led_at: post.now };
+        let (caller, request) = (Some(caller), RequestId::default());
+        let opening =
+            Opening { caller, refused_at, scope, life_ms, cutter: None, request, led_at: post.now };
         self.pursue(reader, opening, post);
     }
 
@@ -96,7 +103,9 @@ impl Readers {
         if let Reply::Opened(cut) = &reply {
             self.keep(reader, (cut.clone(), life_ms), next_renewal(post), post.now);
         }
-        post.respond(caller, reply);
+        if let Some(caller) = caller {
+            post.respond(caller, reply);
+        }
     }
 
     pub fn poll(&mut self, post: &mut Post) {
@@ -133,6 +142,11 @@ impl Readers {
     /// Sees to it that the node which leads the reader's first host has been asked for a cut.
     fn pursue(&mut self, reader: Reader, mut opening: Opening, post: &mut Post) {
         let (host, now) = (opening.scope.needed[0], post.now);
+        let refusal = Reply::Failed(Failure::Unreachable(host));
+        if let Some(caller) = opening.caller.take_if(|_| opening.refused_at <= now) {
+            opening.life_ms = 0;
+            post.respond(caller, refusal.clone());
+        }
         if let Some(leader) = post.gateway.sound_leader(host, now) {
             opening.led_at = now;
             if opening.cutter.replace(leader) != Some(leader) {
@@ -143,7 +157,7 @@ impl Readers {
             }
         } else if now - opening.led_at >= timing::UNREACHABLE_AFTER {
             self.asked.remove(&opening.request);
-            return post.respond(opening.caller, Reply::Failed(Failure::Unreachable(host)));
+            return opening.caller.map_or((), |caller| post.respond(caller, refusal));
         }
         self.opening.insert(reader, opening);
         self.wake_at(now + timing::HEARTBEAT);

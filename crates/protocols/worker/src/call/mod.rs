@@ -264,6 +264,7 @@ impl Call {
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
         let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
+        let was_slow_reader = self.was_slow_reader(&attempt, stopwatch);
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
             _ if !attempt.changes.deferred.steps.is_empty() => return Ok(self.rerun_in_place()),
@@ -280,7 +281,7 @@ impl Call {
             None => Finish::Done,
         };
         if finish == Finish::Rerun {
-            self.consider_cut(&attempt, stopwatch);
+            self.consider_cut(&attempt, was_slow_reader);
             self.plan_rerun(&attempt, noted.is_none(), may_pop_again);
             self.runs_in_place = !attempt.may_defer;
         } else if finish == Finish::Done {

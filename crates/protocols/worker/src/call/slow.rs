@@ -69,12 +69,19 @@ impl State {
 }
 
 impl Call {
+    /// Whether the body that has just ended only read, and was slow. Its confirmation does not count.
+    pub(super) fn was_slow_reader(&self, attempt: &Attempt, stopwatch: Stopwatch) -> bool {
+        attempt.changes.mutations() == 0
+            && !self.retried
+            && stopwatch.is_slow(self.prefetch.asks.len(), self.worker.0.driver.now())
+    }
+
     /// Decides whether an attempt that has met a conflict is to be rerun on a cut.
-    pub(super) fn consider_cut(&mut self, attempt: &Attempt, stopwatch: Stopwatch) {
+    pub(super) fn consider_cut(&mut self, attempt: &Attempt, was_slow_reader: bool) {
         let asked = &self.prefetch.asks;
         if attempt.changes.mutations() > 0 {
             self.cuts = Cuts::RuledOut;
-        } else if !self.retried && stopwatch.is_slow(asked.len(), self.worker.0.driver.now()) {
+        } else if was_slow_reader {
             let hosts = asked.keys().map(|key| key.host()).chain(attempt.view.hosts());
             let needed = BTreeSet::from_iter(hosts).into_iter().take(limits::HOSTS).collect();
             self.cuts = Cuts::Planned(Scope { needed, is_wide: false }.into());
