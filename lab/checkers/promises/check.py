@@ -496,9 +496,10 @@ class Run:
         self.audit(record)
         if not (self.has_recovered and have_stopped):
             return  # The run has failed, and no one can say what should be garbage.
+        record = judge.Record(judge.read_events(self.folder))  # The audit has added to it.
         baseline += 1  # The export is a variable too.
         self.await_reclaiming(
-            "idle", baseline + record.links_held() + laters.links_in_doubts(record)
+            "idle", baseline + record.links_held() + laters.kept_by_doubts(record)
         )
         (self.folder / "exit").touch()
         # Half of the workers exit, and the others are killed with their handles.

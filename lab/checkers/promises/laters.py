@@ -55,15 +55,17 @@ def one_result(record: Record) -> Iterator[tuple[str, str]]:
             yield "E12", f"{record.describe(call)} committed, with the results {answers}"
 
 
-def links_in_doubts(record: Record) -> int:
-    """How many links a live worker can reach only by resolving one of its doubts again."""
+def kept_by_doubts(record: Record) -> int:
+    """How many links and leases a live worker can reach only by resolving a doubt again."""
     lengths = {call.token: op[1] for call in record.applied for op in call.ops if op[0] == "chain"}
     walks = (call for call in record.calls.values() if call.begin.get("held"))
     held = {op[3] for call in walks for op in call.ops if op[:2] == ["same", "a link's mark"]}
-    doubts = (it for it in record.applied if it.outcome == "InDoubt" and it.kind == "fetch_later")
-    live = (call for call in doubts if call.worker not in record.killed)
+    doubts = (it for it in record.applied if it.outcome == "InDoubt" and "_later" in it.kind)
+    live = [call for call in doubts if call.worker not in record.killed]
     taken = {op[2] for call in live for op in call.ops if op[0] == "take"}
-    return sum(lengths.get(item, 0) for item in taken - held)
+    # A host's record keeps no lease. A worker keeps that of a result which no host can tell.
+    leases = [it for it in live if it.kind == "claim_later" and not it.results[-1]["got"]]
+    return sum(lengths.get(item, 0) for item in taken - held) + len(leases)
 
 
 def pours_in_order(record: Record) -> list[tuple[Call, list[Any]]]:
