@@ -118,21 +118,32 @@ impl WorkQueue {
 impl Lease {
     /// Ends the lease and the job.
     pub async fn finish(self, tx: &Tx) -> Result<(), Stop> {
-        let is_held = tx.cancel(self.0).await?.is_some() || !rules::FinishNeedsLease.kept();
+        let is_held = tx.cancel(self.0).await.map_err(lost_if_reclaimed)?.is_some()
+            || !rules::FinishNeedsLease.kept();
         if is_held { Ok(()) } else { Err(Error::LeaseLost.into()) }
     }
 
     /// Makes the lease expire `duration` after the commit.
     pub async fn extend(self, tx: &Tx, duration: Duration) -> Result<(), Stop> {
-        let is_held = tx.reschedule(self.0, Schedule::Unstarted(Span::Lease, duration)).await?;
+        let is_held = tx
+            .reschedule(self.0, Schedule::Unstarted(Span::Lease, duration))
+            .await
+            .map_err(lost_if_reclaimed)?;
         if is_held { Ok(()) } else { Err(Error::LeaseLost.into()) }
     }
 
     /// Ends the lease now. After `delay` the job is treated as if the lease had just expired.
     pub async fn put_back(self, tx: &Tx, delay: Duration) -> Result<(), Stop> {
-        let delivery = tx.cancel(self.0).await?.ok_or(Error::LeaseLost)?;
+        let delivery =
+            tx.cancel(self.0).await.map_err(lost_if_reclaimed)?.ok_or(Error::LeaseLost)?;
         tx.schedule(&Delivery { schedule: Due::After(delay).into(), ..delivery }).map(drop)
     }
+}
+
+/// A commit's record does not keep its lease, so a doubt may be resolved after that has expired and
+/// been reclaimed.
+fn lost_if_reclaimed(stop: Stop) -> Stop {
+    if let Stop::Error(Error::NotFound(_)) = stop { Error::LeaseLost.into() } else { stop }
 }
 
 /// A job that was too large for its lease could never be claimed, and would block the jobs behind it.

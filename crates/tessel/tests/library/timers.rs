@@ -154,6 +154,19 @@ async fn a_job_comes_again_until_it_has_had_its_tries() {
 }
 
 #[tokio::test]
+async fn a_lease_that_no_longer_exists_is_lost() {
+    on_one_host_and_two(async |here, there| {
+        let jobs = there.work_queue(2).await.unwrap();
+        here.atomically(async |tx| jobs.put(tx, 1_u32)).await.unwrap();
+        let mut id = claim(&here, &jobs, NEVER).await.lease.id().to_string();
+        id.push_str("999");
+        let lease = tessel::binding::adopt(&here, id.parse().unwrap()).cast::<Lease>().unwrap();
+        assert!(is_lost(&here, &lease).await);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn an_extended_lease_outlasts_its_first_duration_and_can_be_passed_on() {
     on_one_host_and_two(async |here, there| {
         let (jobs, hand) = (there.work_queue(2).await.unwrap(), here.mvar(None).await.unwrap());
