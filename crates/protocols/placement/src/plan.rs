@@ -233,6 +233,8 @@ impl<'a> Planner<'a> {
     fn spread(&self, host: HostId, replicas: &mut [NodeId]) {
         let has_grown = self.map.hosts[&host].len() == REPLICAS;
         for at in (1..replicas.len()).filter(|_| self.machines > 1) {
+            // Of five, several may go on sharing a machine. The last one chosen gives way, or they would take turns.
+            let at = if replicas.len() > REPLICAS { replicas.len() - at } else { at };
             let here = crowding(self.map, replicas[at], replicas);
             let others = [&replicas[..at], &replicas[at + 1..]].concat();
             let is_apart =

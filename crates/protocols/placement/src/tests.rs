@@ -56,6 +56,22 @@ fn a_new_cluster_needs_no_move() {
 }
 
 #[test]
+fn five_replicas_come_to_rest_on_a_drained_node_and_a_shared_machine() {
+    let mut map = cluster("a a a b c d");
+    map.set_replication(tessel_wire::Replication::Five);
+    map.standings.insert(NodeId(5), Standing::Drained);
+    let mut replan = || {
+        map.epoch += 1;
+        plan(&mut map);
+        Vec::from_iter(map.moves.values().map(|it| it.order))
+    };
+    let orders = replan();
+    assert!(!orders.is_empty());
+    assert_eq!(replan(), orders, "an unfinished order was replaced");
+    settle(&mut map);
+}
+
+#[test]
 fn the_third_permanent_node_brings_three_replicas() {
     let mut map = cluster("a b");
     join(&mut map, Member { permanent: false, ..members("c").remove(0) });
