@@ -208,8 +208,12 @@ class Record:
             )
         return max(by_core.values(), default=0)
 
-    def was_paused(self, call):
-        pauses = [pause for pause in self.events["worker_paused"] if pause["worker"] == call.worker]
+    def was_paused(self, call, at_least=0):
+        pauses = [
+            pause
+            for pause in self.events["worker_paused"]
+            if pause["worker"] == call.worker and pause["at"] - pause["began"] >= at_least
+        ]
         return any(pause["began"] < call.ended and call.began < pause["at"] for pause in pauses)
 
     def was_starved(self, began, ended):
@@ -651,7 +655,8 @@ def errors(record):
                 allowed.add("Full")
         if call.kind == "snapshot":
             promise = "S22"
-            if record.faults_during(call.began - 1, call.ended) or record.was_paused(call):
+            # A node renews its workers' leases, and each then has at least 5 s left.
+            if record.faults_during(call.began - 1, call.ended) or record.was_paused(call, 5):
                 allowed.add("SnapshotLost")
         record.examined[promise] += 1
         if call.outcome not in allowed and (call.outcome != "ok" or call.kind == "oversized"):

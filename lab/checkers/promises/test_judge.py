@@ -478,6 +478,15 @@ PLANTED = [
     (
         "errors",
         "S22",
+        "a snapshot is lost in a pause that is shorter than its lease",
+        lambda bad: [
+            *call(1, 1, 20, kind="snapshot", outcome="SnapshotLost"),
+            *event("worker_paused", 6 if bad else 14, worker=1, began=2),
+        ],
+    ),
+    (
+        "errors",
+        "S22",
         "a snapshot is lost with no fault",
         lambda bad: call(1, 1, 2, kind="snapshot", outcome="SnapshotLost" if bad else "ok"),
     ),

@@ -62,8 +62,10 @@ pub struct History {
     pub acceptances: FxHashMap<TxId, usize>,
     /// How many hosts have prepared each transaction.
     prepares: FxHashMap<TxId, usize>,
-    /// When each fault began or ended, and when each replica was discarded.
+    /// When each fault that could end a snapshot began or ended.
     pub upsets: Vec<Time>,
+    /// Which workers' clocks have leapt ahead, when, and how far.
+    pub leaps: Vec<(usize, Time, Duration)>,
     /// Whether some node's wall clock has ever been wrong.
     pub has_wrong_wall_clock: bool,
     /// The nodes that have ever been short of disk or memory.

@@ -6,6 +6,7 @@ use tessel_sim::check::{self, Promise, Serial, saved};
 use tessel_sim::history::{Attempt, Call, Commit, Draw, End, History};
 use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
+use tessel_wire::snapshot::Failure;
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Timestamp, TxId, VarId};
 use tessel_worker::Error;
@@ -420,4 +421,23 @@ fn a_watch_or_a_lagging_replica_is_noticed() {
     assert!(!is_tidy(&mut world), "a follower is behind");
     world.mend();
     assert!(is_tidy(&mut world));
+}
+
+#[test]
+fn an_attempt_on_a_cut_is_whole_and_fresh_and_loses_no_write() {
+    let failed = |why| End::Error(Error::Snapshot(why));
+    for (ops, end, is_right) in [
+        ([read(X, "a"), read(Y, "a")], End::Done, true),
+        ([read(X, "a"), read(Y, "")], End::Abandoned, false),
+        ([read(X, ""), read(Y, "")], End::Abandoned, false),
+        ([read(X, "a"), write(Y, "b")], End::Abandoned, true),
+        ([read(X, "a"), write(Y, "b")], End::Done, false),
+        ([read(X, "a"), read(Y, "a")], failed(Failure::Expired), false),
+        ([read(X, "a"), read(Y, "a")], failed(Failure::Lost(HostId(1))), false),
+    ] {
+        let mut story = Story::default();
+        story.commit(1, 5, &[write(X, "a"), write(Y, "a")]);
+        story.call(60_000, &ops, end.clone()).attempts[0].is_on_cut = true;
+        assert_eq!(story.broken().is_none(), is_right, "{ops:?} {end:?}");
+    }
 }

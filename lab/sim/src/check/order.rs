@@ -5,7 +5,7 @@
 //! transactions conflict. A history passes only if an order is found and replayed.
 //!
 //! Every attempt on a cut is in that order too, even one that was rerun. Its place must be between the
-//! start of its call and the start of its body.
+//! start of its call and the start of its body. If its call succeeded with it, it must have changed nothing.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
@@ -86,7 +86,10 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
         .collect();
     let mut transactions = Vec::new();
     for (number, call) in history.calls.iter().enumerate() {
-        let Some(attempt) = call.attempts.last().filter(|it| !it.is_on_cut) else { continue };
+        let Some(attempt) = call.attempts.last() else { continue };
+        if attempt.is_on_cut && !committed.contains_key(&number) {
+            continue;
+        }
         let id = (number, call.attempts.len() - 1);
         let (effect, known) = match (committed.get(&number), &call.end) {
             (Some(&(_, told)), _) => (Effect::Applied, told),
@@ -116,11 +119,15 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
             accepted,
         });
     }
+    let has_succeeded = |(number, nth): AttemptId| {
+        let call = &history.calls[number];
+        nth + 1 == call.attempts.len() && matches!(call.end, Some((_, End::Done)))
+    };
     let on_cuts = history.attempts().filter(|(_, attempt)| attempt.is_on_cut);
     transactions.extend(on_cuts.map(|(id, attempt)| Transaction {
         id,
         timestamp: Timestamp::NEVER,
-        effect: Effect::Dropped,
+        effect: if has_succeeded(id) { Effect::Nothing } else { Effect::Dropped },
         began: history.calls[id.0].began,
         known: attempt.began,
         ops: &attempt.ops,

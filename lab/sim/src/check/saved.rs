@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessel_base::Time;
 use tessel_wire::snapshot::Failure;
 use tessel_wire::{Timestamp, VarId};
-use tessel_worker::{Error, Items, Resolution};
+use tessel_worker::{Error, Items, Resolution, SNAPSHOT_LIFETIME};
 
 use super::reclaimed;
 use super::serial::Serial;
@@ -82,8 +82,13 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
             Error::Unreachable(Some(_)) if history.has_few_last_chances => {
                 !history.troubles.is_calm(call.worker, Time(0), *ended)
             }
+            Error::Snapshot(Failure::Expired) => {
+                let leaps = (history.leaps.iter())
+                    .filter(|it| it.0 == call.worker && (call.began..=*ended).contains(&it.1));
+                leaps.fold(*ended, |at, it| at + it.2) - call.began >= SNAPSHOT_LIFETIME
+            }
             // An image has one copy, and its lease goes by one clock. So any one fault may end it.
-            Error::Snapshot(Failure::Lost(_) | Failure::Expired) => {
+            Error::Snapshot(Failure::Lost(_)) => {
                 history.upsets.iter().any(|at| (call.began..=*ended).contains(at))
                     || !history.troubles.is_calm(call.worker, call.began, *ended)
             }

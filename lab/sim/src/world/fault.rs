@@ -93,6 +93,20 @@ pub enum Fault {
     StallConnection(usize, Duration),
 }
 
+impl Fault {
+    /// An image is in memory, and its leases go by no wall clock. A reader's end harms no other reader.
+    fn may_end_snapshots(&self) -> bool {
+        !matches!(
+            self,
+            Self::BackUp(_)
+                | Self::SetWallClock(..)
+                | Self::KillWorker(_)
+                | Self::ExitWorker(_)
+                | Self::Order(Order::Join | Order::Undrain(_) | Order::Replicas(_))
+        )
+    }
+}
+
 /// What a restarted node finds on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Comeback {
@@ -126,7 +140,12 @@ impl World {
     pub fn inflict(&mut self, fault: Fault) {
         let now = self.now();
         self.trace.note(now, format_args!("FAULT {fault:?}"));
-        self.history.borrow_mut().upsets.push(now);
+        if let Fault::SkewWorker(worker, leap) = fault {
+            self.history.borrow_mut().leaps.push((worker, now, leap));
+        }
+        if fault.may_end_snapshots() {
+            self.history.borrow_mut().upsets.push(now);
+        }
         match fault {
             Fault::Kill(node) => self.crash(node, true),
             Fault::PowerOff(node) => self.crash(node, false),

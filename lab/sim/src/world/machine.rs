@@ -296,7 +296,6 @@ impl World {
             }
             Effect::Disk(DiskJob::Discard(host)) => {
                 self.sight("replica discarded", id, id);
-                self.history.borrow_mut().upsets.push(self.agenda.now());
                 self.machine(id).disk.discards.push(host);
                 self.start_chores(id);
             }
