@@ -118,8 +118,11 @@ impl Tx {
             Source::Leaders => unreachable!("that is no cut"),
             Source::Snapshot(reader) => reader.look_up(wants).await?,
             Source::Rerun(reader) => {
-                let found = reader.look_up(wants).await;
-                let found = found.or_else(|_| self.with(|_| Err(Stop::Conflict)))?;
+                // What the cut lacks may have been made since, so only a leader can call it missing.
+                let found = match reader.look_up(wants).await {
+                    Ok(found) if found.iter().all(|it| it.2.found != Found::Missing) => found,
+                    _ => return self.with(|_| Err(Stop::Conflict)),
+                };
                 for (key, _, seen) in found.iter().filter(|it| !refs(&it.2.found).is_empty()) {
                     self.hold(&[key.var]);
                     self.hold(refs(&seen.found));

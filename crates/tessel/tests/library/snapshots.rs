@@ -163,3 +163,46 @@ async fn a_snapshot_has_records_counts_and_copied_variables_as_they_were() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_slow_reader_finds_a_variable_that_was_made_while_it_ran() {
+    let (tessel, _folder) = alone().await;
+    let (first, second) = (tessel.var(0).await.unwrap(), tessel.var(0).await.unwrap());
+    let newest = std::sync::Mutex::new(tessel.var(7).await.unwrap());
+    let write = async {
+        for n in 1.. {
+            let change = async |tx: &Tx| {
+                first.write(tx, n)?;
+                second.write(tx, n)?;
+                tx.var(7)
+            };
+            let made = tessel.atomically(change).await.unwrap();
+            *newest.lock().unwrap() = made;
+        }
+    };
+    let read = tessel.atomically(async |tx| {
+        let before = first.read(tx).await?;
+        sleep(Duration::from_millis(300)).await;
+        let made = newest.lock().unwrap().clone();
+        Ok(second.read(tx).await? - before + made.read(tx).await?)
+    });
+    tokio::select! {
+        sum = read => assert_eq!(sum.unwrap(), 7),
+        () = write => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn one_read_of_a_snapshot_may_be_larger_than_all_that_it_remembers() {
+    let (tessel, _folder) = alone().await;
+    let map = tessel.map::<u64, String>().await.unwrap();
+    let (var, text) = (tessel.var(1).await.unwrap(), "x".repeat(500_000));
+    for n in 0..40 {
+        tessel.atomically(async |tx| map.insert(tx, n, &text).await).await.unwrap();
+    }
+    let read = tessel.snapshot_for(Duration::from_secs(30), async |s| {
+        assert!(s.optional(async |s| var.write(s, 2)).await.is_err());
+        Ok(map.entries(s).await?.len())
+    });
+    assert_eq!(read.await.unwrap(), 40);
+}
