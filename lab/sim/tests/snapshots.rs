@@ -16,7 +16,7 @@ use tessel_wire::backup::Order;
 use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::snapshot::{Failure, Message};
-use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, Standing, VarId};
 use tessel_worker::Error;
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -97,6 +97,20 @@ fn a_snapshot_outlasts_a_change_of_leader_and_its_connection() {
         world.direct(2, ONE);
         world.inflict(Fault::Disconnect(2));
         world.run_for(ms(106_000));
+        assert_eq!(end_of(world, call)?, End::Done);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_outlasts_the_replica_that_it_was_taken_from() {
+    holds(4, |world| {
+        let call = world.snapshot(2, [Read(A), Sleep(ms(100_000)), Read(B)]);
+        world.run_for(ms(100));
+        world.complete(0, [Set(A), Set(B)])?;
+        world.inflict(Fault::Order(tessel_sim::Order::Stand(TWO, Standing::Drained)));
+        world.run_for(ms(101_000));
+        assert!(world.is_in_shape());
         assert_eq!(end_of(world, call)?, End::Done);
         Ok(())
     });

@@ -253,7 +253,7 @@ impl Node {
         }
         self.poll_shortages(now);
         self.answer_one_inquiry(now);
-        self.poll_snapshots(now);
+        self.poll_snapshots(now, effects);
         self.seek_detours(now);
         self.keys_left = KEYS_PER_TURN;
         self.serve_requests(now);
@@ -473,6 +473,9 @@ impl Node {
                 self.handle_snapshot_reply(from, message, now)
             }
             PeerMessage::ToHost(message) => {
+                if message.request.proposal().is_some() {
+                    self.snapshots.note_commit();
+                }
                 self.waiting_keys += tessel_hosted::key_count(&message.request);
                 self.requests.push_back((from, message))
             }

@@ -291,7 +291,8 @@ impl Node {
                 || hosted.replica.is_stale_lone_replica()
                 || hosted.replica.has_lost_commits()
         };
-        for (host, hosted) in self.replicas.remove_if(is_surplus) {
+        for (host, mut hosted) in self.replicas.remove_if(is_surplus) {
+            self.snapshots.inherit(host, hosted.images());
             hosted.discard(now, &mut self.from_leaders);
             tracing::info!(%host, "discarding this node's replica");
             self.discarding.insert(host);

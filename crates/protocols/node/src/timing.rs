@@ -30,5 +30,7 @@ pub const LAST_WORD_DELAY: Duration = SWEEP_INTERVAL;
 pub const CUT_ROUND_TIMEOUT: Duration = MAX_BACKLOG;
 /// The longest that a transaction's rerun waits for a cut, before it takes locks instead.
 pub const RERUN_PATIENCE: Duration = part(WAKE_DEADLINE, 1, 2);
+/// The longest that a page of a scan gives way to commits.
+pub const PAGE_DELAY_LIMIT: Duration = part(WAKE_DEADLINE, 1, 4);
 /// Reads of a snapshot fail once the node that has their image has been silent for this long.
 pub const IMAGE_LOST_AFTER: Duration = UNREACHABLE_AFTER;

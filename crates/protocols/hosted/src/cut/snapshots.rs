@@ -1,6 +1,7 @@
 //! How long a replica keeps the images of snapshots, and what it does for their readers.
 //!
-//! - An image lasts while some reader has a lease on it. It outlasts a change of leader.
+//! - An image lasts while some reader has a lease on it. It outlasts a change of leader, and its
+//!   replica too, except for the dormant variables that only the replica's files had.
 //! - The oldest images end once all of them pin too much memory.
 //! - While an image lasts, each collection here counts as used every variable that the image refers
 //!   to where the live state no longer does. This is Yuasa's deletion barrier. So whatever a reader
@@ -29,12 +30,27 @@ pub struct Snapshots {
     /// The last few that were ended for their memory, so that their readers can be told why.
     evicted: VecDeque<CutId>,
     sweep_at: Time,
+    /// Whether the replica and its files are gone.
+    is_detached: bool,
 }
 
 /// When each reader's lease ends. `None` stands for the node that is still making the cut.
 type Leases = BTreeMap<Option<Priority>, Time>;
 
 impl Images {
+    /// Takes the images of snapshots, if there are any, from a replica that is about to be discarded.
+    pub fn detach(&mut self) -> Option<Self> {
+        let mut images = std::mem::take(self);
+        images.stages.retain(|_, stage| matches!(stage, Stage::Readable(_)));
+        images.jobs.clear();
+        images.snapshots.is_detached = true;
+        (!images.stages.is_empty()).then_some(images)
+    }
+
+    pub fn has(&self, cut: CutId) -> bool {
+        self.stages.contains_key(&Owner::Snapshot(cut))
+    }
+
     /// Keeps an image that has no readers yet, for the node that is making its cut.
     pub fn keep_for_cutter(&mut self, cut: CutId, until: Time) {
         if let Some(leases) = self.snapshots.leases.get_mut(&cut).filter(|it| it.is_empty()) {
@@ -66,6 +82,9 @@ impl Images {
         };
         let on_disk = match reading::answer(image, read) {
             Ok(reply) => return Some(reply),
+            Err(_) if self.snapshots.is_detached => {
+                return Some(Reply::Failed(Failure::Lost(host)));
+            }
             Err(on_disk) => on_disk,
         };
         let fetch = image.start_fetch(self.snapshots.pinned.number(cut)?, on_disk);
@@ -83,13 +102,18 @@ impl Images {
 
     pub(crate) fn poll(&mut self, live: &mut SpeculativeState, now: Time, out: &mut Vec<Effect>) {
         self.count_displaced(live);
+        self.poll_leases(now, out);
+    }
+
+    /// Drops the images that have no readers left.
+    pub fn poll_leases(&mut self, now: Time, out: &mut Vec<Effect>) {
         if now >= self.next_timer() {
             self.sweep(now);
             out.extend(self.jobs.drain(..).map(Effect::Disk));
         }
     }
 
-    pub(crate) fn next_timer(&self) -> Time {
+    pub fn next_timer(&self) -> Time {
         match (self.jobs.is_empty(), self.snapshots.leases.is_empty()) {
             (false, _) => Time(0),
             (true, false) => self.snapshots.sweep_at,

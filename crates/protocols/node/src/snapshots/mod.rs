@@ -4,20 +4,24 @@
 //! - For any node's readers, it makes [cuts](tessel_hosted::cut) (`cutter`). Readers turn to the node
 //!   that leads the first of their hosts, so those that wait together share one cut.
 //! - It answers reads from its replicas' images, a little in each turn of the event loop (this file).
+//!   Scans give way to commits (`scans`).
 //!
-//! An image stays at the node that took it, so these messages go to nodes, and not through the
-//! gateway's search for leaders.
+//! An image stays at the node that took it, even if its replica moves away. So these messages go to
+//! nodes, and not through the gateway's search for leaders.
 
 mod cutter;
 mod post;
 mod readers;
 mod reads;
+mod scans;
 
 use std::collections::VecDeque;
 
 use tessel_base::{ConnId, Time};
 use tessel_gateway::Outgoing;
 use tessel_host::Owner;
+use tessel_hosted::cut::Images;
+use tessel_io::Effect;
 use tessel_wire::host::{self, FromHost, ToHost};
 use tessel_wire::snapshot::{CutId, Failure, Message, Read, Reply, Request};
 use tessel_wire::worker::{self, FromWorker};
@@ -28,6 +32,7 @@ pub use self::post::is_for_snapshots;
 use self::post::{Asker, Caller, Ids, Post};
 use self::readers::Readers;
 use self::reads::Reads;
+use self::scans::Scans;
 use super::Node;
 
 /// A turn answers no further read once its answers have this many bytes.
@@ -44,6 +49,9 @@ pub struct Snapshots {
     /// The reads of this node's images that wait for a turn, and those that wait for the disk.
     asked: VecDeque<Asked>,
     stalled: Vec<Asked>,
+    scans: Scans<Asked>,
+    /// The images of replicas that have been discarded, for as long as they have readers.
+    detached: Vec<(HostId, Images)>,
 }
 
 #[derive(Default)]
@@ -57,8 +65,18 @@ type Asked = (Asker, CutId, Read);
 
 impl Snapshots {
     pub fn new(seed: u64) -> Self {
-        let (parts, out, asked, stalled) = Default::default();
-        Self { ids: Ids::new(seed), parts, out, asked, stalled }
+        let (parts, out, asked, stalled, detached) = Default::default();
+        Self { ids: Ids::new(seed), parts, out, asked, stalled, scans: Scans::new(), detached }
+    }
+
+    pub fn note_commit(&mut self) {
+        self.scans.note_commit();
+    }
+
+    /// Takes over the images of a replica that is about to be discarded.
+    pub fn inherit(&mut self, host: HostId, images: &mut Images) {
+        self.detached.extend(images.detach().map(|images| (host, images)));
+        self.handle_fetched();
     }
 
     pub fn handle_left(&mut self, conn: ConnId) {
@@ -79,6 +97,8 @@ impl Snapshots {
     pub fn next_timer(&self) -> Time {
         let Parts { readers, reads, cutter } = &self.parts;
         let serve_at = if self.asked.is_empty() { Time::NEVER } else { Time(0) };
+        let sweeps = self.detached.iter().map(|(_, images)| images.next_timer());
+        let serve_at = sweeps.fold(serve_at.min(self.scans.next_timer()), Time::min);
         serve_at.min(readers.next_timer()).min(reads.next_timer()).min(cutter.next_timer())
     }
 }
@@ -135,11 +155,15 @@ impl Node {
         }
     }
 
-    pub(super) fn poll_snapshots(&mut self, now: Time) {
+    pub(super) fn poll_snapshots(&mut self, now: Time, effects: &mut Vec<Effect>) {
         if now < self.snapshots.next_timer() {
             return;
         }
         self.answer_reads(now);
+        self.snapshots.detached.retain_mut(|(_, images)| {
+            images.poll_leases(now, effects);
+            images.next_timer() != Time::NEVER
+        });
         let (Parts { readers, reads, cutter }, mut post) = self.snapshot_parts(now);
         readers.poll(&mut post);
         reads.poll(&mut post);
@@ -148,35 +172,48 @@ impl Node {
 
     fn tell_replica(&mut self, asker: Asker, message: Message, now: Time) -> Option<Reply> {
         let until = now + self.gateway.holds().pace.snapshot_lease();
-        let Some(hosted) = self.replicas.get_mut(&asker.host) else {
-            return is_for_snapshots(asker.id).then_some(lost(asker.host));
-        };
-        match message {
-            Message::Pace => return Some(hosted.pace(now)),
-            Message::Order(cut, order) => {
+        let host = asker.host;
+        match (message, self.replicas.get_mut(&host)) {
+            (Message::Pace | Message::Order(..), None) => return Some(lost(host)),
+            (Message::Pace, Some(hosted)) => return Some(hosted.pace(now)),
+            (Message::Order(cut, order), Some(hosted)) => {
                 let report = hosted.obey(Owner::Snapshot(cut), order, now, &mut self.from_leaders);
                 hosted.images().keep_for_cutter(cut, until);
                 return Some(Reply::Report(report));
             }
-            Message::Abandon(cut) => hosted.abandon_cut(Owner::Snapshot(cut), now),
-            Message::Keep(cut, readers) => hosted.images().keep(cut, &readers, until),
-            Message::End(cut, reader) => hosted.images().end_lease(cut, reader),
-            Message::Read(cut, reader, read) => {
-                hosted.images().keep(cut, &[reader], until);
-                self.snapshots.asked.push_back((asker, cut, read));
+            (Message::Abandon(cut), hosted) => hosted?.abandon_cut(Owner::Snapshot(cut), now),
+            (Message::Keep(cut, readers), _) => self.images(host, cut)?.keep(cut, &readers, until),
+            (Message::End(cut, reader), _) => self.images(host, cut)?.end_lease(cut, reader),
+            (Message::Read(cut, reader, read), _) => {
+                let Some(images) = self.images(host, cut) else { return Some(lost(host)) };
+                images.keep(cut, &[reader], until);
+                match read {
+                    Read::Keys(_) => self.snapshots.asked.push_back((asker, cut, read)),
+                    Read::Scan(_) => self.snapshots.scans.push((asker, cut, read), now),
+                }
             }
-            Message::Open(..) => {}
+            (Message::Open(..), _) => {}
         }
         None
     }
 
+    /// The images among which a cut's image of `host` would be.
+    fn images(&mut self, host: HostId, cut: CutId) -> Option<&mut Images> {
+        match self.snapshots.detached.iter_mut().find(|it| it.0 == host && it.1.has(cut)) {
+            Some((_, images)) => Some(images),
+            None => Some(self.replicas.get_mut(&host)?.images()),
+        }
+    }
+
     fn answer_reads(&mut self, now: Time) {
-        let mut bytes = 0;
-        while bytes < BYTES_PER_TURN
-            && let Some((asker, cut, read)) = self.snapshots.asked.pop_front()
+        self.snapshots.scans.begin_turn(now);
+        // Lookups come first, but a flood of them leaves each turn one page.
+        let (mut bytes, mut page) = (0, self.snapshots.scans.pop(now));
+        while let Some((asker, cut, read)) =
+            self.snapshots.asked.pop_front_if(|_| bytes < BYTES_PER_TURN).or_else(|| page.take())
         {
-            let reply = match self.replicas.get_mut(&asker.host) {
-                Some(hosted) => hosted.images().read(asker.host, cut, &read),
+            let reply = match self.images(asker.host, cut) {
+                Some(images) => images.read(asker.host, cut, &read),
                 None => Some(lost(asker.host)),
             };
             bytes += MIN_ANSWER_BYTES + reply.as_ref().map_or(0, Reply::weight);
