@@ -38,8 +38,13 @@ release could raise its host's clock to the highest. Both would be new variants 
   pauses long, and reads of one or two keys waited 5 to 15 s for a rest to end. Many had counted as slow only
   because their confirmation was late. That time no longer counts, and a rerun takes locks after half a
   second. So while cuts are scarce, a slow reader holds up writers as it did before.
+- **Believing a cut that a variable is missing.** A slow body that another thread had handed a new
+  variable failed with `NotFound`. A rerun now goes back to locks when its cut lacks a key.
+- **Dropping images with their replica.** A drain or a join, which is no fault, ended open snapshots.
 
 ## What it costs
 
-An image has one copy, so its snapshot is lost if that node restarts or its replica moves. The memory
+An image has one copy, so its snapshot is lost if that node restarts. If its replica moves, the node
+keeps the image, except for dormant variables, which were in the replica's files. Only the replica that took an
+image keeps what the image refers to, so another leader may reclaim that. The memory
 that it pins is estimated from what writes displace, and is not measured.

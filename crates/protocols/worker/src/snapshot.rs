@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessel_wire::snapshot::{Page, Scope};
+use tessel_wire::snapshot::{Contents, Page, Scope};
 use tessel_wire::{Found, Key, Term, Timestamp, Want, limits, worker::Reason};
 
 use super::changes::Changes;
@@ -90,7 +90,15 @@ impl Tx {
 
     /// What a snapshot has of an array, table, bag or queue, from this key on.
     pub async fn scan(&self, from: Key) -> Result<Page, Stop> {
-        Ok(self.snapshot_reader()?.page(from).await?)
+        let page = self.snapshot_reader()?.page(from).await?;
+        self.with(|state| {
+            if let Contents::Values(values) = &page.contents {
+                state
+                    .hosts_of_refs
+                    .extend(values.iter().flat_map(|it| it.refs()).map(|it| it.host));
+            }
+            Ok(page)
+        })
     }
 
     /// Asks now for the pages that [`Self::scan`] is soon to be called for.

@@ -195,7 +195,7 @@ async fn a_slow_reader_finds_a_variable_that_was_made_while_it_ran() {
 #[tokio::test]
 async fn one_read_of_a_snapshot_may_be_larger_than_all_that_it_remembers() {
     let (tessel, _folder) = alone().await;
-    let map = tessel.map::<u64, String>().await.unwrap();
+    let map = tessel.spread_map::<u64, String>().await.unwrap();
     let (var, text) = (tessel.var(1).await.unwrap(), "x".repeat(500_000));
     for n in 0..40 {
         tessel.atomically(async |tx| map.insert(tx, n, &text).await).await.unwrap();

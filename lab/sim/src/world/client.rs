@@ -217,7 +217,8 @@ impl World {
         self.sever(conn, reset, us(0));
     }
 
-    pub(crate) fn spawn<F>(&mut self, worker: usize, task: impl FnOnce(Context) -> F)
+    /// Has `worker` run a task.
+    pub fn spawn<F>(&mut self, worker: usize, task: impl FnOnce(Context) -> F)
     where
         F: Future<Output = ()> + 'static,
     {

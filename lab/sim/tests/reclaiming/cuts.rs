@@ -78,3 +78,39 @@ fn a_snapshot_reads_a_dormant_variable_off_the_event_loop_and_leaves_it_dormant(
         Ok(())
     });
 }
+
+#[test]
+fn a_snapshot_ends_only_once_the_handles_from_its_scans_are_safe() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let var = plant(world, 0, 2, A).unwrap();
+    let (told, is_safe) = std::sync::mpsc::channel();
+    world.spawn(2, async move |context| {
+        let snapshot = context.worker.snapshot(MINUTE).await.unwrap();
+        snapshot.tx().scan(A).await.unwrap();
+        let _handle = context.worker.hold(var);
+        snapshot.finish().await.unwrap();
+        told.send(context.worker.is_sure_of(var)).unwrap();
+    });
+    world.run_for(ms(500));
+    assert_eq!(is_safe.try_recv(), Ok(true));
+}
+
+#[test]
+#[should_panic(expected = "the next leader let the variable go")]
+fn known_issue_a_snapshot_keeps_what_it_refers_to_under_another_leader() {
+    let world = &mut World::ready(3, 3, 0).unwrap();
+    let var = plant(world, 0, 2, A).unwrap();
+    let call = world.snapshot(2, [Sleep(2 * MINUTE), Trace(A)]);
+    world.run_for(ms(100));
+    transact(world, 0, [Set(A)]).unwrap();
+    world.hold(|packet| {
+        matches!(packet.message, PeerMessage::Replica(HostId(1), _))
+            && [packet.from, packet.to].contains(&ONE)
+    });
+    world.run_for(MINUTE * 3 / 2);
+    let residence = world.residence(var);
+    world.release();
+    world.run_for(MINUTE);
+    assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+    assert!(residence != Residence::Gone, "the next leader let the variable go");
+}
