@@ -20,6 +20,22 @@ share the next cut. The writers may be owed 2 s of rest, so a few snapshots in a
 The cut has no timestamp. A change feed would need one: each hold could report its clock, and each
 release could raise its host's clock to the highest. Both would be new variants of the same orders.
 
+## Scans give way to commits
+
+A scan always has its next page asked for, so a node made one in every turn. In one run on eight cores,
+15,000 commits a second fell behind a stock-take. A node that has had a commit since its last page now
+rests from scans for seven times as long as that page's turn took. No page waits over 250 ms for that,
+and lookups never do. A fixed pause would not follow what a page costs, or how busy the node is.
+
+These are three alternating pairs of `dispatch --stock-take` at that rate, with 3 nodes and 30 million
+bins, in dev builds on eight cores of a busy machine. The builds also differed by a few other commits.
+Neither fell behind, and the third pair shows how much the machine's other work matters.
+
+| | moves' p50, ms | p99 of all calls, ms | slowest sum, s |
+| --- | --- | --- | --- |
+| a page in every turn | 3.4, 3.9, 8.4 | 8.6, 8.7, 31 | 1.5, 1.8, 3.4 |
+| with rests | 2.2, 1.4, 9.5 | 7.0, 5.2, 106 | 2.7, 2.2, 4.5 |
+
 ## What failed
 
 - **Refusing commits during a pause.** A gateway waited 10 ms before it tried again, which is many
