@@ -67,6 +67,48 @@ The third row's stall was a cycle that only a timeout of 90 ms broke. A consumer
 queue with its last attempt's lock on the empty rush queue. A put waited for that lock, and the overflow
 queue's holder had to give way to the put. Each host then made ten claims a second.
 
+## The figures on 32 cores
+
+These are release builds with 8 nodes, 2,400 unrelated worker processes (5,000 for `hot`), 3 million bins and 4 s
+a run. They are of `c771e0c4`, or of `79d67e2e` where marked §, so they include the shorter paths in the
+[node](short-path-in-the-node.md) and the [worker](short-path-in-the-worker.md). During the third pass of `c771e0c4` the
+virtual cores waited 116 s for real ones, against 11 and 18 s. [The figures of 0.2](hot-data.md) are from another such machine.
+
+| run | each run | target | |
+| --- | --- | --- | --- |
+| `dispatch` | 140,965; 135,991; 121,628 (0.2, alternating: 138,369; 127,164; 85,246) | | |
+| `--ordered --rush` | 140,668; 139,802; 122,075 | 85% of `dispatch` | met |
+| `--rush --rate 100000`, claims' p99 in ms | 29; 26; 71 (other kinds: 17; 15; 126) | 20 | missed |
+| `--setting var` | 34,504; 35,370; 29,874 | 50,000 | missed |
+| `--setting copied` | 124,832; 132,678; 112,127 | 80% of `dispatch` | met |
+| `--plain` | 19,851; 17,048; 17,080 | 45,000 | missed; nothing was tried |
+| `--records` § | 46,724; 42,666; 42,028 | | |
+| `--real`, flat out | 41,261; 36,143; 35,446, with p99s of 0.6 to 2.3 s | 80,000 within 20 ms | missed |
+| `--real --rate 60000` | 28,207; 23,753; 22,716 | | |
+| `--ordered --rush --classic` § | 29,640; 32,354; 29,498 | no slower than 0.2 | met |
+| `hot --kind var` | 167,752; 175,550; 162,830, with none starved | 200,000 | missed |
+| `hot --kind queue`, takes | 80,252; 66,584; 65,998 | 100,000 | missed |
+| with `--remote-hand` § | 48,434; 49,974; 52,674 | 50,000 | about met |
+
+The third run of `--real` failed its check of wakeups, with one late. All three at 60,000 a second still had calls open 4 s
+after the load, and were given up. They then failed most checks, including those of the bins, the jobs and in some runs
+their order. Unreported calls would explain that, but no such run has been left to drain. Every other run passed every check.
+
+`--records` alone loses nearly as much as `--real` does, so the records are the first thing to trace. A change of the
+setting took up to 1.2 s there, against 0.15 s without them.
+
+With 30 million bins and 8 s a run, `79d67e2e` alternated with 0.2:
+
+| `dispatch` | 0.2 | `79d67e2e` |
+| --- | --- | --- |
+| flat out | 113,397; 112,998; 107,192 | 126,943; 136,441; 125,744 |
+| its other kinds' p99, ms | 87; 100; 75 | 39; 29; 38 |
+| its claims' p99 | 541; 929; 1,412 | 25; 21; 29 |
+| `--rate 100000`, the worst p99 | not run | 15.6; 22.8; 21.6 |
+
+The claims in those runs of `79d67e2e` are deferred takes, which 0.2 lacks. `--classic` was not run at this size, so the
+gain is not divided between the new bodies and the shorter paths.
+
 ## What was not built
 
 A setting in a plain variable still logs a prepare at its host for each commit. One prepared read could
