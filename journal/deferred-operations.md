@@ -67,6 +67,9 @@ The third row's stall was a cycle that only a timeout of 90 ms broke. A consumer
 queue with its last attempt's lock on the empty rush queue. A put waited for that lock, and the overflow
 queue's holder had to give way to the put. Each host then made ten claims a second.
 
+The first cure dropped the call's locks at every attempt of its query. A query that took a lock on the same key
+then woke itself for ever, and hung the leader. Seed 2887 found that. The lock is now dropped once, as the query arrives.
+
 ## The figures on 32 cores
 
 These are release builds with 8 nodes, 2,400 unrelated worker processes (5,000 for `hot`), 3 million bins and 4 s

@@ -183,11 +183,6 @@ impl Scheduler {
         };
         let items = view.state.variable(var)?.items()?;
         if items.items.is_empty() {
-            // An earlier attempt may have locked it to keep it empty. If this one waited with that
-            // lock, it would hold up a put, for which the holder of its item may be waiting.
-            if requested_lock(ask, Access::READ).is_none() {
-                self.release_key(priority, ask.key);
-            }
             // A commit that relied on "empty" would have to give way to the older put.
             let is_doomed = patience == Patience::ForAll
                 && self.locks.has_older(ask.key, Access::READ, priority);
@@ -224,6 +219,18 @@ impl Scheduler {
                 (&ask.want, &seen.found)
             {
                 _ = self.acquire(priority, ask.key, Access::READ, view);
+            }
+        }
+    }
+
+    /// Drops those locks as the consumer asks again. If it waited with them, it would hold up a put, for
+    /// which the holder of its item may be waiting.
+    pub(super) fn stop_keeping_empty(&mut self, priority: Priority, asks: &[Ask]) {
+        for ask in asks.iter().filter(|ask| requested_lock(ask, Access::READ).is_none()) {
+            if matches!(ask.want, Want::Item { .. } | Want::SpeculativeTake)
+                && self.leases.remove_lock(priority, ask.key, Access::READ)
+            {
+                self.unlock(priority, ask.key, Access::READ);
             }
         }
     }

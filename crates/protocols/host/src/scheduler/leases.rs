@@ -88,6 +88,11 @@ impl Leases {
         lease.locks.extract_if((key, Access::empty())..=(key, Access::all()), is_on_key).collect()
     }
 
+    /// Returns whether the lease had that lock.
+    pub fn remove_lock(&mut self, priority: Priority, key: Key, access: Access) -> bool {
+        self.leases.get_mut(&priority).is_some_and(|lease| lease.locks.remove(&(key, access)))
+    }
+
     pub fn remove_other_locks(&mut self, priority: Priority, kept: Key) -> Vec<(Key, Access)> {
         let Some(lease) = self.leases.get_mut(&priority) else { return Vec::new() };
         lease.locks.extract_if(.., |(held, _)| *held != kept).collect()

@@ -133,6 +133,9 @@ impl Scheduler {
             // waiting.
             None
         } else {
+            if let Work::Query(priority, query) = &work {
+                self.stop_keeping_empty(*priority, query.asks());
+            }
             Some(Pending { asker, work, arrived: now, waited: None })
         }
     }

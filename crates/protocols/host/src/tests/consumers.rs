@@ -55,3 +55,16 @@ fn a_consumer_that_asks_again_no_longer_keeps_a_bag_empty() {
     b.send(12, Request::Query(priority(10), Query::Read { asks, at: Timestamp::NEVER }.into()));
     assert!(matches!(b.reply(11), Some(Reply::Vote(Vote::Committed(_)))));
 }
+
+#[test]
+fn a_consumer_that_also_locks_the_empty_bag_does_not_wake_itself_for_ever() {
+    let mut b = with_two_bags();
+    b.ask(10, RUSH, Want::Lock(Access::CHANGE), Lock::Shared);
+    let asks = vec![
+        Ask { key: RUSH, want: Want::Lock(Access::CHANGE), lock: Lock::Shared },
+        Ask { key: RUSH, want: Want::Item { taken: Taken::default() }, lock: Lock::None },
+    ];
+    b.send(11, Request::Query(priority(11), Query::Read { asks, at: Timestamp::NEVER }.into()));
+    b.send(0, Request::Leave(priority(10)));
+    assert!(matches!(b.reply(11), Some(Reply::Answer(Answer::Read { .. }))));
+}
