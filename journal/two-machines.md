@@ -119,3 +119,15 @@ between restarts on clusters of any size.
 `tessel-sim --machines` puts several nodes on a machine, and destroys machines whole. The usual checkers then find any
 result, read or wakeup that rested on the lost disks. With `CommitsWaitForSecondMachine` off, 98 of 500 seeds failed, a
 few of them by the false alarm above. The other three rules have stories in `lab/sim/tests/stories/machines.rs`.
+
+## What the leap of terms misses
+
+A review of `replica/src/lost_terms.rs` found these by reading. None has been reproduced. Each needs a folder of the lost
+machine to come back.
+
+- Whether to leap goes by the current map. If a replacement has recorded another machine first, or its neighbour was
+  dismissed, no one leaps, and the copy can win with lost terms. Leaping whenever most voters show no log would close it.
+- A copy distrusts its configuration once a peer's log ends in a leapt term. A peer with only an earlier snapshot does not
+  show that, so the copy may skip a node and win. The answer's term should count too.
+- If the survivor's tail from before the leap conflicts with the copy's snapshot and reaches its index, no leapt entry
+  contradicts the copy, and it never catches up.

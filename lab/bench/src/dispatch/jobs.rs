@@ -199,7 +199,7 @@ impl Jobs {
         let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
         let mut served_late = FxHashMap::<u32, Vec<_>>::default();
         for (serial, life) in self.lives() {
-            let has_stood = life.claim.sent < life.submit.sent;
+            let has_stood = life.claim.sent < life.submit.ended;
             if has_stood && life.claim.ended > life.submit.ended + SECOND {
                 let wait = life.submit.ended..life.claim.ended;
                 served_late.entry(life.claimer).or_default().push((serial, wait));

@@ -50,12 +50,10 @@ fn stood_briefly(history: &History, serial: &Serial, id @ (number, nth): Attempt
     let deferred = deferred.map(|key| (key, stood_until));
     let waited_until = if attempt.retried.is_some() { reran } else { stood_until };
     let read = model::surely_read(&attempt.ops[..own]).into_iter().map(|key| (key, waited_until));
-    // A request that is handed back waits for a second in its worker.
-    let limit = if history.has_few_last_chances { 2 * SECOND } else { SECOND };
     for (key, answered) in deferred.chain(read) {
         let news = serial.changes(key).iter().filter(|change| change.commit.sent > returned);
         if let Some(start) = news.map(|change| change.commit.verdicts[0].0).min()
-            && answered > history.troubles.calm_by(call.worker, start, limit)
+            && answered > history.troubles.calm_by(call.worker, start, SECOND)
         {
             return Promise::Woken.broken(format!(
                 "attempt {id:?} stood until {answered:?}, though {key:?} changed by {start:?}: {attempt:?}"

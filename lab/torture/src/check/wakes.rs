@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use tessel::Reason;
 
 use super::health::{Health, Limit};
-use super::progress;
 use crate::clock::{Nanos, SECOND};
 use crate::findings::{Findings, Promise};
 use crate::journal::{Attempt, Job};
@@ -43,15 +42,11 @@ pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
             findings.count("wakes_timed");
             let what = || format!("{call} stayed parked after a commit at {changed}");
             let wait = changed.max(attempt.end)..rerun;
-            // A call that has left its wait to a host may have been committing, and not waiting.
-            let was_woken =
-                call.attempts.get(place + 1).is_some_and(|it| it.reason == Reason::Woken);
-            let was_parked = was_woken || call.job.hand().is_none();
             Health::time_beside(
                 health.stalls_of(call.process),
-                wait.clone(),
+                wait,
                 health.excuses(call.process),
-                &if was_parked { WAKE } else { progress::served(health, &wait) },
+                &WAKE,
                 findings,
                 what,
             );
