@@ -15,8 +15,8 @@ promise check and the benchmark all judged what bodies saw, and timed calls from
   reference counts for each call. A claim that stood until its job came must return within a second of the submit.
 
 Two first guesses at time limits were wrong. Torture held every waiting take to the second of a wakeup, but most
-of the late ones were committing or waiting for locks, and were rerun as conflicts. Those now have a wakeup's
-second and a call's two, as an old pop has in all. A take that is rerun as woken still has one second. Likewise the
+of the late ones were committing or waiting for locks, and were rerun as conflicts. Giving those three seconds
+also excused claims that had really stood, so a review put the one second back. Torture therefore errs on the strict side. Likewise the
 benchmark counted a slow commit of a job that was already there as a late wakeup, which it never did for old claims.
 
 ## The runs

@@ -101,7 +101,7 @@ async fn status_names_the_hot_variable_the_oldest_transaction_and_what_is_parked
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_names_the_variable_that_calls_wait_for() {
     let rig = Rig::new(1);
-    let worker = rig.worker(1).await;
+    let worker = rig.worker(0).await;
     let ticket = worker.var(0_u32).await.unwrap();
     worker.register("ticket", &ticket).await.unwrap();
     let mut load = JoinSet::new();

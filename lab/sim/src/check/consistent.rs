@@ -61,11 +61,15 @@ fn reads_past_deferral(history: &History, id: AttemptId) -> Option<(&[Op], &[Op]
     let attempt = history.attempt(id);
     let own = &attempt.ops[..attempt.returned.map_or(attempt.ops.len(), |it| it.1)];
     let (before, after) = own.split_at(*history.deferred_after.get(&id)?);
-    // A body may take what it has added or put itself, without asking a host.
+    // A body may read what it has created, and take what it has added or put, without asking a host.
+    let made = model::keys(own, |act| matches!(act, Act::Create(_)));
     let fed = model::keys(own, |act| matches!(act, Act::Add(_) | Act::Put(_)));
     let read = |ops| {
         let mut ops = without_reads_of_own_writes(ops);
         ops.retain(|op| !matches!(op, Op::On(key, Act::Take(_) | Act::Pop(_) | Act::Overflow(_)) if fed.contains(key)));
+        ops.retain(
+            |op| !matches!(op, Op::On(key, act) if made.contains(key) && *act != Act::NotFound),
+        );
         model::keys(&ops, Act::observes)
     };
     (read(own) != read(before)).then_some((before, after))
