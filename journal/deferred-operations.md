@@ -95,7 +95,8 @@ virtual cores waited 116 s for real ones, against 11 and 18 s. [The figures of 0
 
 The third run of `--real` failed its check of wakeups, with one late. All three at 60,000 a second still had calls open 4 s
 after the load, and were given up. They then failed most checks, including those of the bins, the jobs and in some runs
-their order. Unreported calls would explain that, but no such run has been left to drain. Every other run passed every check.
+their order. Unreported calls explain that: a run on eight busy cores, at four times its capacity, was left to drain for 25 s.
+It passed every check but that of wakeups, of which 1,112 were late, by up to 6 s. Every other run passed every check.
 
 `--records` alone loses nearly as much as `--real` does, so the records are the first thing to trace. A change of the
 setting took up to 1.2 s there, against 0.15 s without them.

@@ -128,7 +128,7 @@ fn a_claim_does_not_stand_beside_an_item() {
         })
     };
     assert_eq!(judged(&[take(1..5_100, PLAIN), send(5_000..5_001, PLAIN)]), []);
-    assert_eq!(judged(&[take(1..9_000, PLAIN), send(5_000..5_001, PLAIN)]), [P6]);
+    assert_eq!(judged(&[take(1..9_000, PLAIN), send(5_000..5_001, PLAIN)]), [P4, P6]);
     let mut woken = take(1..6_200, PLAIN);
     woken.attempts.push(attempt(6_100..6_100, Reason::Woken, woken.saw().clone()));
     assert_eq!(judged(&[woken, send(5_000..5_001, PLAIN)]), [P4]);
