@@ -128,6 +128,7 @@ machine again, and was 3.5% slower: 77,907 (77,606 to 77,957) against 80,757 (80
 - [An internal `Retry` ended a Node.js process](retry-ends-node.md).
 - [One bad job ended the README's worker](readme-worker.md).
 - [An outage ended the README's worker](readme-worker-in-an-outage.md).
+- [An operation that no one awaited parked its call](unawaited-retry-parks.md). Fixed.
 
 ### Values and commands
 

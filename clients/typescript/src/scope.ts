@@ -1,6 +1,6 @@
 // Keeping count of a body's operations, so that one that was never awaited fails the attempt.
 
-import { TesselError } from "./errors.js";
+import { Retry, TesselError } from "./errors.js";
 import { FloatsRead } from "./floats.js";
 import type { Result } from "./later.js";
 import type { Connection, Waiter } from "./native.js";
@@ -29,6 +29,8 @@ export class Scope {
   forgotten = false;
   /** Whether the body has returned, and its attempt is waiting for the work that it left behind. */
   isLingering = false;
+  /** The retry that has been thrown in this scope, if any. */
+  #retry?: Retry;
   #requests = 0;
   #hasFailed = false;
   readonly #floats: FloatsRead;
@@ -55,8 +57,14 @@ export class Scope {
       const sent = this.#floats.restore(verb, args);
       return this.connection.now([verb, this.call, this.number, ...sent]);
     } catch (error) {
-      throw this.noted(error);
+      throw this.thrown(this.noted(error));
     }
+  }
+
+  /** Returns an error that is about to reach the program, after noting whether it is a retry. */
+  thrown(error: unknown): unknown {
+    if (error instanceof Retry) this.#retry = error;
+    return error;
   }
 
   /** Returns the error of a request, after noting whether it only unwinds a task. */
@@ -125,6 +133,8 @@ export class Scope {
       ended({ outcome: "failed", error });
     };
     const returned = (value: T) => {
+      // A body that swallows a retry still retries, whatever that has left unfinished.
+      if (this.#retry) return failed(this.#retry);
       const requests = this.#requests;
       this.forgotten = this.unfinished > 0;
       // A task that was not awaited may be between two operations. Let it start the next one first,
@@ -235,7 +245,7 @@ class Operation<T> extends Promise<T> implements Waiter {
   #finish(): void {
     if (!this.#settle || !this.#maySettle || !this.#isClaimed || this.#scope.forgotten) return;
     this.#scope.unfinished--;
-    this.#settle(this.#result);
+    this.#settle(this.#settle === this.#fail ? this.#scope.thrown(this.#result) : this.#result);
   }
 }
 

@@ -92,6 +92,22 @@ test("an operation whose result is ignored applies nothing, even if it has finis
   });
 });
 
+test("an operation whose result is ignored fails the call, even if it has retried", async () => {
+  await appliesNothing(async (tx) => {
+    await target.get(tx); // So the take retries at once.
+    target.take(tx);
+  });
+});
+
+test("a body that swallows a retry still retries, though it leaves operations behind", async () => {
+  const swallow = async (tx: Tx) => {
+    const [take, get] = [target.take(tx), source.get(tx)];
+    await take.then(() => get).catch(() => {});
+  };
+  assert.equal(await tessel.atomically((tx) => tx.orElse(swallow, () => "waits")), "waits");
+  await assert.rejects(tessel.atomically(swallow, { timeout: 200 }), { code: "Timeout" });
+});
+
 test("a branch runs alone, and with its own tx", async () => {
   await appliesNothing((outer) => outer.orElse(() => target.add(outer)).catch(() => {}));
   const branch = (tx: Tx) => tx.orElse((tx) => source.take(tx));

@@ -221,6 +221,24 @@ fn a_body_that_uses_an_outer_scope_inside_a_branch_cannot_commit() {
 }
 
 #[test]
+fn a_body_that_breaks_a_rule_fails_though_an_operation_has_retried() {
+    let client = Client::connect();
+    let empty = client.make("counter", 0.into());
+    for outcome in ["unawaited", "returned"] {
+        // Only a call that parks reaches this limit.
+        let call = client.start(request!["begin", 60]);
+        let scope = client.finish(call).unwrap()[0].clone();
+        if outcome == "returned" {
+            let branch = client.ask(request!["branch", call, scope]).unwrap();
+            assert_eq!(client.ask(request!["counter.add", call, scope, empty, 1]), error("Misuse"));
+            client.ask(request!["leave", call, branch, "returned", "never"]).unwrap();
+        }
+        assert_eq!(client.ask(request!["counter.take", call, scope, empty, 1]), error("Retry"));
+        assert_eq!(client.ask(request!["end", call, scope, outcome]), error("Misuse"));
+    }
+}
+
+#[test]
 fn a_reply_that_does_not_fit_is_delivered_later() {
     let (client, large) = (Client::connect(), Dynamic::from("x".repeat(100_000)));
     let (call, scope) = client.begin();

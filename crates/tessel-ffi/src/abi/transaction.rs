@@ -177,6 +177,11 @@ impl Transaction {
         let is_undone = |branch| body.undone.iter().any(|undone| undone.contains(branch));
         let is_busy =
             is_busy || !body.branches.is_empty() || !body.incomplete.iter().all(is_undone);
+        // A broken rule overrides a retry, or an operation that no one awaited could park the call. But
+        // a body that has swallowed a retry may return while the operations beside that one are running.
+        if let Some(rule) = self.misuse.or((outcome == "unawaited").then_some(UNAWAITED)) {
+            _ = binding::refuse(&self.body()?.tx, rule.into());
+        }
         let succeeded = self.judge(outcome, is_busy)?;
         self.body = None;
         self.call.end_body(succeeded && self.misuse.is_none());
