@@ -650,6 +650,23 @@ fn a_commit_from_before_a_leap_of_the_clock_keeps_no_fences() {
     }
 }
 
+/// The leader's own clock jumps, or its process is paused.
+#[test]
+fn a_commit_from_before_a_standstill_of_the_leader_keeps_no_fences() {
+    for seconds in [30, 86_400] {
+        let mut bench = Bench::new();
+        bench.wait_ms(10_000);
+        let born = bench.now.0;
+        bench.send(0, Request::QueryAndFence(id(born + 1)));
+        bench.now = bench.now + Duration::from_secs(seconds);
+        bench.send(0, Request::QueryAndFence(id(bench.now.0)));
+        assert!(Timestamp(born) < bench.speculative.state().watermark());
+        bench.prepare(born, Write::Add(COUNT, 1));
+        bench.wait_ms(15_000);
+        assert_eq!(bench.speculative.state().outcomes().len(), 0, "after {seconds} s");
+    }
+}
+
 #[test]
 fn a_slow_commit_gets_through_though_the_clock_keeps_leaping() {
     let (mut bench, second, mut leapt) = (Bench::new(), 1_000_000, 0);

@@ -13,23 +13,22 @@ use tessel_wire::Timestamp;
 use tessel_wire::log::Mutation;
 
 use crate::Step;
-use crate::rules;
+use crate::{rules, timing};
 
 /// How far ahead of the clock the bound is set. A busy host logs a new one when half of this is used.
 const HEADROOM: u64 = 1_000_000;
-/// An advance of the cluster's time by more than this at once is a leap, and not time that has passed.
-const LEAP: u64 = HEADROOM / 2;
-const LEAPS_KEPT: usize = 128;
+/// The leader counts the time that it sees pass in stretches of at least this length.
+const STRETCH: Duration = Duration::from_secs(1);
+const STRETCHES_KEPT: usize = timing::MAX_WATERMARK_PAUSE.as_secs() as usize;
 
 #[derive(Clone, Debug)]
 pub struct HostClock {
     timestamp: Timestamp,
     /// The cluster's time. Keeping up with it makes different hosts' validity intervals overlap.
     cluster: Clock,
-    /// When this leader began.
-    began: Time,
-    /// From where to where the cluster's time has lately leapt.
-    leaps: VecDeque<(Timestamp, Timestamp)>,
+    /// The latest stretches, each with the cluster's time at its end and the length that it counts for.
+    stretches: VecDeque<(Timestamp, Duration)>,
+    stretch_began: Time,
     first: Timestamp,
     durable_bound: Timestamp,
     /// The bounds that are logged but not yet durable.
@@ -47,8 +46,8 @@ impl HostClock {
         let mut clock = Self {
             timestamp: first,
             cluster,
-            began: step.now,
-            leaps: VecDeque::new(),
+            stretches: VecDeque::new(),
+            stretch_began: step.now,
             first,
             durable_bound,
             pending_bounds,
@@ -72,23 +71,31 @@ impl HostClock {
         self.cluster.read(now)
     }
 
-    /// How long ago the cluster's time was `timestamp`, as far as this leader has seen time pass.
+    /// For how long this leader has run since the cluster's time was `timestamp`. That leaves out the
+    /// leaps of other clocks, and most of any time for which the leader stood still or its own clock leapt.
     pub fn age(&self, timestamp: Timestamp, now: Time) -> Duration {
-        let apparent = self.cluster_time(now).0.saturating_sub(timestamp.0);
-        let leapt = self.leaps.iter().map(|&(from, to)| to.0.saturating_sub(from.max(timestamp).0));
-        Duration::from_micros(apparent.saturating_sub(leapt.sum())).min(now - self.began)
+        let part_after = |(end, length): (Timestamp, Duration)| {
+            length.min(Duration::from_micros(end.0.saturating_sub(timestamp.0)))
+        };
+        self.stretches.iter().copied().chain([self.current_stretch(now)]).map(part_after).sum()
+    }
+
+    /// Notes that the leader is running.
+    pub fn tick(&mut self, now: Time) {
+        if now - self.stretch_began >= STRETCH {
+            self.stretches.push_front(self.current_stretch(now));
+            self.stretches.truncate(STRETCHES_KEPT);
+            self.stretch_began = now;
+        }
+    }
+
+    /// A leader that has fences runs at least once in each lifetime of a fence.
+    fn current_stretch(&self, now: Time) -> (Timestamp, Duration) {
+        (self.cluster_time(now), (now - self.stretch_began).min(timing::FENCE_LIFETIME))
     }
 
     pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
-        let from = self.cluster_time(now);
         self.cluster.observe(timestamp, now);
-        let to = self.cluster_time(now);
-        if to.0.saturating_sub(from.0) > LEAP {
-            if self.leaps.len() == LEAPS_KEPT {
-                self.leaps.pop_front();
-            }
-            self.leaps.push_back((from, to));
-        }
     }
 
     /// Returns the end of a read's validity interval. The clock catches up with the cluster's time

@@ -178,7 +178,7 @@ impl Participant {
 
     /// If the watermark refuses this transaction, the watermark is held still for twice the
     /// transaction's age. A large commit may wait that long for a slow link, and its rerun would
-    /// otherwise be too old again. A leap of the cluster's time does not count towards that age.
+    /// otherwise be too old again. A leap of any clock does not count towards that age.
     pub(super) fn allow_for_rerun(&mut self, id: TxId, step: &Step) {
         if id.born < step.state().watermark() {
             let allowance = 2 * self.clock.age(id.born, step.now);
@@ -194,6 +194,7 @@ impl Participant {
     /// Disposes of the old records that no worker will release. Old batches are handed to the gateway
     /// to be forgotten. Old fences are deleted, after the watermark has been raised past them.
     pub fn sweep(&mut self, step: &mut Step, out: &mut Vec<Output>) {
+        self.clock.tick(step.now);
         if step.now < self.sweep_at {
             return;
         }
