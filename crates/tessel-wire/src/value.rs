@@ -21,6 +21,8 @@ enum Repr {
         len: u8,
         bytes: [u8; INLINE_BYTES],
     },
+    /// No reference, and the bytes in one allocation.
+    Plain(ThinArc<(), u8>),
     /// One reference and little else, in an allocation of 64 bytes.
     Handle(triomphe::Arc<Handle>),
     /// One reference and the bytes, in one allocation. The links of lists and trees are like this.
@@ -54,8 +56,11 @@ impl Value {
             handle.bytes[..bytes.len()].copy_from_slice(bytes);
             return Self(Repr::Handle(handle.into()));
         }
-        if bytes.len() > INLINE_BYTES || !refs.is_empty() {
+        if !refs.is_empty() {
             return Self(Repr::Shared(Arc::new(Shared { bytes: bytes.into(), refs: refs.into() })));
+        }
+        if bytes.len() > INLINE_BYTES {
+            return Self(Repr::Plain(ThinArc::from_header_and_slice((), bytes)));
         }
         let mut inline = [0; INLINE_BYTES];
         inline[..bytes.len()].copy_from_slice(bytes);
@@ -65,6 +70,7 @@ impl Value {
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {
             Repr::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Repr::Plain(plain) => &plain.slice,
             Repr::Handle(handle) => &handle.bytes[..usize::from(handle.len)],
             Repr::Link(link) => &link.slice,
             Repr::Shared(shared) => &shared.bytes,
@@ -73,7 +79,7 @@ impl Value {
 
     pub fn refs(&self) -> &[VarId] {
         match &self.0 {
-            Repr::Inline { .. } => &[],
+            Repr::Inline { .. } | Repr::Plain(_) => &[],
             Repr::Handle(handle) => std::slice::from_ref(&handle.var),
             Repr::Link(link) => std::slice::from_ref(&link.header.header),
             Repr::Shared(shared) => &shared.refs,

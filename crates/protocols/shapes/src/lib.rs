@@ -9,15 +9,17 @@ mod behaviour;
 mod items;
 mod lone;
 mod paging;
+mod sharing;
 mod table;
 mod timer;
 
 use std::ops::Deref;
 
+use smallvec::SmallVec;
 use tessel_wire::{Cell, Shape, Timestamp, Value, VarId};
 use triomphe::Arc;
 
-pub use self::array::{Array, prefetch};
+pub use self::array::Array;
 pub use self::behaviour::{Behaviour, Effect, KeyAccess, Mutations, is_storable};
 pub use self::items::Items;
 pub use self::paging::{SCAN_REFS, page};
@@ -91,6 +93,16 @@ impl Variable {
     pub fn timer(&self) -> Option<&Value> {
         if let Self::Timer(timer) = self { timer.delivery() } else { None }
     }
+}
+
+/// Starts to load these elements into the processor's cache, if they are of arrays or tables.
+pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Variable, u64)>) {
+    let mut of_tables = SmallVec::<[(&Table, u64); 64]>::new();
+    array::prefetch(elements.filter_map(|(variable, index)| {
+        of_tables.extend(variable.table().map(|table| (table, index)));
+        if let Variable::Array(array) = variable { Some((&**array, index)) } else { None }
+    }));
+    table::prefetch(of_tables.into_iter());
 }
 
 impl Deref for Variable {

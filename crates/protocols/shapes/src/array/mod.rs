@@ -12,7 +12,7 @@ use tessel_wire::{Cell, Content, Shape, Timestamp, VarId, limits};
 pub use self::pages::PAGE_CELLS;
 use self::pages::{Page, Pages};
 use crate::paging::{Refers, scan_page};
-use crate::{Behaviour, Mutations, Variable, lone};
+use crate::{Behaviour, Mutations, lone};
 
 /// See the [module](self).
 #[derive(Clone, Debug)]
@@ -119,12 +119,9 @@ impl PartialEq for Array {
     }
 }
 
-/// Starts to load these elements into the processor's cache, if they are arrays'.
-pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Variable, u64)>) {
-    pages::prefetch(elements.filter_map(|(variable, index)| match variable {
-        Variable::Array(array) => Some((&array.pages, index as usize)),
-        _ => None,
-    }));
+/// Starts to load these elements into the processor's cache.
+pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Array, u64)>) {
+    pages::prefetch(elements.map(|(array, index)| (&array.pages, index as usize)));
 }
 
 /// One mutation for each run of written cells. A run that would make a huge mutation is split.

@@ -16,6 +16,8 @@ use tessel_wire::Cell;
 // cannot.
 use triomphe::Arc;
 
+use crate::sharing::{prefetch_shared, unshare};
+
 /// Small, because a write to a page that a snapshot shares copies the page.
 pub const PAGE_CELLS: usize = u128::BITS as usize;
 const CHAPTER_PAGES: usize = 256;
@@ -180,19 +182,6 @@ pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     for &(page, place) in &wanted {
         prefetch_shared(&page.cells, page.rank(place));
     }
-}
-
-/// A write also reads the slice's reference count, which is stored just before it.
-fn prefetch_shared<T>(shared: &[T], index: usize) {
-    prefetch_index(shared, 0);
-    prefetch_index(shared, index);
-}
-
-fn unshare<T: Clone>(shared: &mut Arc<[T]>) -> &mut [T] {
-    if !shared.is_unique() {
-        *shared = shared.iter().cloned().collect();
-    }
-    Arc::get_mut(shared).expect("no one else has it")
 }
 
 #[test]

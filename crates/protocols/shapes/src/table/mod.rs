@@ -7,13 +7,16 @@
 //!
 //! In a record table, a field's count of zero is empty in this sense too.
 
+mod trie;
+
 use std::iter::once;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId};
 
+use self::trie::Trie;
 use crate::behaviour::value_of;
 use crate::paging::{Refers, scan_page};
 use crate::{Behaviour, Mutations};
@@ -28,7 +31,7 @@ pub struct Table {
     /// What an unwritten counter and an unwritten value hold.
     zero: Cell,
     empty: Cell,
-    written: OrdMap<u64, Cell>,
+    written: Trie,
     /// The version and the index of each written value that is empty.
     tombstones: OrdSet<(Timestamp, u64)>,
     /// See [`Mutation::Purged`].
@@ -44,7 +47,7 @@ impl Table {
             shape,
             zero,
             empty,
-            written: OrdMap::new(),
+            written: Trie::default(),
             tombstones: OrdSet::new(),
             purged: Timestamp::NEVER,
             refers: Refers::default(),
@@ -74,7 +77,7 @@ impl Table {
 
     /// Whether this is the index of a value that takes no room.
     pub fn is_unwritten(&self, index: u64) -> bool {
-        index >= Shape::TABLE_COUNTERS && !self.written.contains_key(&index)
+        index >= Shape::TABLE_COUNTERS && self.written.get(index).is_none()
     }
 
     /// Whether this is the index of a value that is a tombstone or takes no room.
@@ -92,11 +95,11 @@ impl Table {
 
     /// Every value that has been written, empty or not.
     pub fn values(&self) -> impl Iterator<Item = &Value> {
-        self.written.values().filter_map(value_of)
+        self.written.iter_from(0).filter_map(|(_, cell)| value_of(cell))
     }
 
     fn get(&self, index: u64) -> &Cell {
-        self.written.get(&index).unwrap_or_else(|| self.unwritten(index))
+        self.written.get(index).unwrap_or_else(|| self.unwritten(index))
     }
 
     /// Replaces an element, and returns the old one. Undoing an element's first write leaves no
@@ -108,7 +111,7 @@ impl Table {
         let added = tombstone(&new).filter(|_| takes_room);
         let old = match takes_room {
             true => self.written.insert(index, new),
-            false => self.written.remove(&index),
+            false => self.written.remove(index),
         };
         old.as_ref().and_then(tombstone).inspect(|old| _ = self.tombstones.remove(old));
         self.tombstones.extend(added);
@@ -120,6 +123,11 @@ impl Table {
     }
 }
 
+/// Starts to load these elements into the processor's cache.
+pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Table, u64)>) {
+    trie::prefetch(elements.map(|(table, index)| (&table.written, index)));
+}
+
 impl Behaviour for Table {
     fn cell(&self, index: u64) -> Option<&Cell> {
         Some(self.get(index))
@@ -127,11 +135,11 @@ impl Behaviour for Table {
 
     /// The values that are not empty, among some of those at `from` and after.
     fn list(&self, from: u64) -> Option<Listing> {
-        let mut rest = self.written.range(from.max(self.shape.first_value())..);
+        let mut rest = self.written.iter_from(from.max(self.shape.first_value()));
         let covered = rest.by_ref().take(LISTING_CELLS);
         let filled = covered.filter(|(_, cell)| cell.content != self.empty.content);
-        let indexes = filled.map(|(&index, _)| index).collect();
-        Some(Listing { indexes, items: Vec::new(), next: rest.next().map(|(&index, _)| index) })
+        let indexes = filled.map(|&(index, _)| index).collect();
+        Some(Listing { indexes, items: Vec::new(), next: rest.next().map(|&(index, _)| index) })
     }
 
     fn outline(&self) -> Outline {
@@ -141,8 +149,8 @@ impl Behaviour for Table {
     fn values_from(&self, from: u64) -> Box<dyn Iterator<Item = (u64, &Value)> + '_> {
         Box::new(
             self.written
-                .range(from.max(self.shape.first_value())..)
-                .filter_map(|(&at, cell)| Some((at, value_of(cell)?))),
+                .iter_from(from.max(self.shape.first_value()))
+                .filter_map(|(at, cell)| Some((*at, value_of(cell)?))),
         )
     }
 
@@ -161,7 +169,7 @@ impl Behaviour for Table {
         let purged =
             (self.purged != Timestamp::NEVER).then_some(Mutation::Purged(var, self.purged));
         let cell = move |(index, cell)| Mutation::Cell(var.at(index), cell);
-        Box::new(once(create).chain(purged).chain(self.written.clone().into_iter().map(cell)))
+        Box::new(once(create).chain(purged).chain(self.written.clone().into_entries().map(cell)))
     }
 
     fn is_stored(&self, index: u64) -> bool {
@@ -169,7 +177,8 @@ impl Behaviour for Table {
     }
 
     fn weight(&self) -> usize {
-        self.written.len() * self.written.get_max().map_or(0, |(_, last)| last.weight())
+        let sample = self.written.iter_from(self.shape.first_value()).next();
+        self.written.len() * sample.map_or(&self.zero, |(_, cell)| cell).weight()
     }
 
     fn may_refer(&self) -> bool {
@@ -177,8 +186,9 @@ impl Behaviour for Table {
     }
 
     fn scan(&self, first: u64, found: &mut dyn FnMut(&[VarId])) -> Option<u64> {
-        let rest =
-            self.may_refer().then(|| self.written.range(first.max(self.shape.first_value())..))?;
-        scan_page(rest.map(|(&index, cell)| (index, cell.content.refs())), found)
+        let rest = self
+            .may_refer()
+            .then(|| self.written.iter_from(first.max(self.shape.first_value())))?;
+        scan_page(rest.map(|(index, cell)| (*index, cell.content.refs())), found)
     }
 }
