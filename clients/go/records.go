@@ -35,6 +35,12 @@ func (m RecordMap[K, V]) Deduct(tx *Tx, key K, field string, amount int64) error
 	return tx.do(nil, "map.deduct", m.Handle, mapKey{key}, field, amount)
 }
 
+// CheckField retries unless a field holds an integer that guard allows. Like Deduct, a first attempt
+// leaves that to the commit, and so saves a round trip.
+func (m RecordMap[K, V]) CheckField(tx *Tx, key K, field string, guard Guard) error {
+	return tx.do(nil, "map.check_field", m.Handle, mapKey{key}, field, guard.min, guard.max)
+}
+
 // Field returns one field of a record, as in Field[string](tx, bins, "A1", "sku"). It does not
 // conflict with changes to the record's other counter fields.
 func Field[T, K, V any](tx *Tx, m RecordMap[K, V], key K, field string) (T, error) {

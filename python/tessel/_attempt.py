@@ -151,6 +151,7 @@ class Attempt(Variables):
     add = _forward("add")
     deduct = _forward("deduct")
     field = _forward("field")
+    check_field = _forward("check_field")
     put = _forward("put")
     push = _forward("push")
     wait = _forward("wait")

@@ -442,6 +442,16 @@ class TRecordMap(TMap[K, T]):
         return tx._ask(self, "deduct", Key(key), field, amount)
 
     @operation
+    def check_field(
+        self, tx: Attempt, key: K, field: str, min: int | None = None, max: int | None = None
+    ) -> None:
+        """Retries unless a field holds an integer from `min` to `max`.
+
+        Like `deduct`, a first attempt leaves that to the commit, and so saves a round trip.
+        """
+        return tx._ask(self, "check_field", Key(key), field, min, max)
+
+    @operation
     def field(self, tx: Attempt, key: K, field: str, of: Any = None) -> Any:
         """One field, as the type `of`. This does not conflict with changes to other counts."""
         return tx._ask(self, "field", Key(key), field, then=of and (lambda it: revive(it, of)))

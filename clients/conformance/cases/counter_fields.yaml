@@ -20,6 +20,22 @@
     - finish: taker
     - { tx: [record-map.field, $m, A1, count], gives: 0 }
 
+- case: a check of a field holds a transaction back until the field is in range
+  steps:
+    - tx: [record-map.insert, [let, m, [new.record_map, [list, count]]], A1, { count: 9, expiry: 5, sku: tea }]
+    - { tx: [do, [record-map.check_field, $m, A1, expiry, 5, 5], [record-map.deduct, $m, A1, count, 1], [attempt]], gives: 1 }
+    - { tx: [or_else, [do, [record-map.check_field, $m, A1, expiry, 6, 9], [record-map.deduct, $m, A1, count, 1], fresh], expired], gives: expired }
+    - { tx: [or_else, [do, [record-map.check_field, $m, A1, expiry, 0, 4], early], late], gives: late }
+    - { tx: [or_else, [do, [record-map.check_field, $m, A1, count, 8, 8], eight], other], gives: eight }
+    - { tx: [record-map.check_field, $m, A1, sku, 0, 9], fails: Misuse }
+    - { tx: [record-map.check_field, $m, A1, size, 0, 9], fails: Misuse }
+    - { tx: [do, [record-map.check_field, $m, B2, expiry, 0, 9], [record-map.add, $m, A1, count, 1]], fails: Misuse }
+    - { tx: [do, [record-map.check_field, $m, A1, expiry, 6, 9], [record-map.deduct, $m, A1, count, 2]], start: picker }
+    - waiting: picker
+    - tx: [record-map.insert, $m, A1, { count: 8, expiry: 7, sku: tea }]
+    - finish: picker
+    - { tx: [record-map.field, $m, A1, count], gives: 6 }
+
 - case: a count comes and goes with its record
   steps:
     - tx: [let, m, [new.record_map, [list, count]]]

@@ -420,6 +420,15 @@ export class TRecordMap<K, V> extends TMap<K, V> {
     return scopeOf(tx).ask("map.deduct", [this, key, field, amount]);
   }
 
+  /**
+   * Retries unless a field holds an integer that `guard` allows. Like `deduct`, a first attempt leaves
+   * that to the commit, and so saves a round trip.
+   */
+  checkField(tx: Tx, key: K, field: CounterOf<V>, guard: Guard): Promise<void> {
+    const bounds = [guard.min ?? null, guard.max ?? null];
+    return scopeOf(tx).ask("map.check_field", [this, key, field, ...bounds]);
+  }
+
   /** One field of a record. This does not conflict with changes to its other counter fields. */
   field<F extends string & keyof V>(tx: Tx, key: K, field: F): Promise<V[F]> {
     return scopeOf(tx).ask("map.field", [this, key, field]);

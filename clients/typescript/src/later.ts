@@ -14,7 +14,7 @@ export type Result = [number: number, item: Uint8Array, tries: number, handles: 
 /** @internal The results of one commit. */
 export type Results = [results: Result[], cluster: unknown, hold: number];
 
-/** Has `addLater` retry while its sum would be outside a range. */
+/** Has `addLater` retry while its sum would be outside a range, or `checkField` while its field is. */
 export interface Guard {
   min?: number | bigint;
   max?: number | bigint;

@@ -313,6 +313,12 @@ async fn record_map(
         "add" => map.add(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
         "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
         "deduct" => map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+        "check_field" => {
+            let (key, field) = (args.value(), args.text()?);
+            let least = args.optional(Arguments::number)?.unwrap_or(i64::MIN);
+            let most = args.optional(Arguments::number)?.unwrap_or(i64::MAX);
+            map.check_field(tx, key, &field, least..=most).await.map(nil)
+        }
         "field" => map.field(tx, args.value(), &args.text()?).await,
         "field_many" => {
             let keys = args.list()?.rest(|keys| Ok(keys.value()))?;

@@ -28,6 +28,7 @@ mod codec;
 pub mod consistency;
 pub mod deferred;
 pub mod demand;
+pub mod fields;
 pub mod format;
 pub mod frame;
 pub mod handshake;

@@ -5,6 +5,7 @@ use std::ops::{Deref, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::deferred::{TakeFirst, Unmet, Update};
+use crate::fields::Expected;
 use crate::inspect::{Inspect, Inspection};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
@@ -336,9 +337,9 @@ pub enum Write {
     SetResult(Key, u8),
     /// As `Put`, with such a result.
     PutResult(VarId, u8),
-    /// Changes nothing, but the commit is refused unless the cell's bytes began with these before it. It
-    /// ties a change of a counter field to its record's key. A [`ReadCondition`] has no room for bytes.
-    Expect(Key, Value),
+    /// Changes nothing, but the commit is refused unless this was true of the cell before it. It ties a
+    /// change of a counter field to its record. A [`ReadCondition`] has no room for bytes.
+    Expect(Key, Box<Expected>),
 }
 
 impl Write {
@@ -369,7 +370,7 @@ impl Write {
         match self {
             Self::TakeFirst(take) => size_of_val(&take.sources[..]) + size_of_val(&take.guard[..]),
             Self::Update(update) => update.path.iter().map(|it| size_of_val(it) + it.len()).sum(),
-            Self::Expect(_, start) => start.weight(),
+            Self::Expect(_, expected) => expected.weight(),
             _ => self.value().map_or(0, Value::weight),
         }
     }

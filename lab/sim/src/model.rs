@@ -76,6 +76,8 @@ pub enum Act {
     Take(i64),
     /// Took from a counter, perhaps without having been shown that there was enough.
     Deduct(i64),
+    /// Went on as if this were true of a record, without having been shown so.
+    Presume(tessel_wire::fields::Expected),
     /// Found less than this in a counter.
     Short(i64),
     /// Found that a counter could not hold this much more, on top of the body's own adds.
@@ -183,6 +185,7 @@ impl Thing {
             (Self::Missing, Act::Create(thing)) => *self = thing.clone(),
             (Self::Missing, Act::NotFound) => {}
             (Self::Value(value), Act::Read(seen)) => return value == seen,
+            (Self::Value(value), Act::Presume(expected)) => return expected.is_true_of(value),
             (Self::Value(value), Act::Guarded(amount)) => {
                 return !(NUMBERS.min..=NUMBERS.max)
                     .contains(&(i64::from(value.bytes()[0]) + amount));
@@ -231,6 +234,7 @@ impl Act {
             self,
             Self::Take(0)
                 | Self::Deduct(_)
+                | Self::Presume(_)
                 | Self::Create(_)
                 | Self::Write(_)
                 | Self::Add(_)
@@ -250,7 +254,9 @@ pub fn as_seen(key: Key, ops: &[Op]) -> &[Op] {
     let is =
         |op: &Op, test: fn(&Act) -> bool| matches!(op, Op::On(on, act) if *on == key && test(act));
     let seen = ops.iter().rposition(|op| is(op, Act::observes)).unwrap_or(0);
-    let unchecked = ops[seen..].iter().position(|op| is(op, |act| matches!(act, Act::Deduct(_))));
+    let unchecked = ops[seen..]
+        .iter()
+        .position(|op| is(op, |act| matches!(act, Act::Deduct(_) | Act::Presume(_))));
     &ops[..unchecked.map_or(ops.len(), |after| seen + after)]
 }
 

@@ -414,6 +414,14 @@ fn fields_need_their_record() {
 }
 
 #[test]
+fn presumed_field_is_checked() {
+    seeds_with_options_need(
+        rules::PresumedFieldIsChecked,
+        Options { kinds: true, ..Options::default() },
+    );
+}
+
+#[test]
 fn deposed_says_unknown() {
     seeds_need(rules::DeposedSaysUnknown);
 }

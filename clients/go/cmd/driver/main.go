@@ -245,6 +245,9 @@ func (p place) functions() map[string]any {
 			guard := tessel.Between(cmp.Or(least, any(int64(math.MinInt64))).(int64), cmp.Or(most, any(int64(math.MaxInt64))).(int64))
 			return tessel.AddToFieldLater[int64](p.tx, v, path, amount, guard)
 		},
+		"record-map.check_field": func(m tessel.RecordMap[any, any], key any, field string, least, most int64) error {
+			return m.CheckField(p.tx, key, field, tessel.Between(least, most))
+		},
 		"var.write_result": func(v tessel.Var[any], result any) error {
 			if sum, ok := result.(tessel.Later[int64]); ok {
 				return tessel.Var[int64]{Handle: v.Handle}.WriteResult(p.tx, sum)

@@ -3,15 +3,15 @@
 //! An operation either completes, or changes nothing and returns what it must first ask a host. It
 //! is then simply run again, so concurrent operations cannot disturb each other halfway.
 //!
-//! Everything that the body is told comes from the attempt's view. The only operation that does not
-//! ask first is a *presumed* deduction, which tells the body nothing and is checked only by the
+//! Everything that the body is told comes from the attempt's view. Only a deduction or a check of a
+//! record's field may be *presumed* without asking. That tells the body nothing, and is left to the
 //! commit. A body that has been told nothing yet may also presume that one bag or queue has room. That is
 //! checked before the body is told anything more.
 
-use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
+use tessel_wire::fields::Expected;
 use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limits};
 
 use super::changes::{Change, Changes};
@@ -54,8 +54,10 @@ pub struct Attempt {
     pub presumed: SmallMap<Key, Bounds>,
     /// The head among those whose bounds are that there is room for a put.
     pub presumed_room: Option<Key>,
-    /// The counter fields among them, each with its record's cell and how that is presumed to begin.
-    pub presumed_records: BTreeMap<Key, (Key, Value)>,
+    /// The counter fields among them, each with its record's cell.
+    pub presumed_fields: SmallMap<Key, Key>,
+    /// What is presumed of the cells of records. The commit checks that, and so does a read of the cell.
+    pub presumed_records: SmallMap<Key, Expected>,
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
     pub may_defer: bool,
     pub results: Vec<Later>,
@@ -70,9 +72,16 @@ impl Attempt {
             operations: self.operations.emptied(),
             holds: emptied(&mut self.holds),
             presumed: self.presumed.emptied(),
+            presumed_fields: self.presumed_fields.emptied(),
+            presumed_records: self.presumed_records.emptied(),
             results: emptied(&mut self.results),
             ..Self::default()
         }
+    }
+
+    /// Whether the body has gone on from something that only a commit can check.
+    pub fn has_presumed(&self) -> bool {
+        !(self.presumed.is_empty() && self.presumed_records.is_empty())
     }
 
     pub fn is_holding(&self) -> bool {
@@ -121,7 +130,10 @@ impl Attempt {
 
     pub fn read_stored(&self, key: Key) -> Result<Value, Halt> {
         match self.stored(key)? {
-            Some(Content::Value(value)) => Ok(value.clone()),
+            Some(Content::Value(value)) => match self.presumed_records.get(&key) {
+                Some(presumed) if !presumed.is_true_of(value) => Err(Halt::Stop(Stop::Conflict)),
+                _ => Ok(value.clone()),
+            },
             Some(Content::Count(_)) => Err(Error::WrongKind(key).into()),
             None => ask(key, Want::Exact),
         }
@@ -218,10 +230,8 @@ impl Attempt {
 
     /// The body is about to learn something of a count, which must agree with what it has deducted.
     pub fn check_presumed(&self, key: Key) -> Result<(), Halt> {
-        if let Some((cell, start)) = self.presumed_records.get(&key)
-            && !self.read_stored(*cell)?.bytes().starts_with(start.bytes())
-        {
-            return Err(Halt::Stop(Stop::Conflict));
+        if let Some(&cell) = self.presumed_fields.get(&key) {
+            self.read_stored(cell)?;
         }
         match self.presumed.get(&key).map(|&bounds| self.require(key, bounds, i64::MAX)) {
             Some(Err(Halt::Stop(Stop::Retry))) => Err(Halt::Stop(Stop::Conflict)),
@@ -280,9 +290,8 @@ impl Attempt {
         value: Value,
     ) -> Result<bool, Error> {
         let head = items.var().head();
-        let knows_nothing = self.view.is_empty()
-            && self.presumed.is_empty()
-            && self.changes.deferred.steps.is_empty();
+        let knows_nothing =
+            self.view.is_empty() && !self.has_presumed() && self.changes.deferred.steps.is_empty();
         if !self.may_presume || !knows_nothing || self.changes.touches(head) || capacity < 1 {
             return Ok(false);
         }

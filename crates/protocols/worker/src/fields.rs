@@ -5,9 +5,11 @@
 //!
 //! - A count is changed only by a commit that has read its record, or that has the host check the key.
 //! - A body learns nothing of a count that it has changed until the key has been checked.
+//! - What an attempt presumes of a record is checked by its commit, and by any read of that record.
 
+use tessel_wire::fields::Expected;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Format, Key, Shape, Value};
+use tessel_wire::{Bounds, Format, Key, Shape, Value};
 
 use super::attempt::{Attempt, Halt, each};
 use super::{Error, Stop, Tx, Worker, rules};
@@ -60,6 +62,22 @@ impl Tx {
             if exists { attempt.change_field(key, change).map(|()| true) } else { Ok(false) }
         })
         .await
+    }
+
+    /// Leaves it to the commit to check that a cell begins with `start`, and that the record after that
+    /// has a whole number within `bounds` in its field `name`. Returns false if the body must instead
+    /// read the record and check for itself.
+    pub async fn presume_field(
+        &self,
+        cell: Key,
+        start: &Value,
+        name: &str,
+        bounds: Bounds,
+    ) -> Result<bool, Stop> {
+        if self.is_on_cut() {
+            return Ok(false);
+        }
+        self.run(|attempt| Ok(attempt.presume_number(cell, start, name, bounds))).await
     }
 
     /// Some records' cells and some fields' counts, in one round.
@@ -145,6 +163,25 @@ impl Attempt {
         })
     }
 
+    /// Presumes that a cell begins with `start`, unless the attempt knows or presumes something else of it.
+    fn presume_record(&mut self, cell: Key, start: &Value) -> Option<&mut Expected> {
+        if !self.may_presume || self.view.known(cell).is_some() || self.changes.touches(cell) {
+            return None;
+        }
+        let new = || Expected { start: start.clone(), number: None };
+        Some(self.presumed_records.entry(cell).or_insert_with(new)).filter(|it| it.start == *start)
+    }
+
+    fn presume_number(&mut self, cell: Key, start: &Value, name: &str, bounds: Bounds) -> bool {
+        let Some(record) = self.presume_record(cell, start) else { return false };
+        let (field, presumed) = record.number.get_or_insert((name.as_bytes().into(), Bounds::ANY));
+        let is_same_field = field.bytes() == name.as_bytes();
+        if is_same_field && rules::PresumedFieldIsChecked.kept() {
+            *presumed = presumed.and(bounds);
+        }
+        is_same_field
+    }
+
     /// Whether the record exists, or may be presumed to. What `change` needs is asked in the same round.
     fn has_record(
         &mut self,
@@ -158,16 +195,14 @@ impl Attempt {
             FieldChange::Take(amount) => (amount, false),
         };
         let taken = stored_field(key, Some(taken))?;
-        let is_unseen = [*cell, key].iter().all(|&it| self.view.known(it).is_none());
         if let Some(start) = start
             && may_presume
-            && is_unseen
-            && !self.changes.touches(*cell)
+            && self.view.known(key).is_none()
+            && self.presumed_fields.get(&key).is_none_or(|it| it == cell)
+            && self.presume_record(*cell, start).is_some()
         {
-            let record = (*cell, start.clone());
-            if *self.presumed_records.entry(key).or_insert_with(|| record.clone()) == record {
-                return Ok(true);
-            }
+            self.presumed_fields.insert(key, *cell);
+            return Ok(true);
         }
         let stored = match self.read(*cell) {
             Ok(stored) => stored,

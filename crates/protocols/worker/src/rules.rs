@@ -34,6 +34,8 @@ tessel_base::rules! {
     AssumptionsOverlap,
     /// A change to a counter field relies on the record with its very key existing.
     FieldsNeedTheirRecord,
+    /// A commit has its host check the bounds that it has presumed of a record's field.
+    PresumedFieldIsChecked,
 
     // Timers and leases.
 

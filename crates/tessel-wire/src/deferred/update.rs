@@ -4,13 +4,10 @@
 
 use std::ops::Range;
 
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::fields::enter;
 use crate::{Bounds, Key, Value};
-
-/// No library stores a value that is nested deeper than this.
-const DEPTH: usize = 130;
 
 /// See the [module](self).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,30 +58,11 @@ impl Update {
 fn find(bytes: &[u8], path: &[String]) -> Option<(Range<usize>, i64)> {
     let mut rest = bytes;
     for name in path {
-        enter(&mut rest, name)?;
+        enter(&mut rest, name.as_bytes())?;
     }
     let start = bytes.len() - rest.len();
     let number = rmp::decode::read_int(&mut rest).ok()?;
     Some((start..bytes.len() - rest.len(), number))
-}
-
-/// Moves from the start of a map to the value of its field `name`.
-fn enter(rest: &mut &[u8], name: &str) -> Option<()> {
-    for _ in 0..rmp::decode::read_map_len(rest).ok()? {
-        let is_it = rmp::decode::read_str_from_slice(*rest).is_ok_and(|(key, _)| key == name);
-        skip(rest)?;
-        if is_it {
-            return Some(());
-        }
-        skip(rest)?;
-    }
-    None
-}
-
-fn skip(rest: &mut &[u8]) -> Option<()> {
-    let mut reader = rmp_serde::Deserializer::new(rest);
-    reader.set_max_depth(DEPTH);
-    IgnoredAny::deserialize(&mut reader).ok().map(drop)
 }
 
 #[cfg(test)]

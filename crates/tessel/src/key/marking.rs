@@ -40,6 +40,12 @@ impl<T: Serialize, const KEY: bool> Serialize for Wrapped<T, KEY> {
 }
 
 fn mark_of_text<T: ?Sized>() -> Option<Mark> {
+    // The compiler can work this out for the usual keys, as it cannot the search below.
+    let name = type_name::<T>();
+    if name.len() <= "&&usize".len() || name.ends_with("::String") || name.ends_with("rmpv::Value")
+    {
+        return None;
+    }
     // Only whole words count, since the text of a program's own `DeweyDecimal` is no number.
     let mut words = path_of::<T>().rsplit([':', '&', ' ']);
     match words.next()? {

@@ -102,6 +102,8 @@ impl Places {
 /// A key's canonical form alone, for a kind of map that has never had another.
 pub(crate) struct Canonical {
     pub place: Place,
+    /// The bytes with which the key is stored.
+    pub stored: Value,
     /// The bytes by which the key is hashed.
     pub hashed: Value,
 }
@@ -110,16 +112,17 @@ impl Canonical {
     pub fn of(tx: &Tx, key: &impl Serialize) -> Result<Self> {
         let cluster = tx.welcome.cluster;
         let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
-        let (key, identity) = match value::parse(&marked).map_err(crate::Error::Unencodable)? {
-            text @ Dynamic::String(_) => (text, marked),
-            other => {
-                let key = in_form(cluster, &other, Form::Canonical)?;
-                let identity = compared_as(cluster, &key, Form::Canonical)?;
-                (key, identity)
-            }
+        let given: Dynamic = value::parse(&marked).map_err(crate::Error::Unencodable)?;
+        let (key, stored, identity) = if has_one_form(&given) {
+            (given, marked.clone(), marked)
+        } else {
+            let key = in_form(cluster, &given, Form::Canonical)?;
+            let stored = value::encode(&key, cluster)?;
+            let identity = compared_as(cluster, &key, Form::Canonical)?;
+            (key, stored, identity)
         };
         let hashed = without_addresses(identity);
-        Ok(Self { place: Place { index: index_of(hashed.clone()), key }, hashed })
+        Ok(Self { place: Place { index: index_of(hashed.clone()), key }, stored, hashed })
     }
 }
 

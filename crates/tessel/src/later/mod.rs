@@ -16,6 +16,7 @@ use tessel_worker::{self as worker, Items, Resolution, Store};
 
 pub use self::take::Source;
 pub use self::update::Integer;
+pub(crate) use self::update::bounds;
 use crate::handle::holding;
 use crate::handle::sealed::Wrap;
 use crate::{

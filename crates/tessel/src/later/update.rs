@@ -26,7 +26,7 @@ macro_rules! integers {
 
 integers!(i8, i16, i32, i64, u8, u16, u32, u64);
 
-fn bounds<N: Integer>(range: &impl RangeBounds<N>) -> Bounds {
+pub(crate) fn bounds<N: Integer>(range: &impl RangeBounds<N>) -> Bounds {
     let end = |bound: Bound<&N>, inward: i128, open: i64| {
         let end = match bound {
             Bound::Included(&end) => end.into(),

@@ -116,17 +116,16 @@ impl Map {
     }
 }
 
-/// Makes changes to one map at `time`, by escrow. It reads the records' expiry, but not their counts.
+/// Makes changes to one map at `time`, by escrow. Each lot's expiry must be later.
 async fn change_counts(
     tx: &Tx,
     map: &TRecordMap<String, BinRecord>,
     changes: &[Change],
     time: u64,
 ) -> Attempt<()> {
-    let keys = Vec::from_iter(changes.iter().map(|change| key(change.bin)));
-    let expiries: Vec<u64> = map.field_many(tx, &keys, "expiry").await?;
-    tx.check(expiries.iter().all(|&expiry| time < expiry))?;
-    for (key, change) in keys.iter().zip(changes) {
+    for change in changes {
+        let key = &key(change.bin);
+        map.check_field(tx, key, "expiry", time + 1..).await?;
         match i64::from(change.units) {
             units @ ..0 => map.deduct(tx, key, "count", -units).await?,
             units => map.add(tx, key, "count", units).await?,

@@ -255,7 +255,8 @@ impl Search<'_> {
     fn outcome(&mut self, next: &Transaction) -> Option<Vec<(Key, Thing)>> {
         let mut changed = Vec::new();
         // A body's error must not result from running past a deduction that would have retried.
-        let decides = |act: &Act| act.observes() || matches!(act, Act::Deduct(1..));
+        let decides =
+            |act: &Act| act.observes() || matches!(act, Act::Deduct(1..) | Act::Presume(_));
         for key in model::keys(next.ops, |act| next.effect != Effect::Dropped || decides(act)) {
             let before = self.state.entry(key).or_insert_with(|| Thing::at_first(key));
             let after = before.after(key, next.ops)?;

@@ -1,7 +1,8 @@
 //! The steps on copied variables and on records with a counter field.
 
+use tessel_wire::fields::Expected;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Value};
+use tessel_wire::{Bounds, HostId, Key, Value};
 use tessel_worker::{Copied, Copies, FieldChange, RecordKey, Stop};
 
 use super::body::{Attempted, Body};
@@ -10,6 +11,8 @@ use crate::model::{self, Act, Op, Thing};
 
 /// Every record begins with this key.
 const KEY: &[u8] = b"key";
+/// A map follows, with one field `n`. That holds the count with which the record was stored.
+const FIELD: &[u8] = b"\x81\xa1n";
 
 /// A copied variable is named by its first copy, and a record by its cell.
 #[derive(Clone, Debug)]
@@ -32,6 +35,8 @@ pub enum KindStep {
     ChangeField(Key, FieldChange),
     /// The same for a key that is never stored, though it has that record's hashes.
     ChangeStranger(Key, FieldChange),
+    /// Retries unless a record exists, and was stored with at least this count.
+    CheckField(Key, i64),
 }
 
 impl KindStep {
@@ -46,7 +51,7 @@ impl KindStep {
 
     pub(crate) fn on_record(cell: Key, dice: &mut Dice) -> Self {
         let amount = dice.within(0..=5) as i64;
-        match dice.below(11) {
+        match dice.below(13) {
             0 | 1 => Self::SetRecord(cell, Some(amount)),
             2 => Self::SetRecord(cell, None),
             3 => Self::GetRecord(cell),
@@ -56,6 +61,7 @@ impl KindStep {
                 let change = dice.pick(&[FieldChange::Add, FieldChange::Take, FieldChange::Deduct]);
                 Self::ChangeStranger(cell, change(amount))
             }
+            9 | 10 => Self::CheckField(cell, amount / 2),
             _ => Self::ChangeField(cell, FieldChange::Deduct(amount)),
         }
     }
@@ -74,6 +80,7 @@ impl Body<'_> {
             KindStep::GetRecord(cell) => self.get_record(cell).await.map(drop),
             KindStep::SetRecord(cell, count) => self.set_record(cell, count).await,
             KindStep::ChangeField(cell, change) => self.change_field(cell, change).await,
+            KindStep::CheckField(cell, least) => self.check_field(cell, least).await,
             KindStep::ChangeStranger(cell, change) => {
                 Ok(self.change_as(b"stranger", cell, change).await.map(drop)?)
             }
@@ -121,13 +128,28 @@ impl Body<'_> {
     async fn set_record(&self, cell: Key, count: Option<i64>) -> Attempted {
         let (field, old) = (model::field_of(cell), self.get_record(cell).await?);
         let record = count
-            .map(|_| Value::from(&[KEY, self.fresh().bytes()].concat()[..]))
+            .map(|count| {
+                Value::from(&[KEY, FIELD, &[count as u8], self.fresh().bytes()].concat()[..])
+            })
             .unwrap_or_default();
         self.tx.write_record(cell, record.clone(), &[(field, count)])?;
         self.note(Op::On(cell, Act::Write(record)));
         self.note(Op::On(field, Act::Take(old)));
         self.note(Op::On(field, Act::Add(count.map_or(0, |count| count + 1))));
         Ok(())
+    }
+
+    async fn check_field(&self, cell: Key, min: i64) -> Attempted {
+        let (start, bounds) = (Value::from(KEY), Bounds { min, ..Bounds::ANY });
+        let is_presumed = self.tx.presume_field(cell, &start, "n", bounds).await?;
+        let expected = Expected { start, number: Some((b"n"[..].into(), bounds)) };
+        if is_presumed {
+            self.note(Op::On(cell, Act::Presume(expected)));
+            return Ok(());
+        }
+        let stored = self.tx.read(cell).await?;
+        self.note(Op::On(cell, Act::Read(stored.clone())));
+        if expected.is_true_of(&stored) { Ok(()) } else { Err(self.tx.retry().into()) }
     }
 
     /// Changes the count for `key`, and notes the record if that was read.

@@ -148,12 +148,9 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
         ReadCondition::LeftBy(..) => !rules::SpeculativeValueIsChecked.kept(),
     };
     let is_expected = |write: &Write| {
-        match write {
-        Write::Expect(key, start) => state.cell(*key).is_some_and(
-            |cell| matches!(&cell.content, Content::Value(it) if it.bytes().starts_with(start.bytes())),
-        ),
-        _ => true,
-    }
+        let Write::Expect(key, expected) = write else { return true };
+        let content = state.cell(*key).map(|cell| &cell.content);
+        matches!(content, Some(Content::Value(stored)) if expected.is_true_of(stored))
     };
     part.conditions.iter().all(matches)
         && part.writes.iter().all(is_expected)

@@ -28,7 +28,7 @@ impl Call {
     pub(super) async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
         let parts = attempt.changes.parts(&attempt.view);
         if parts.is_empty() {
-            let presumed = !attempt.presumed.is_empty();
+            let presumed = attempt.has_presumed();
             return if presumed {
                 Ok(Finish::Rerun)
             } else {
@@ -137,7 +137,7 @@ impl Call {
 
     async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
         let error = match refusal {
-            _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
+            _ if attempt.has_presumed() => return Ok(Finish::Rerun),
             Refusal::Conflict | Refusal::NotEnrolled | Refusal::Unmet(_) => {
                 return Ok(Finish::Rerun);
             }
@@ -201,10 +201,10 @@ fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
     for (&key, &bounds) in &attempt.presumed {
         parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
     }
-    for (cell, start) in attempt.presumed_records.values() {
+    for (&cell, expected) in &attempt.presumed_records {
         let writes = &mut parts.entry(cell.host()).or_default().writes;
         // Deferred steps come last in a part.
         let at = writes.partition_point(|write| !write.is_step());
-        writes.insert(at, tessel_wire::Write::Expect(*cell, start.clone()));
+        writes.insert(at, tessel_wire::Write::Expect(cell, expected.clone().into()));
     }
 }

@@ -145,7 +145,7 @@ impl Call {
                 }
                 Refusal::NotEnrolled => aim,
                 Refusal::Conflict | Refusal::Unmet(Unmet::Woken) => {
-                    if !attempt.presumed.is_empty() || self.is_stale(attempt).await? {
+                    if attempt.has_presumed() || self.is_stale(attempt).await? {
                         (self.prefetch, self.retried) = (mem::take(&mut state.asked), false);
                         // A rerun with locks could not stand.
                         self.was_interrupted = true;

@@ -263,7 +263,7 @@ impl Call {
         }
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
         let may_pop_again = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
-        let presumed = !attempt.presumed.is_empty();
+        let presumed = attempt.has_presumed();
         let was_slow_reader = self.was_slow_reader(&attempt, stopwatch);
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -342,7 +342,7 @@ impl Call {
         }
         // An attempt that presumed a deduction probably met no conflicting call, and locks would
         // only hold up a busy count.
-        if attempt.presumed.is_empty() {
+        if !attempt.has_presumed() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =

@@ -6,6 +6,7 @@ mod slot;
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
@@ -19,6 +20,7 @@ use self::slot::{Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
+use crate::later::{self, Integer};
 use crate::{AnyHandle, Attempt, Collection, Dynamic, Error, Kind, Result, Tessel, Tx, value};
 
 /// A map of records, on one host or spread over several, in which some fields are counters.
@@ -90,6 +92,22 @@ impl<K, V> TRecordMap<K, V> {
     ) -> impl Future<Output = Attempt<()>> {
         let change = self.change(tx, key, field, FieldChange::Deduct(amount));
         tx.operation("`TRecordMap::deduct`", change)
+    }
+
+    /// [Retries](Tx::retry) unless a field holds a whole number in `range`, such as an expiry that is
+    /// still ahead. Like [`deduct`](Self::deduct), a first attempt leaves that to the commit, and so
+    /// saves a round trip.
+    pub fn check_field<N: Integer>(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        field: &str,
+        range: impl RangeBounds<N>,
+    ) -> impl Future<Output = Attempt<()>> {
+        let bounds = later::bounds(&range);
+        tx.operation("`TRecordMap::check_field`", async move {
+            Slot::of(tx, &self.any, &key).await?.check(field, bounds).await
+        })
     }
 
     /// One field of a record. This does not conflict with changes to its other counter fields.

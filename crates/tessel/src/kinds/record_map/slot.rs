@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tessel_wire::{Key, Value, VarId};
+use tessel_wire::{Bounds, Key, Value, VarId, fields};
 use tessel_worker::{FieldChange, RecordKey, field_count};
 
 use super::layout::{RecordLayout, field_of};
@@ -11,6 +11,9 @@ use crate::key::Canonical;
 use crate::kinds::map::note_turnover;
 
 use crate::{AnyHandle, Attempt, Dynamic, Error, Id, Result, Tx, value};
+
+/// How a cell begins: with a list of one entry, which is a pair.
+const ONE_ENTRY: &[u8] = &[0x91, 0x92];
 
 /// The keys and stored records in one cell. A key whose hash is taken is refused, so there is at most one.
 pub(super) type Entries = Vec<(Dynamic, Dynamic)>;
@@ -75,18 +78,33 @@ impl<'a> Slot<'a> {
     /// Changes a counter field.
     pub async fn change(&self, name: &str, change: FieldChange) -> Attempt<()> {
         let is_in = |stored: &Value| matches!(self.parse(stored), Ok((Some(_), _)));
-        let record = RecordKey { cell: self.cell, start: self.start()?, is_in };
+        let record = RecordKey { cell: self.cell, start: self.start(), is_in };
         let exists = self.tx.core.change_field(record, self.counter(name)?, change).await?;
         if exists { Ok(()) } else { Err(self.missing().into()) }
     }
 
     /// The bytes of a cell that holds this key, as far as its record. No other key's bytes begin with a
     /// key's, but they do not tell one handle from another.
-    fn start(&self) -> Result<Option<Value>> {
-        let entries = [(&self.key.place.key, Dynamic::Nil)];
-        let cell = value::encode(&&entries[..], self.tx.welcome.cluster)?;
-        let start = cell.bytes().split_last().filter(|_| cell.refs().is_empty());
-        Ok(start.map(|(_nil, start)| start.into()))
+    fn start(&self) -> Option<Value> {
+        let key = &self.key.stored;
+        key.refs().is_empty().then(|| Value::from(&[ONE_ENTRY, key.bytes()].concat()[..]))
+    }
+
+    /// Retries unless a field holds a whole number within `bounds`.
+    pub async fn check(&self, name: &str, bounds: Bounds) -> Attempt<()> {
+        if let Some(start) = self.start().filter(|_| !self.is_counter(name))
+            && self.tx.core.presume_field(self.cell, &start, name, bounds).await?
+        {
+            return Ok(());
+        }
+        let field =
+            Box::pin(read_fields(self.tx, std::slice::from_ref(self), name)).await?.remove(0);
+        let number = field.as_i64().ok_or_else(|| {
+            Error::Invalid(format!(
+                "the field `{name}` holds {field}, and no signed 64-bit integer"
+            ))
+        })?;
+        self.tx.check(bounds.covers(Bounds::exactly(number)))
     }
 
     fn missing(&self) -> Error {
@@ -103,6 +121,11 @@ impl<'a> Slot<'a> {
 
     /// A field that is no counter, if the record is in the cell that holds `stored`.
     fn field_in(&self, stored: &Value, name: &str) -> Attempt<Option<Dynamic>> {
+        let entry = stored.bytes().strip_prefix(ONE_ENTRY).filter(|_| stored.refs().is_empty());
+        let record = entry.and_then(|entry| entry.strip_prefix(self.key.stored.bytes()));
+        if let Some(field) = record.and_then(|record| fields::field(record, name)) {
+            return Ok(Some(value::decode(&field.into(), self.map)?));
+        }
         let (Some((key, mut record)), _) = self.parse(stored)? else { return Ok(None) };
         let absent = || Error::Invalid(format!("the record at {key} has no field `{name}`"));
         let field = field_of(&mut record, name).ok_or_else(absent)?;

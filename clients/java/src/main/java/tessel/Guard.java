@@ -1,7 +1,8 @@
 package tessel;
 
 /**
- * Has {@link TVar#addLater} retry while its sum would be outside a range.
+ * Has {@link TVar#addLater} retry while its sum would be outside a range, or {@link
+ * TRecordMap#checkField} while its field is.
  *
  * @param min the least sum that is allowed
  * @param max the greatest sum that is allowed

@@ -31,6 +31,15 @@ public final class TRecordMap<K, V> extends TMap<K, V> {
     tx.ask(Object.class, "map.deduct", this, new Encoder.Key(key), field, amount);
   }
 
+  /**
+   * Retries unless a field holds an integer that {@code guard} allows. Like {@link #deduct}, a
+   * first attempt leaves that to the commit, and so saves a round trip.
+   */
+  public void checkField(Tx tx, K key, String field, Guard guard) {
+    Object marked = new Encoder.Key(key);
+    tx.ask(Object.class, "map.check_field", this, marked, field, guard.min(), guard.max());
+  }
+
   /** One field of a record. This does not conflict with changes to its other counter fields. */
   public <T> T field(Tx tx, K key, String field, Class<T> type) {
     return tx.ask(type, "map.field", this, new Encoder.Key(key), field);

@@ -233,6 +233,11 @@ public final class Driver {
       case "new.record_map" -> tx.recordMap(Object.class, Object.class, (List) first);
       case "new.spread_record_map" ->
           tx.spreadRecordMap((List) first, Object.class, Object.class, (List) args[1]);
+      case "record-map.check_field" -> {
+        var guard = new Guard((Long) args[3], (Long) args[4]);
+        ((TRecordMap) first).checkField(tx, args[1], (String) args[2], guard);
+        yield null;
+      }
       case "record-map.field" ->
           ((TRecordMap) first).field(tx, args[1], (String) args[2], Object.class);
       case "record-map.field_many" ->
