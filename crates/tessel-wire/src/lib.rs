@@ -42,6 +42,7 @@ mod map;
 #[cfg(next_format)]
 pub mod next;
 pub mod peer;
+pub mod placement;
 mod predecessor;
 pub mod reclaim;
 pub mod replica;

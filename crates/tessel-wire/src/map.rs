@@ -188,6 +188,16 @@ impl ClusterMap {
         self.is_leaving(node) && self.replicas_on(node).next().is_none()
     }
 
+    /// Every node that [is spent](Self::is_spent), found in one pass over the hosts.
+    pub fn spent(&self) -> BTreeSet<NodeId> {
+        let leaving = self.standings.keys().copied().filter(|&node| self.is_leaving(node));
+        let mut spent = BTreeSet::from_iter(leaving);
+        if !spent.is_empty() {
+            self.hosts.keys().flat_map(|&it| self.holders(it)).for_each(|it| _ = spent.remove(&it));
+        }
+        spent
+    }
+
     /// Whether `node` has been removed or declared gone. That is permanent, because its host keeps
     /// its number from being used again.
     pub fn has_dismissed(&self, node: NodeId) -> bool {

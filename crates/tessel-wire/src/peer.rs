@@ -41,6 +41,8 @@ pub enum PeerMessage {
     AskToVouch,
     /// No run of the receiver's node that the sender knows of can count beside this one. Since format 0.3.
     Vouch(Run),
+    /// Since format 0.3.
+    Placement(crate::placement::Message),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

@@ -38,13 +38,13 @@ fn order(world: &mut World, order: Order) -> Verdict {
 }
 
 #[test]
-fn a_lost_machine_is_done_without_within_a_minute() {
+fn a_lost_machine_is_done_without_within_ten_seconds() {
     tell(6, |world| {
         world.complete(1, [Append(A), Append(B)])?;
         world.inflict(Fault::PowerOff(ONE));
-        world.run_for(MINUTE * 2 / 3);
+        world.run_for(ms(4000));
         assert_eq!(world.map().epoch, 1, "a short outage moves nothing");
-        world.run_for(MINUTE / 3);
+        world.run_for(ms(6000));
         assert_eq!(world.map().replicas_on(ONE).count(), 0);
 
         // Host 1 and the directory have now lost two of their first three replicas.

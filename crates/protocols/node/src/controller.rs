@@ -5,24 +5,31 @@
 //! nodes are absent or have a new address and which moves are done, and asks the planner what
 //! should move next. It changes the map with an ordinary commit, and never waits for the answer: if
 //! the map turns out not to have changed, the controller reaches the same conclusion again.
+//!
+//! The roll is called much more often while some node is reported as dead (`suspects.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_base::Time;
 use tessel_placement as placement;
 use tessel_state::State;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::log::Configuration;
+use tessel_wire::placement::Suspicion;
 use tessel_wire::*;
 
 use crate::rules;
+use crate::suspects::Reports;
 use crate::timing;
 
-/// A node is absent once it has missed this many roll calls, which takes 45 seconds. Calls are
-/// counted instead of time, so that the controller never mistakes its own pause for another node's
-/// silence.
+/// A node that another has reported is absent once it has missed this many roll calls. That takes 4.5
+/// seconds, or 1.5 while a node is waiting to stop.
 const MISSED_CALLS: u32 = 15;
+/// The map changes at most once in this long for each member, since every change is sent to them all.
+/// A change in who is absent does not wait.
+const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
 /// A large cluster's members are called in turns, about this many at a time, so that the directory's
 /// node does little more than any other. A node that misses a call is then called every time.
 const CALLS_AT_ONCE: usize = 80;
@@ -32,11 +39,18 @@ const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
 /// The session of the controller's commits. No worker draws this id.
 const SESSION: SessionId = SessionId(0);
 
+/// The roll calls that a node has missed since it last answered.
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    calls: u32,
+    /// The time between the first and the last of them. It leaves out the controller's own pauses.
+    length: Duration,
+}
+
 /// See the [module](self).
 #[derive(Default)]
 pub struct PlacementController {
-    /// How many roll calls each node has missed since it last answered.
-    missed: BTreeMap<NodeId, u32>,
+    missed: BTreeMap<NodeId, Silence>,
     /// Absent nodes that have answered.
     returned: BTreeSet<NodeId>,
     arrivals: BTreeMap<HostId, Configuration>,
@@ -46,7 +60,8 @@ pub struct PlacementController {
     approved: u64,
     /// How many times it has called the roll.
     rolls: usize,
-    next_roll: Time,
+    last_roll: Option<Time>,
+    next_change: Time,
     next_look: Time,
 }
 
@@ -76,17 +91,24 @@ impl PlacementController {
 
     /// Returns the nodes to call now. Between roll calls, these are only the nodes that may have
     /// finished a move, or saved the map that lets a leaving node go.
-    pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
+    pub fn call_roll(
+        &mut self,
+        map: &ClusterMap,
+        reports: &Reports,
+        now: Time,
+    ) -> BTreeSet<NodeId> {
         let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
         let is_alone = map.members.len() == 1;
-        if now < self.next_roll || is_alone {
-            let idle_until = if is_alone { Time::NEVER } else { self.next_roll };
+        let next_roll = self.last_roll.map_or(now, |last| last + self.roll_interval(map, reports));
+        if now < next_roll || is_alone {
+            let idle_until = if is_alone { Time::NEVER } else { next_roll };
             self.next_look = if is_busy { now + timing::PLACEMENT_INTERVAL } else { idle_until };
-            let has_spent = map.standings.keys().any(|&node| map.is_spent(node));
+            let has_spent = !map.spent().is_empty();
             let savers = map.holders(HostId::DIRECTORY).filter(|_| has_spent);
             return map.moves.values().map(|under_way| under_way.to[0]).chain(savers).collect();
         }
-        self.next_roll = now + timing::ROLL_CALL_INTERVAL;
+        let interval =
+            (now - self.last_roll.replace(now).unwrap_or(now)).min(timing::ROLL_CALL_INTERVAL);
         self.next_look = now + timing::PLACEMENT_INTERVAL;
         self.rolls += 1;
         let turns = map.members.len().div_ceil(CALLS_AT_ONCE).min(MAX_TURNS);
@@ -97,17 +119,37 @@ impl PlacementController {
                 || map.absent.contains(node)
                 || movers.contains(node)
         };
-        let missed = |(_, &node)| (node, self.missed.get(&node).map_or(1, |calls| calls + 1));
+        let longer = |it: &Silence| Silence { calls: it.calls + 1, length: it.length + interval };
+        let first = Silence { calls: 1, length: Duration::ZERO };
+        let missed = |(_, &node)| (node, self.missed.get(&node).map_or(first, longer));
         self.missed = map.members.keys().enumerate().filter(is_called).map(missed).collect();
         self.missed.keys().copied().collect()
     }
 
+    fn roll_interval(&self, map: &ClusterMap, reports: &Reports) -> Duration {
+        let is_undecided = |node| {
+            let calls = self.missed.get(&node).map_or(0, |silence| silence.calls);
+            !map.absent.contains(&node) && calls <= MISSED_CALLS
+        };
+        if reports.of(Suspicion::DelaysStop).any(is_undecided) {
+            timing::PLACEMENT_INTERVAL
+        } else if reports.of(Suspicion::Silent).any(is_undecided) {
+            timing::REPORT_INTERVAL
+        } else {
+            timing::ROLL_CALL_INTERVAL
+        }
+    }
+
     /// Returns what the map should become, if it should change.
-    pub fn review(&mut self, map: &ClusterMap) -> Option<ClusterMap> {
-        let absent = self.absent(map);
+    pub fn review(&mut self, map: &ClusterMap, reports: &Reports, now: Time) -> Option<ClusterMap> {
+        let absent = self.absent(map, reports);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
         let has_news = absent != map.absent || !self.arrivals.is_empty();
         if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
+            return None;
+        }
+        if absent == map.absent && now < self.next_change {
+            self.approved = 0;
             return None;
         }
         let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
@@ -115,16 +157,21 @@ impl PlacementController {
         for (host, configuration) in std::mem::take(&mut self.arrivals) {
             placement::arrive(&mut next, host, &configuration);
         }
+        for node in &map.absent - &next.absent {
+            placement::recall(&mut next, node);
+        }
         // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
-        let is_saved = self.is_saved(map);
-        let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
-        let is_early = next.standings.keys().any(must_stay);
+        let may_go = if self.is_saved(map) { map.spent() } else { BTreeSet::new() };
+        let is_early = !next.spent().is_subset(&may_go);
         if !is_early {
             placement::plan(&mut next);
         }
         next.generations.retain(|node, _| next.members.contains_key(node));
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
         self.approved = if changed || is_early { 0 } else { map.epoch };
+        if changed {
+            self.next_change = now + CHANGE_INTERVAL_PER_MEMBER * map.members.len() as u32;
+        }
         changed.then_some(next)
     }
 
@@ -138,16 +185,23 @@ impl PlacementController {
         savers.count() >= holders.len().min(needed)
     }
 
-    fn absent(&mut self, map: &ClusterMap) -> BTreeSet<NodeId> {
-        self.returned.retain(|node| map.absent.contains(node));
+    fn absent(&mut self, map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
+        self.returned
+            .retain(|&node| map.absent.contains(&node) && !reports.has(node, Suspicion::Crashing));
         let mut absent = &map.absent - &self.returned;
         // The latest call has only just been sent, so every node counts as having missed it.
-        let silent = |calls| self.missed.iter().filter(move |(_, missed)| **missed > calls);
+        let silent = |calls| self.missed.iter().filter(move |(_, missed)| missed.calls > calls);
         let counts = |node: &NodeId| map.members.get(node).is_some_and(|member| member.permanent);
         let unheard = silent(2).filter(|(node, _)| counts(node)).count();
         let is_cut_off = 2 * unheard >= map.members.keys().filter(|node| counts(node)).count();
         if !is_cut_off || !rules::MinorityMovesNothing.kept() {
-            let lost = silent(MISSED_CALLS).map(|(&node, _)| node);
+            let is_lost = |&(&node, silence): &(&NodeId, &Silence)| {
+                silence.length >= timing::ABSENT_AFTER
+                    || reports.has(node, Suspicion::Silent)
+                    || reports.has(node, Suspicion::DelaysStop)
+            };
+            let lost = silent(MISSED_CALLS).filter(is_lost).map(|(&node, _)| node);
+            let lost = lost.chain(reports.of(Suspicion::Crashing));
             absent.extend(lost.filter(|node| map.members.contains_key(node)));
         }
         absent
@@ -180,9 +234,11 @@ fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent(
     let members = (1..=4_000).map(|n| (NodeId(n), member.clone())).collect();
     let (map, mut controller) =
         (ClusterMap { members, ..ClusterMap::default() }, PlacementController::default());
+    let reports = Reports::default();
     for roll in 0..2 * MISSED_CALLS {
-        let called = controller.call_roll(&map, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
+        let called =
+            controller.call_roll(&map, &reports, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
         called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, 0, Vec::new(), &map));
-        assert_eq!(controller.absent(&map).len(), 0, "after {roll} calls");
+        assert_eq!(controller.absent(&map, &reports).len(), 0, "after {roll} calls");
     }
 }

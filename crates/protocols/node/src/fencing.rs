@@ -244,6 +244,9 @@ impl Node {
                 self.extend_trail(node, run);
                 self.fence.known.insert(node, run);
                 self.fence.met_at.remove(&node);
+                if known.is_some() {
+                    self.suspects.note_restart(node, now);
+                }
                 self.replicas.values_mut().for_each(|hosted| hosted.replica.note_later_run(node));
             }
             if node == from && known <= Some(run) {

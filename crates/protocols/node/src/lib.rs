@@ -10,6 +10,7 @@ mod delays;
 mod detours;
 mod fencing;
 mod inquiries;
+mod intake;
 mod lineage;
 mod membership;
 mod outbox;
@@ -20,6 +21,7 @@ pub mod rules;
 mod seat;
 mod shortages;
 mod snapshots;
+mod suspects;
 mod timing;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -51,6 +53,7 @@ use self::delays::DelayMeter;
 use self::detours::Detours;
 pub use self::fencing::Fence;
 use self::inquiries::{Inquiries, Inquiry};
+use self::intake::Intake;
 pub use self::lineage::{Origin, confirmed_claim};
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
@@ -59,6 +62,7 @@ use self::rivals::Rivals;
 pub use self::seat::Seat;
 use self::shortages::Shortages;
 use self::snapshots::{Snapshots, is_for_snapshots};
+use self::suspects::{Reports, Suspects};
 
 /// A turn takes no further request for its hosts once those that it has served have named this many
 /// keys. The rest wait for the next turn, so that heartbeats and replies go out in between.
@@ -91,6 +95,9 @@ pub struct Node {
     discarding: BTreeSet<HostId>,
     /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
+    reports: Reports,
+    suspects: Suspects,
+    intake: Intake,
     retirement: Retirement,
     /// See [`Node::outdated`].
     outdated: Option<Unsupported>,
@@ -155,6 +162,9 @@ impl Node {
             snapshots: Snapshots::new(seed),
             discarding: BTreeSet::new(),
             controller: None,
+            reports: Reports::default(),
+            suspects: Suspects::default(),
+            intake: Intake::default(),
             retirement: Retirement::NotBegun,
             outdated: None,
             saved_epoch,
@@ -257,6 +267,8 @@ impl Node {
         self.seek_detours(now);
         self.keys_left = KEYS_PER_TURN;
         self.serve_requests(now);
+        self.take_in_next_chunk(now);
+        self.report_suspects(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
         self.poll_retirement(now);
@@ -304,6 +316,7 @@ impl Node {
             self.snapshots.next_timer(),
             if self.requests.is_empty() { Time::NEVER } else { Time(0) },
             self.controller_timer(),
+            self.intake.next_timer(),
             self.departure_check_timer(),
             self.retirement_timer(),
         ];
@@ -480,7 +493,7 @@ impl Node {
                 self.requests.push_back((from, message))
             }
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
-            PeerMessage::Replica(host, message) => self.screen(from, host, message, now),
+            PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
             PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
             PeerMessage::AskToVouch => self.handle_ask_to_vouch(from),
@@ -490,6 +503,7 @@ impl Node {
             PeerMessage::Present(epoch, arrivals) => {
                 self.handle_present(from, epoch, arrivals, now)
             }
+            PeerMessage::Placement(message) => self.handle_placement(from, message, now),
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Timing(timing) => {

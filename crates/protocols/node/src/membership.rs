@@ -24,7 +24,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Incarnation, Message};
 use tessel_wire::{
     AddressClaim, Cell, ClusterMap, Content, HostId, NodeId, RequestId, Runs, Term, Timestamp,
-    frame,
+    frame, placement,
 };
 
 use super::{HostedReplica, Node, Retirement, controller};
@@ -56,13 +56,20 @@ impl Node {
         if now < self.controller.get_or_insert_default().next_timer() {
             return;
         }
+        self.reports.expire(now);
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
         controller.hear(self.id, self.saved_epoch, arrivals, map);
         // The directory's commits wait for no second machine, so it may have lost maps that nodes have.
         let is_lost = self.directory_epoch < map.epoch;
-        let next = controller.review(map).or_else(|| is_lost.then(|| ClusterMap::clone(map)));
-        for node in controller.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
+        let next = controller
+            .review(map, &self.reports, now)
+            .or_else(|| is_lost.then(|| ClusterMap::clone(map)));
+        for node in controller
+            .call_roll(map, &self.reports, now)
+            .into_iter()
+            .filter(|&node| node != self.id)
+        {
             self.outbox.send(node, PeerMessage::RollCall);
         }
         let release = self.state(HostId::DIRECTORY).and_then(|it| controller::release(it.state()));
@@ -113,10 +120,29 @@ impl Node {
         now: Time,
     ) {
         self.compare_epochs(from, saved_epoch);
+        self.suspects.note_answer(from);
         if let Some(controller) = &mut self.controller {
             controller.hear(from, saved_epoch, arrivals, self.gateway.map());
             if self.gateway.map().absent.contains(&from) {
                 controller.notify(now);
+            }
+        }
+    }
+
+    pub(super) fn handle_placement(
+        &mut self,
+        from: NodeId,
+        message: placement::Message,
+        now: Time,
+    ) {
+        match message {
+            placement::Message::Suspects(suspects) => {
+                self.reports.note(suspects, now);
+                self.controller.iter_mut().for_each(|controller| controller.notify(now));
+            }
+            placement::Message::Stopping => {
+                self.suspects.note_stop(from, now);
+                self.answer_roll_call(from);
             }
         }
     }

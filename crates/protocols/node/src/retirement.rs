@@ -1,8 +1,8 @@
 //! Stopping a node so that no one notices, in five stages. Each ends when its work is done, or
 //! else when its time is up.
 //!
-//! 1. The replicas hand their leads over. A host with a dead member logs that out, so that this node
-//!    can come back without it.
+//! 1. The replicas hand their leads over. A host with a dead member replaces it (`suspects.rs`) or logs
+//!    it out, so that this node can come back without it.
 //! 2. The hosts log the goodbyes of the gateway's workers. The gateway still serves its other
 //!    workers, since a host may be away. A program's own node starts here.
 //! 3. The gateway finishes its commits and takes no new ones. Workers bring those to their next
@@ -53,12 +53,14 @@ impl Node {
         if !self.is_retiring() {
             self.retirement = Retirement::HandingOver(now + timing::HAND_OVER_LIMIT);
             self.replicas.values_mut().for_each(|hosted| hosted.replica.retire());
+            self.announce_stop(now);
         }
     }
 
     pub(super) fn part(&mut self, now: Time) {
         if !self.is_retiring() {
             self.retirement = Retirement::Parting(now + timing::GOODBYE_LIMIT);
+            self.announce_stop(now);
         }
     }
 
@@ -86,9 +88,11 @@ impl Node {
         let has_told = || self.reclaimer.has_told_goodbyes(&self.gateway);
         let (is_done, limit) = match self.retirement {
             Retirement::NotBegun | Retirement::Over => return Time::NEVER,
-            Retirement::HandingOver(limit) => {
-                (!replicas.any(|it| it.has_lead_to_give() || it.awaits_pairing()), limit)
-            }
+            Retirement::HandingOver(limit) => (
+                !replicas.any(|it| it.has_lead_to_give() || it.awaits_pairing())
+                    && !self.awaits_repair(),
+                limit,
+            ),
             Retirement::Parting(limit) => (has_told(), limit),
             Retirement::Closing(limit) => (self.gateway.is_quiet() && has_told(), limit),
             Retirement::Depositing(limit) => (self.reclaimer.has_deposited(), limit),

@@ -8,7 +8,19 @@ pub use tessel_base::timing::*;
 pub const DETOUR_REVIEW_INTERVAL: Duration = UNREACHABLE_AFTER;
 /// How often the directory's leader checks which nodes are up.
 pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
-/// How often it reviews the map while a change is under way.
+/// How often a node repeats its report of a dead one, and how often the roll is called meanwhile.
+pub const REPORT_INTERVAL: Duration = part(LOST_AFTER, 3, 10);
+/// For how long a report counts.
+pub const REPORT_LIFE: Duration = times(REPORT_INTERVAL, 4);
+/// A silent node that no one reports is absent after this long.
+pub const ABSENT_AFTER: Duration = times(ROLL_CALL_INTERVAL, 15);
+/// A node that keeps crashing counts as dead until it has run for this long.
+pub const SHORT_RUN: Duration = times(LOST_AFTER, 10);
+/// Nodes that are told to stop within this long of each other are being shut down together.
+pub const JOINT_STOP: Duration = times(LOST_AFTER, 2);
+/// The least time between two large chunks of snapshots that a node takes in.
+pub const CHUNK_INTERVAL: Duration = part(HEARTBEAT, 1, 25);
+/// How often the directory's leader reviews the map while a change is under way.
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
 /// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
 pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);

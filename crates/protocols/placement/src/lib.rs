@@ -2,6 +2,7 @@
 //! later moves.
 
 pub mod enrolment;
+mod loads;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_wire::reclaim::Sponsors;
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
-pub use self::plan::{arrive, plan};
+pub use self::plan::{arrive, can_replace, plan, recall};
 
 const FOLLOWERS: usize = 2;
 const REPLICAS: usize = FOLLOWERS + 1;

@@ -1,18 +1,24 @@
 //! Decides where replicas should move next. The plan is a function of the map alone.
 //!
-//! - A host never gets fewer replicas. A replica stays on an unwanted node until there is a better
-//!   place for it.
+//! - A host loses a replica only if it has more than the map wants. A replica stays on an unwanted
+//!   node until there is a better place for it.
 //! - A host that is on two machines goes onto one only by an operator's order, and never because the
 //!   other is silent.
-//! - Only repairs are urgent. Load is evened out one replica at a time, when nothing else is
-//!   moving.
+//! - Only repairs are urgent. Any other move that copies data waits until its source and its
+//!   destination have no copy under way. Followers are evened out only when nothing else is moving.
+//! - A plan takes time in proportion to the number of hosts, since it runs on a node's event loop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use tessel_wire::log::Configuration;
 use tessel_wire::{ClusterMap, HostId, Member, Move, NodeId, Standing};
 
+use super::loads::Loads;
 use super::{REPLICAS, crowding};
+
+/// The most orders in one plan. The next plan gives the rest.
+const MAX_ORDERS: usize = 1024;
 
 /// Notes that `host` has logged `configuration`, which ends its move if it is the one last ordered.
 pub fn arrive(map: &mut ClusterMap, host: HostId, configuration: &Configuration) {
@@ -31,20 +37,48 @@ pub fn plan(map: &mut ClusterMap) {
     drop_leavers(map);
     let mut planner = Planner::new(map);
     let hosts = || map.hosts.keys().copied().filter(|&host| can_move(map, host));
-    let mut orders: Vec<_> = hosts().filter_map(|host| planner.mend(host)).collect();
+    let mut orders: Vec<_> =
+        hosts().filter_map(|host| planner.mend(host)).take(MAX_ORDERS).collect();
     if orders.is_empty() && map.moves.is_empty() {
-        orders.extend(planner.balance(hosts()));
+        orders = planner.even_out(hosts());
     }
-    for (host, to) in orders {
-        let mut visited = map.moves.remove(&host).map(|old| old.visited).unwrap_or_default();
-        visited.extend(&to);
-        map.moves.insert(host, Move { order: map.epoch, to, visited });
+    orders.into_iter().for_each(|(host, to)| order(map, host, to));
+}
+
+/// Calls off the moves that were to do without `node`, which has returned and still has its replicas.
+/// The caller must raise the epoch first.
+pub fn recall(map: &mut ClusterMap, node: NodeId) {
+    let is_needless = |(host, under_way): &(&HostId, &Move)| {
+        let settled = &map.hosts[host];
+        settled.contains(&node)
+            && !under_way.to.contains(&node)
+            && settled.len() == under_way.to.len()
+            && settled.iter().all(|&it| map.is_active(it))
+    };
+    for host in Vec::from_iter(map.moves.iter().filter(is_needless).map(|(&host, _)| host)) {
+        order(map, host, map.hosts[&host].clone());
     }
 }
 
+/// Whether there is a node that could take over the replica of `host` on `node`.
+pub fn can_replace(map: &ClusterMap, host: HostId, node: NodeId) -> bool {
+    let holders = Vec::from_iter(map.holders(host));
+    let others = Vec::from_iter(map.holders(host).filter(|&it| it != node));
+    let is_crowded = holders.iter().any(|&it| crowding(map, it, &holders).0 > 0);
+    map.members.iter().any(|(&spare, member)| {
+        (member.permanent && map.is_active(spare) && !holders.contains(&spare))
+            && (is_crowded || crowding(map, spare, &others).0 == 0)
+    })
+}
+
+pub(crate) fn order(map: &mut ClusterMap, host: HostId, to: Vec<NodeId>) {
+    let mut visited = map.moves.remove(&host).map(|old| old.visited).unwrap_or_default();
+    visited.extend(&to);
+    map.moves.insert(host, Move { order: map.epoch, to, visited });
+}
+
 fn drop_leavers(map: &mut ClusterMap) {
-    let done = map.standings.keys().copied().filter(|&node| map.is_spent(node));
-    for node in done.collect::<Vec<_>>() {
+    for node in map.spent() {
         map.members.remove(&node);
         map.standings.remove(&node);
         map.absent.remove(&node);
@@ -65,9 +99,10 @@ fn is_there(map: &ClusterMap, node: NodeId) -> bool {
 
 struct Planner<'a> {
     map: &'a ClusterMap,
-    /// The nodes that may be given replicas, and how many replicas each is to have. The directory's
-    /// are not counted.
-    load: BTreeMap<NodeId, usize>,
+    loads: Loads<'a>,
+    /// The nodes that are being sent a copy of some host, and those that are sending one.
+    receivers: BTreeSet<NodeId>,
+    senders: BTreeSet<NodeId>,
     /// How many machines there are. Absent ones count, so that an outage does not pile replicas
     /// onto the rest.
     machines: usize,
@@ -78,11 +113,47 @@ impl<'a> Planner<'a> {
         let permanent = || map.members.iter().filter(|(_, member)| member.permanent);
         let staying = permanent().filter(|(node, _)| !map.is_leaving(**node));
         let machines = staying.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
-        let active = permanent().filter(|(node, _)| map.is_active(**node));
-        let load = active.map(|(&node, _)| (node, 0)).collect();
-        let mut planner = Self { map, load, machines };
-        map.hosts.keys().for_each(|&host| planner.shift(host, &[], map.wanted(host)));
+        let (loads, receivers, senders) = (Loads::of(map), BTreeSet::new(), BTreeSet::new());
+        let mut planner = Self { map, loads, receivers, senders, machines };
+        for (&host, Move { to, .. }) in &map.moves {
+            // A move that waits for a lost node, or for an operator, copies nothing meanwhile.
+            if map.hosts[&host].len() > 1 && to.iter().all(|&node| is_there(map, node)) {
+                planner.note_copies(host, to);
+            }
+        }
         planner
+    }
+
+    /// The nodes among `replicas` that have no replica of `host` yet.
+    fn newcomers(&self, host: HostId, replicas: &[NodeId]) -> Vec<NodeId> {
+        replicas.iter().copied().filter(|it| !self.map.hosts[&host].contains(it)).collect()
+    }
+
+    fn note_copies(&mut self, host: HostId, replicas: &[NodeId]) {
+        for node in self.newcomers(host, replicas) {
+            self.receivers.insert(node);
+            self.senders.insert(self.map.hosts[&host][0]);
+        }
+    }
+
+    /// Takes the move of `host` to `replicas` into the plan, unless it can wait and should.
+    fn admit(&mut self, host: HostId, replicas: Vec<NodeId>) -> Option<(HostId, Vec<NodeId>)> {
+        let (map, before) = (self.map, self.map.wanted(host));
+        let machines = |nodes: &[NodeId]| {
+            BTreeSet::from_iter(nodes.iter().map(|node| &map.members[node].machine)).len()
+        };
+        let is_urgent = map.moves.contains_key(&host)
+            || before.iter().any(|&node| !map.is_active(node))
+            || before.len() < REPLICAS
+            || (before.len() == replicas.len() && machines(before) < machines(&replicas));
+        let is_busy =
+            |it: &NodeId| self.receivers.contains(it) || self.senders.contains(&before[0]);
+        if !is_urgent && self.newcomers(host, &replicas).iter().any(is_busy) {
+            return None;
+        }
+        self.note_copies(host, &replicas);
+        self.loads.shift(host, before, &replicas);
+        Some((host, replicas))
     }
 
     /// Better nodes for the replicas of `host`, if there are any.
@@ -92,13 +163,14 @@ impl<'a> Planner<'a> {
         // move away from that node is called off if the node is back in service before it ends.
         let mut firsts = map.home(host).into_iter().chain([map.hosts[&host][0]]);
         let mut replicas = Vec::from_iter(firsts.find(|&node| map.is_active(node)));
+        let needs_leader = replicas.is_empty() && !map.is_active(before[0]);
         let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
         // A node that returns does not join its stand-in on one machine. Two nodes that have settled
         // on one machine already may both stay, and so may any two if the host has only one replica.
         let settled = &map.hosts[&host];
         let may_share = |node: &NodeId| settled.contains(node) || settled.len() < REPLICAS;
         let is_sound = |node: NodeId| {
-            let is_apart = crowding(map, node, &replicas).0 == 0 || self.machines < count;
+            let is_apart = crowding(map, node, &replicas).0 == 0 || self.must_share(host);
             map.is_active(node) && (is_apart || replicas.iter().chain([&node]).all(may_share))
         };
         others.sort_by_key(|it| (!is_sound(**it), map.absent.contains(it), map.standings.get(it)));
@@ -106,18 +178,17 @@ impl<'a> Planner<'a> {
         replicas.extend(sound.iter().copied());
         while replicas.len() > count {
             let surplus = (1..replicas.len()).max_by_key(|&at| {
-                (crowding(map, replicas[at], &replicas), self.load.get(&replicas[at]))
+                (crowding(map, replicas[at], &replicas), self.loads.replicas(replicas[at]))
             });
             replicas.remove(surplus?);
         }
         while replicas.len() < count
-            && let Some(node) = if self.machines < count {
-                self.least_crowded(&replicas)
-            } else {
-                self.best_beside(&replicas)
-            }
+            && let Some(node) = self.best_beside(host, &replicas)
         {
             replicas.push(node);
+        }
+        if needs_leader {
+            self.choose_leader(host, &mut replicas);
         }
         if replicas.len() < count {
             self.make_do(host, &mut replicas, unwanted);
@@ -137,8 +208,18 @@ impl<'a> Planner<'a> {
         if is_same && (replicas[0] == before[0] || self.awaits(before[0], replicas[0])) {
             return None;
         }
-        self.shift(host, before, &replicas);
-        Some((host, replicas))
+        self.admit(host, replicas)
+    }
+
+    /// Puts first the replica whose node, and then whose zone, leads the fewest hosts. One that has the
+    /// data already is better than any other.
+    fn choose_leader(&self, host: HostId, replicas: &mut [NodeId]) {
+        let costs = replicas.iter().enumerate().filter_map(|(at, node)| {
+            Some((!self.map.hosts[&host].contains(node), self.loads.leads(*node)?, at))
+        });
+        if let Some((.., at)) = costs.min() {
+            replicas[..=at].rotate_right(1);
+        }
     }
 
     /// If `replicas` are all on one machine, keeps the host's replica on another, unless every node
@@ -185,12 +266,12 @@ impl<'a> Planner<'a> {
             // No machine gets a second replica. Two that share one already may both stay.
             let others = replicas.iter().copied().filter(|it| is_new(it) || is_new(&node));
             let is_apart = crowding(map, node, &Vec::from_iter(others)).0 == 0;
-            if (is_apart || self.machines < REPLICAS) && !replicas.contains(&node) {
+            if (is_apart || self.must_share(host)) && !replicas.contains(&node) {
                 replicas.push(node);
             }
         }
         for node in self.spares() {
-            let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;
+            let is_apart = crowding(map, node, replicas).0 == 0 || self.must_share(host);
             if is_apart && !replicas.contains(&node) {
                 replicas.push(node);
             }
@@ -204,10 +285,10 @@ impl<'a> Planner<'a> {
     /// Gives a host that has only one replica three running ones, if there are three active nodes.
     /// A shared machine is better than waiting for another machine to come back into service.
     fn grow_anyway(&self, host: HostId, replicas: &mut Vec<NodeId>) {
-        if self.map.hosts[&host].len() < REPLICAS && self.load.len() >= REPLICAS {
+        if self.map.hosts[&host].len() < REPLICAS && self.loads.len() >= REPLICAS {
             replicas.retain(|&node| is_there(self.map, node));
             while replicas.len() < REPLICAS
-                && let Some(node) = self.least_crowded(replicas)
+                && let Some(node) = self.loads.least_crowded(replicas)
             {
                 replicas.push(node);
             }
@@ -231,7 +312,7 @@ impl<'a> Planner<'a> {
     /// drained node is better than a shared machine. But it may have been switched off, so a host
     /// that has only one replica grows first.
     fn spread(&self, host: HostId, replicas: &mut [NodeId]) {
-        let has_grown = self.map.hosts[&host].len() == REPLICAS;
+        let has_grown = self.map.hosts[&host].len() >= REPLICAS;
         for at in (1..replicas.len()).filter(|_| self.machines > 1) {
             // Of five, several may go on sharing a machine. The last one chosen gives way, or they would take turns.
             let at = if replicas.len() > REPLICAS { replicas.len() - at } else { at };
@@ -241,7 +322,7 @@ impl<'a> Planner<'a> {
                 |it: &NodeId| !others.contains(it) && crowding(self.map, *it, &others).0 == 0;
             let spare = || self.spares().find(is_apart).filter(|_| here.0 > 0 && has_grown);
             if here != (0, 0)
-                && let Some(best) = self.best_beside(&others).or_else(spare)
+                && let Some(best) = self.best_beside(host, &others).or_else(spare)
                 && crowding(self.map, best, &others) < here
             {
                 replicas[at] = best;
@@ -249,43 +330,50 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn balance(&self, hosts: impl Iterator<Item = HostId>) -> Option<(HostId, Vec<NodeId>)> {
-        let least = self.load.values().min()?;
+    /// Moves followers off the nodes that have the most replicas.
+    fn even_out(&mut self, hosts: impl Iterator<Item = HostId>) -> Vec<(HostId, Vec<NodeId>)> {
+        let map = self.map;
         // A newcomer must hear from every replica that stays, so it would wait for a lost one.
-        let is_whole =
-            |host: &HostId| self.map.hosts[host].iter().all(|&it| is_there(self.map, it));
+        let is_whole = |host: &HostId| map.hosts[host].iter().all(|&it| is_there(map, it));
         let followers = (hosts.filter(|&host| host != HostId::DIRECTORY).filter(is_whole))
-            .flat_map(|host| (1..self.map.hosts[&host].len()).map(move |at| (host, at)));
-        let shifts = followers.filter_map(|(host, at)| {
-            let mut replicas = self.map.hosts[&host].clone();
-            let from = replicas.remove(at);
-            let load = *self.load.get(&from).filter(|&&load| load > least + 1)?;
-            let to = self.best_beside(&replicas).filter(|to| self.load[to] + 1 < load)?;
-            let is_as_safe =
-                crowding(self.map, to, &replicas) <= crowding(self.map, from, &replicas);
-            replicas.insert(at, to);
-            is_as_safe.then_some((load, host, replicas))
+            .flat_map(|host| (1..map.hosts[&host].len()).map(move |at| (host, at)));
+        let mut followers = Vec::from_iter(followers);
+        followers.sort_by_cached_key(|&(host, at)| {
+            Reverse((self.loads.replicas(map.hosts[&host][at]), host))
         });
-        shifts.max().map(|(_, host, replicas)| (host, replicas))
+        let (mut orders, mut moved) = (Vec::new(), BTreeSet::new());
+        for (host, at) in followers {
+            if orders.len() < MAX_ORDERS
+                && !moved.contains(&host)
+                && let Some(order) = self.relieve(host, at).and_then(|to| self.admit(host, to))
+            {
+                self.loads.withdraw(order.1[at]);
+                moved.insert(host);
+                orders.push(order);
+            }
+        }
+        orders
+    }
+
+    /// The replicas of `host`, with the one `at` on a node that has at least two fewer and is as safe.
+    fn relieve(&self, host: HostId, at: usize) -> Option<Vec<NodeId>> {
+        let mut replicas = self.map.hosts[&host].clone();
+        let from = replicas.remove(at);
+        let to = self.best_beside(host, &replicas)?;
+        let is_better = self.loads.replicas(to)? + 1 < self.loads.replicas(from)?
+            && crowding(self.map, to, &replicas) <= crowding(self.map, from, &replicas);
+        replicas.insert(at, to);
+        is_better.then_some(replicas)
+    }
+
+    /// Whether there are too few machines for each replica of `host` to have its own.
+    fn must_share(&self, host: HostId) -> bool {
+        self.machines < self.map.wanted_count(host)
     }
 
     /// The best node on which to add a replica to `replicas`.
-    fn best_beside(&self, replicas: &[NodeId]) -> Option<NodeId> {
+    fn best_beside(&self, host: HostId, replicas: &[NodeId]) -> Option<NodeId> {
         let is_apart = |node: &NodeId| crowding(self.map, *node, replicas).0 == 0;
-        self.least_crowded(replicas).filter(|node| is_apart(node) || self.machines < REPLICAS)
-    }
-
-    /// Like `best_beside`, but the node may share a machine with one of `replicas`.
-    fn least_crowded(&self, replicas: &[NodeId]) -> Option<NodeId> {
-        let others = self.load.iter().filter(|(node, _)| !replicas.contains(node));
-        let costs = others.map(|(&node, &load)| (crowding(self.map, node, replicas), load, node));
-        costs.min().map(|(_, _, node)| node)
-    }
-
-    fn shift(&mut self, host: HostId, from: &[NodeId], to: &[NodeId]) {
-        if host != HostId::DIRECTORY {
-            to.iter().for_each(|&node| _ = self.load.entry(node).and_modify(|load| *load += 1));
-            from.iter().for_each(|&node| _ = self.load.entry(node).and_modify(|load| *load -= 1));
-        }
+        self.loads.least_crowded(replicas).filter(|node| is_apart(node) || self.must_share(host))
     }
 }

@@ -474,6 +474,78 @@ fn load_is_not_evened_out_while_a_host_lacks_a_replica() {
     assert_eq!(settle(&mut map), 0);
 }
 
+fn in_three_zones(nodes: usize) -> ClusterMap {
+    let member = |n: usize| {
+        let (machine, zone) = (n.to_string(), (n % 3).to_string());
+        Member { machine, zone, permanent: true, ..Member::default() }
+    };
+    found(ClusterId(1), (0..nodes).map(member).collect())
+}
+
+#[test]
+fn the_index_finds_the_node_that_a_search_of_all_would() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (machines, zones) = (rng.u32(1..30), rng.u32(1..20));
+        let member = |_| {
+            let machine = rng.u32(..machines);
+            let zone = "z".repeat((machine % zones) as usize);
+            Member { machine: machine.to_string(), zone, permanent: true, ..Member::default() }
+        };
+        let mut map = found(ClusterId(1), (0..30).map(member).collect());
+        let mut some = |count| rng.choose_multiple((1..=30).map(NodeId), count);
+        map.hosts.values_mut().for_each(|replicas| *replicas = some(3));
+        let replicas = some(seed as usize % 5);
+        let load = |node| map.replicas_on(node).filter(|&it| it != HostId::DIRECTORY).count();
+        let others = map.members.keys().copied().filter(|it| !replicas.contains(it));
+        let best = others.min_by_key(|&it| (crowding(&map, it, &replicas), load(it)));
+        assert_eq!(loads::Loads::of(&map).least_crowded(&replicas), best, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_leads_of_a_lost_zone_are_spread_over_both_the_others() {
+    let mut map = in_three_zones(90);
+    map.absent.extend((1..=90).step_by(3).map(NodeId));
+    settle(&mut map);
+    let leaders = Vec::from_iter(map.hosts.values().skip(1).map(|replicas| replicas[0]));
+    assert_eq!(leaders.iter().filter(|it| map.members[it].zone == "1").count(), 45);
+    assert!(leaders.iter().all(|node| leaders.iter().filter(|&it| it == node).count() <= 2));
+}
+
+#[test]
+fn nodes_that_return_are_refilled_side_by_side_with_one_copy_at_a_time_each() {
+    let mut map = in_three_zones(90);
+    map.absent.extend((1..=90).step_by(3).map(NodeId));
+    settle(&mut map);
+    map.absent.clear();
+    for _round in 0..6 {
+        map.epoch += 1;
+        plan(&mut map);
+        let mut receivers = BTreeSet::new();
+        for (host, Move { order, to, .. }) in map.moves.clone() {
+            let mut newcomers = to.iter().filter(|it| !map.hosts[&host].contains(it));
+            assert!(newcomers.all(|&node| receivers.insert(node)));
+            arrive(&mut map, host, &Configuration { order, voters: to, ..Default::default() });
+        }
+    }
+    assert_eq!(settle(&mut map), 0);
+    assert!(is_spread(&map, |member| &member.zone));
+}
+
+#[test]
+fn a_node_that_returns_before_it_is_replaced_keeps_its_replicas() {
+    let mut map = cluster("a b c d e f");
+    let before = map.hosts.clone();
+    map.absent.insert(NodeId(3));
+    plan(&mut map);
+    map.absent.clear();
+    recall(&mut map, NodeId(3));
+    assert!(map.moves.len() >= 3 && before.iter().all(|(&host, it)| map.wanted(host) == it));
+    settle(&mut map);
+    assert_eq!(map.hosts, before);
+}
+
 #[test]
 fn the_planner_comes_to_rest_whatever_happens() {
     for seed in 0..500 {

@@ -333,6 +333,12 @@ impl Replica {
         }
     }
 
+    /// The followers that have stopped answering, if this replica leads.
+    pub fn lost_followers(&self) -> impl Iterator<Item = NodeId> {
+        let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
+        followers.filter(|(_, follower)| follower.is_lost()).map(|(&node, _)| node)
+    }
+
     pub(super) fn follower_nodes(&self) -> Vec<NodeId> {
         self.leader_state
             .iter()

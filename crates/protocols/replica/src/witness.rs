@@ -61,7 +61,9 @@ pub struct Witnesses {
 
 impl Witnesses {
     pub fn of(map: &ClusterMap, me: NodeId, seeds: &Seeds) -> Self {
-        let counts = |&node: &NodeId| node != me && !map.has_dismissed(node) && !map.is_spent(node);
+        let spent = map.spent();
+        let counts =
+            |&node: &NodeId| node != me && !map.has_dismissed(node) && !spent.contains(&node);
         let others = || map.members.iter().filter(|(node, _)| counts(node));
         let keepers: BTreeSet<_> = map.holders(HostId::DIRECTORY).filter(counts).collect();
         let named = others().filter(|(_, it)| seeds.named.contains(&it.address));

@@ -33,7 +33,7 @@ pub enum Order {
     Stand(NodeId, Standing),
     /// It is no longer drained.
     Undrain(NodeId),
-    /// It is noted as absent, as the placement controller would after 45 seconds.
+    /// It is noted as absent, as the placement controller would after a while.
     Miss(NodeId),
     /// It is declared gone, even amid a move.
     GoneAnyway(NodeId),
@@ -143,6 +143,7 @@ impl World {
         self.trace.note(self.now(), format_args!("MAP {map:?}"));
         self.sight("map changed", id, id);
         self.map = map.clone();
+        self.ordered |= !map.moves.is_empty();
         self.note_spread();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {

@@ -99,7 +99,7 @@ pub struct World {
     hardware: Hardware,
     /// The newest map that any node has seen.
     map: Arc<ClusterMap>,
-    /// Whether an operator has ever given an order.
+    /// Whether an operator has ever given an order, or a replica has been moved.
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,

@@ -1,0 +1,147 @@
+//! Reporting dead nodes, so that the placement controller replaces them within seconds.
+//!
+//! A restarted replica waits for every other replica of its host. So until a dead node has been
+//! replaced, a restart of any **neighbour**, which is a node that shares a host with it, stops that
+//! host. Three kinds of node are reported:
+//!
+//! - A leader reports a follower that is silent. It does not report one that said it was stopping,
+//!   which is likely to be back before its data could be copied.
+//! - A node that is told to stop reports its silent neighbours, and waits until they are replaced.
+//! - Any node reports another that keeps crashing, which may never be silent for long.
+//!
+//! Reports go to all the directory's replicas, so a new controller has them at once. They only bring
+//! moves forward, and no safety rule rests on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_base::Time;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::placement::{Message, Suspicion};
+use tessel_wire::{Format, HostId, NodeId};
+
+use super::Node;
+use crate::timing;
+
+/// A node is crashing once it has restarted this often in a row, with only short runs in between.
+const RESTARTS: u32 = 4;
+
+/// The reports that a node has received, each with the time at which it lapses.
+#[derive(Default)]
+pub struct Reports(BTreeMap<(NodeId, Suspicion), Time>);
+
+impl Reports {
+    pub fn note(&mut self, suspects: Vec<(NodeId, Suspicion)>, now: Time) {
+        self.0.extend(suspects.into_iter().map(|it| (it, now + timing::REPORT_LIFE)));
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|_, until| now < *until);
+    }
+
+    pub fn has(&self, node: NodeId, suspicion: Suspicion) -> bool {
+        self.0.contains_key(&(node, suspicion))
+    }
+
+    pub fn of(&self, suspicion: Suspicion) -> impl Iterator<Item = NodeId> {
+        self.0.keys().filter(move |(_, it)| *it == suspicion).map(|&(node, _)| node)
+    }
+}
+
+/// What a node has itself seen of the others' stops and starts.
+#[derive(Default)]
+pub struct Suspects {
+    /// When each node said that it was stopping, unless it has started since.
+    stops: BTreeMap<NodeId, Time>,
+    /// How often each node has restarted in a row, and when it last did.
+    restarts: BTreeMap<NodeId, (u32, Time)>,
+    /// The neighbours that could be replaced, and have not answered this node's word that it is stopping.
+    unanswered: BTreeSet<NodeId>,
+    next_report: Time,
+}
+
+impl Suspects {
+    pub fn note_restart(&mut self, node: NodeId, now: Time) {
+        let earlier = self.restarts.remove(&node).filter(|&(_, at)| now < at + timing::SHORT_RUN);
+        if self.stops.remove(&node).is_none() {
+            self.restarts.insert(node, (earlier.map_or(1, |(count, _)| count + 1), now));
+        }
+    }
+
+    pub fn note_stop(&mut self, node: NodeId, now: Time) {
+        self.stops.insert(node, now);
+        self.note_answer(node);
+    }
+
+    pub fn note_answer(&mut self, node: NodeId) {
+        self.unanswered.remove(&node);
+    }
+}
+
+impl Node {
+    /// Tells the neighbours that this node is stopping.
+    pub(super) fn announce_stop(&mut self, now: Time) {
+        let map = self.gateway.map();
+        if map.formats.in_use < Format::V0_3 {
+            return;
+        }
+        let Suspects { stops, unanswered, next_report, .. } = &mut self.suspects;
+        let mut neighbours = BTreeSet::new();
+        for &host in self.replicas.keys() {
+            for node in map.holders(host).filter(|&node| node != self.id) {
+                neighbours.insert(node);
+                let stops_too = stops.get(&node).is_some_and(|&at| now < at + timing::JOINT_STOP);
+                if !stops_too && tessel_placement::can_replace(map, host, node) {
+                    unanswered.insert(node);
+                }
+            }
+        }
+        *next_report = now + timing::PLACEMENT_INTERVAL;
+        for node in neighbours {
+            self.outbox.send(node, PeerMessage::Placement(Message::Stopping));
+        }
+    }
+
+    /// Whether a host here is about to have a dead replica replaced, or is having that done.
+    pub(super) fn awaits_repair(&self) -> bool {
+        let map = self.map();
+        let is_being_repaired = |host: &HostId| {
+            map.moves
+                .get(host)
+                .is_some_and(|it| !it.to.iter().any(|node| map.absent.contains(node)))
+                && map.hosts[host].iter().any(|node| map.absent.contains(node))
+        };
+        self.suspects.unanswered.iter().any(|&node| map.is_active(node))
+            || self.replicas.keys().any(is_being_repaired)
+    }
+
+    /// This needs no timer, since a node that has neighbours is woken by its replicas' ticks.
+    pub(super) fn report_suspects(&mut self, now: Time) {
+        let Suspects { stops, restarts, unanswered, next_report } = &mut self.suspects;
+        if now < *next_report {
+            return;
+        }
+        *next_report = now + timing::REPORT_INTERVAL;
+        restarts.retain(|_, (_, at)| now < *at + timing::SHORT_RUN);
+        let absent = &self.gateway.map().absent;
+        let lost = self.replicas.values().flat_map(|hosted| hosted.replica.lost_followers());
+        let silent = lost.filter(|node| !stops.contains_key(node) && !absent.contains(node));
+        let crashing = restarts.iter().filter(|(_, (count, _))| *count >= RESTARTS);
+        let mut suspects = BTreeSet::from_iter(silent.map(|node| (node, Suspicion::Silent)));
+        suspects.extend(unanswered.iter().map(|&node| (node, Suspicion::DelaysStop)));
+        suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
+        if !suspects.is_empty() {
+            self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);
+        }
+    }
+
+    /// Sends `message` to every node that may be running the controller.
+    pub(super) fn tell_directory(&mut self, message: &Message, now: Time) {
+        let map = self.map().clone();
+        for node in map.holders(HostId::DIRECTORY).filter(|_| map.formats.in_use >= Format::V0_3) {
+            match node == self.id {
+                true => self.handle_placement(node, message.clone(), now),
+                false => self.outbox.send(node, PeerMessage::Placement(message.clone())),
+            }
+        }
+    }
+}
