@@ -32,3 +32,21 @@ home, and would reset the controller's count each time that it took the lead bac
 
 A node takes in one large chunk of a snapshot every 2 ms, where it took up to eight in one turn. That caps
 copying at about 128 MB a second for each node. Its effect on the tail has not been measured.
+
+## More hosts than nodes
+
+When six nodes became nine, the new ones stayed at 1% of a core. Splitting a host blindly relieved nothing:
+a transfer cost its node 11.5 µs on one host, and 11.4 on two when half of the pairs crossed them. So whole
+hosts move. Four hosts a node cost about a quarter more CPU a commit than one, and eight about 40% more.
+That is why a cluster has no spare hosts unless it is founded with them.
+
+A new replica waits for all the others, so a host placed on a node that had just died would never be
+served, and would block every backup. An unborn host is therefore kept out of the map's list of hosts,
+and is dropped for another if it loses a node. Waiving the dead node instead was rejected, since an old
+disk with an old map would waive it again after the host had data.
+
+The map cannot gain a field, because clients of 0.2 decode it. The new fields travel as further entries of
+`heirs`. The alternative was to translate the map for each old client, on three separate paths.
+
+The balancer's threshold is 30% of a core, and not a half, since the old nodes above ran at no more than 52%.
+Its thresholds have been tried only in the simulator.

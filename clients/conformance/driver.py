@@ -206,6 +206,7 @@ FUNCTIONS = {
     "connect": connect,
     "close": lambda _: Driver.t.close(),
     "hosts": lambda _: Driver.t.hosts(),
+    "new_host": lambda _: Driver.t.new_host(),
     "resolve": lambda _, id: Driver.t.resolve(id),
     "export": lambda _, handle, seconds: Driver.t.export(handle, seconds),
     "import": lambda _, text: Driver.t.import_(text),

@@ -81,6 +81,12 @@ func (c *Client) Hosts(ctx context.Context) (hosts []Host, err error) {
 	return hosts, err
 }
 
+// NewHost makes a new, empty host, for variables that are used together. It is never deleted.
+func (c *Client) NewHost(ctx context.Context) (host Host, err error) {
+	err = c.ask(ctx, &host, "new_host")
+	return host, err
+}
+
 // Resolve reports whether the commit of an [InDoubtError] was applied. Any process may ask, and
 // gets [ErrForgotten] if the process that made the commit has been gone for some minutes.
 func (c *Client) Resolve(ctx context.Context, id string) (committed bool, err error) {

@@ -155,6 +155,10 @@ impl Connection {
         Ok(())
     }
 
+    fn new_host(&self) -> PyResult<Task> {
+        self.ask(None, |tessel| async move { Ok(Reply::Value(tessel.new_host().await?.0.into())) })
+    }
+
     fn hosts(&self) -> PyResult<Task> {
         self.ask(None, |tessel| async move { Ok(Reply::Value(operations::hosts(&tessel).await?)) })
     }

@@ -69,6 +69,10 @@ class Client(Variables):
         """A list of the hosts that variables can be made on."""
         return self._wait(self._connection().hosts())
 
+    def new_host(self) -> Any:
+        """Makes a new, empty host, for variables that are used together. It is never deleted."""
+        return self._wait(self._connection().new_host())
+
     def delay(self, seconds: float) -> Delay:
         """The same as `Delay(seconds)`."""
         return Delay(seconds)

@@ -154,3 +154,10 @@
     - tx: [do, [name.register, ~/bag, [let, b, [new.bag]]], [name.register, ~/counter, [new.counter, 1]]]
     - { tx: [lookup_bag, ~/bag], gives: $b }
     - { tx: [lookup_bag, ~/counter], fails: WrongType }
+
+- case: a new host takes variables at once
+  cluster: one node
+  steps:
+    - do: [let, host, [new_host]]
+    - tx: [name.register, ~/v, ["on", $host, [new.var, 7]]]
+    - { tx: [list, [host_of, [name.lookup, ~/v]], [var.read, [name.lookup, ~/v]]], by: second, gives: [2, 7] }

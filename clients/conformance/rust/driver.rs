@@ -214,6 +214,7 @@ impl<'a> Place<'a> {
             }
             "close" => nil(driver(|it| it.tessel.take()).unwrap().close().await),
             "hosts" => operations::hosts(&tessel()).await?,
+            "new_host" => tessel().new_host().await?.0.into(),
             "resolve" => operations::resolve(&tessel(), &args.text()?.parse()?).await?.into(),
             "export" => tessel().export(&args.handle()?, args.seconds()?).await?.into(),
             "import" => tessel().import::<AnyHandle>(&args.text()?).await?.to_dynamic(),

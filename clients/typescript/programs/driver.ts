@@ -104,6 +104,7 @@ const functions: Table = {
   connect: async (_, ...addresses) => void (tessel = await Tessel.connect(addresses)),
   close: () => tessel.close(),
   hosts: () => tessel.hosts(),
+  new_host: () => tessel.newHost(),
   resolve: (place, id) => tessel.resolve(id, place),
   export: (_, handle, seconds) => tessel.export(handle, 1000 * seconds),
   import: (_, text) => tessel.import(text, Handle),

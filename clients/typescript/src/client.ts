@@ -110,6 +110,11 @@ export class Tessel {
     return this.#ask(options, "hosts");
   }
 
+  /** Makes a new, empty host, for variables that are used together. It is never deleted. */
+  newHost(options?: Options): Promise<number> {
+    return this.#ask(options, "new_host");
+  }
+
   /**
    * Whether the commit of an `InDoubtError` was applied. Any process may ask, and gets a
    * `ForgottenError` if the process that made the commit has been gone for some minutes.

@@ -22,6 +22,9 @@ pub struct Init {
     /// How many replicas each host has: 3, or 5 to survive two failures at once
     #[arg(long, value_name = "COUNT", default_value = "3")]
     replicas: Replication,
+    /// How many hosts to make, if more than one for each node. Nodes that join take the others over
+    #[arg(long, value_name = "COUNT")]
+    hosts: Option<usize>,
     /// How long to wait for nodes that are still starting, and then for them to reach each other
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     timeout: Duration,
@@ -32,7 +35,12 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let map = tessel_server::found_cluster_with(&self.nodes, self.replicas, self.timeout)?;
+        let map = tessel_server::found_cluster_with(
+            &self.nodes,
+            self.replicas,
+            self.hosts,
+            self.timeout,
+        )?;
         wait_until_whole(&map, &self.nodes, self.timeout);
         if map.hosts.values().any(|replicas| replicas.len() == 1) {
             note("With fewer than three nodes each host has one replica, whose disk must survive.");

@@ -20,6 +20,7 @@ mod node;
 mod overrule;
 mod path;
 mod place;
+mod rebalance;
 mod refound;
 mod replicas;
 mod settings;
@@ -88,6 +89,14 @@ enum Command {
     Remove(membership::Remove),
     /// Remove a node, and make another the home of its variables
     Replace(membership::Replace),
+    /// Relieve overloaded nodes now, or show how the cluster would
+    Rebalance(rebalance::Rebalance),
+    /// Make a node the home of a host
+    Move(rebalance::Move),
+    /// Keep the balancer from giving a host another home
+    Pin(rebalance::Subject),
+    /// Undo a pin
+    Unpin(rebalance::Subject),
     /// Show or change how many replicas each host has
     Replicas(replicas::Replicas),
     /// Make restarted replicas stop waiting for a node that is gone for good
@@ -127,6 +136,10 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Node(node) => node.run(tls),
         Command::Certs(certs) => certs.run(),
         Command::Init(init) => init.run(),
+        Command::Rebalance(rebalance) => rebalance.run(),
+        Command::Move(order) => order.run(),
+        Command::Pin(host) => host.set_pinned(true),
+        Command::Unpin(host) => host.set_pinned(false),
         Command::Health(health) => health.run(),
         Command::Status(status) => status.run(),
         Command::Get(get) => get.run(),

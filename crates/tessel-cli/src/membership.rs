@@ -122,7 +122,10 @@ impl Undrain {
                 "node {node} was declared gone, which cannot be undone; join as a new node instead"
             )),
             _ => {
-                map.heirs.remove(&placement::home_host(node));
+                let own = map.own_host(node);
+                if !map.hosting.pinned.contains(&own) {
+                    map.hosting.heirs.remove(&own);
+                }
                 Ok(())
             }
         })
@@ -206,7 +209,8 @@ fn check_not_second(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     }
 }
 
-fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
+/// Fails unless `heir` can be made the home of a host.
+pub fn check_in_service(map: &ClusterMap, heir: NodeId) -> Result<(), String> {
     if !map.members.contains_key(&heir) {
         return Err(format!(
             "the cluster has no node {heir}; add it first, with `tessel node --join`"
@@ -215,9 +219,14 @@ fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), Stri
     if !map.is_active(heir) || !map.members[&heir].permanent {
         return Err(format!("node {heir} is not a permanent member that is in service"));
     }
+    Ok(())
+}
+
+fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
+    check_in_service(map, heir)?;
     let hosts = map.hosts.keys().filter(|&&host| map.home(host) == Some(node));
     let heirs: Vec<_> = hosts.map(|&host| (host, heir)).collect();
-    map.heirs.extend(heirs);
+    map.hosting.heirs.extend(heirs);
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tessel_launch::Survey;
-use tessel_placement::{self as placement, enrolment};
+use tessel_placement::enrolment;
 use tessel_store::{Folder, Identity, Mark, Replacing};
 use tessel_wire::status::ReplicaStatus;
 use tessel_wire::{HostId, NodeId, Term};
@@ -34,7 +34,7 @@ pub struct Refound {
 impl Refound {
     pub fn run(self) -> Result<()> {
         let (survey, node) = (self.client.survey()?, NodeId(self.node));
-        let (map, host, dir) = (&survey.map, placement::home_host(node), self.dir.display());
+        let (map, host, dir) = (&survey.map, survey.map.own_host(node), self.dir.display());
         ensure!(
             map.members.contains_key(&node) && !map.has_dismissed(node),
             "the cluster has no node {node}"

@@ -100,9 +100,13 @@ impl Driver {
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {
                 self.core.note_stall(stall.slept, stall.imposed());
+                self.core.note_cpu(stall.cpu);
                 if stall.is_long() {
                     tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
                 }
+            }
+            if self.core.is_load_due(time(now)) {
+                self.core.note_headroom(&self.capacity.latest());
             }
             if let Some(took) = self.store.take_flush_time() {
                 self.core.note_flush(took);

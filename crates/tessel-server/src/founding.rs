@@ -38,6 +38,9 @@ pub enum FoundError {
     /// The nodes cannot give each host five replicas, for this reason. Nothing was changed.
     #[error("nothing was founded: {0}")]
     NoRoomForFive(String),
+    /// The cluster cannot have that number of hosts, for this reason. Nothing was changed.
+    #[error("nothing was founded: {0}")]
+    Hosts(String),
     /// A node is already in a cluster. Nothing was changed.
     #[error(
         "the node at {address} is already in cluster {cluster}; a cluster is founded only once"
@@ -80,13 +83,14 @@ pub fn found_cluster(
     addresses: &[String],
     timeout: Duration,
 ) -> Result<Arc<ClusterMap>, FoundError> {
-    found_cluster_with(addresses, Replication::default(), timeout)
+    found_cluster_with(addresses, Replication::default(), None, timeout)
 }
 
-/// As [`found_cluster`], with this many replicas of each host.
+/// As [`found_cluster`], with this many replicas of each host, and perhaps more `hosts` than nodes.
 pub fn found_cluster_with(
     addresses: &[String],
     replication: Replication,
+    hosts: Option<usize>,
     timeout: Duration,
 ) -> Result<Arc<ClusterMap>, FoundError> {
     check_distinct(addresses)?;
@@ -104,7 +108,13 @@ pub fn found_cluster_with(
     let unfinished = unfinished(&founded, &members)?;
     failure.map_or(Ok(()), Err)?;
     let format = common_format(candidates.iter().map(|(_, call, _)| call));
-    let map = unfinished.map_or_else(|| draw_up(members, format, replication), Ok)?;
+    let with_spares = |mut map: Arc<ClusterMap>| {
+        let count = hosts.unwrap_or(map.members.len());
+        placement::hosts::add_spares(Arc::make_mut(&mut map), count).map_err(FoundError::Hosts)?;
+        Ok(map)
+    };
+    let map = unfinished
+        .map_or_else(|| draw_up(members, format, replication).and_then(with_spares), Ok)?;
 
     let verdicts = in_parallel(candidates, |(address, call, member)| {
         let (&node, _) = (map.members.iter())

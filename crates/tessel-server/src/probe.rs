@@ -49,6 +49,9 @@ impl Probe<'_> {
             if let Ok(Response::Awaited(awaited)) = line.ask(Request::Awaited) {
                 status.activity.awaited = awaited;
             }
+            if let Ok(Response::Load(load)) = line.ask(Request::Load) {
+                status.load = Some(*load);
+            }
         }
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)

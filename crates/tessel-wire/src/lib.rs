@@ -33,6 +33,7 @@ pub mod format;
 pub mod frame;
 pub mod handshake;
 pub mod host;
+mod hosting;
 mod ids;
 pub mod inspect;
 mod job;
@@ -58,6 +59,7 @@ pub mod worker;
 
 pub use block::Block;
 pub use format::{Format, Formats};
+pub use hosting::{Hosting, Numbers};
 pub use ids::*;
 pub use job::*;
 pub use map::*;

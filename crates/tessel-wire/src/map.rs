@@ -32,8 +32,8 @@ pub struct ClusterMap {
     pub standings: BTreeMap<NodeId, Standing>,
     /// The members that have long been silent.
     pub absent: BTreeSet<NodeId>,
-    /// The homes of hosts whose own node was replaced.
-    pub heirs: BTreeMap<HostId, NodeId>,
+    #[serde(with = "crate::hosting::as_heirs")]
+    pub hosting: crate::Hosting,
     /// The [`AddressClaim::generation`] of each member that has changed its address.
     pub generations: BTreeMap<NodeId, u64>,
     /// The members whose addresses here are later than the directory's were at this epoch.
@@ -150,20 +150,15 @@ impl ClusterMap {
 
     /// Every node that may have a replica of `host`, once each.
     pub fn holders(&self, host: HostId) -> impl Iterator<Item = NodeId> {
-        let settled = self.hosts.get(&host).map_or(&[][..], Vec::as_slice);
+        let settled = self.settled(host).unwrap_or_default();
         let visited = self.moves.get(&host).into_iter().flat_map(|under_way| &under_way.visited);
         settled.iter().chain(visited.filter(|node| !settled.contains(node))).copied()
     }
 
     /// Where the replicas of `host`, which must be in the map, should be. The first should lead.
     pub fn wanted(&self, host: HostId) -> &[NodeId] {
-        self.moves.get(&host).map_or_else(|| &self.hosts[&host], |under_way| &under_way.to)
-    }
-
-    /// The member that `host` belongs on whenever it is active, if there is one.
-    pub fn home(&self, host: HostId) -> Option<NodeId> {
-        let home = self.heirs.get(&host).copied().unwrap_or(NodeId(host.0));
-        self.members.contains_key(&home).then_some(home)
+        let ordered = self.moves.get(&host).map(|under_way| &under_way.to[..]);
+        ordered.or_else(|| self.settled(host)).expect("the host is in the map")
     }
 
     /// Every member except `node`, starting at index `first` and wrapping round.
@@ -198,12 +193,15 @@ impl ClusterMap {
         spent
     }
 
-    /// Whether `node` has been removed or declared gone. That is permanent, because its host keeps
-    /// its number from being used again.
+    /// Whether `node` has been removed or declared gone. That is permanent, because no number is
+    /// used again.
     pub fn has_dismissed(&self, node: NodeId) -> bool {
         match self.members.contains_key(&node) {
             true => self.standings.get(&node) == Some(&Standing::Gone),
-            false => self.hosts.contains_key(&HostId(node.0)),
+            false => match self.hosting.numbers {
+                Some(numbers) => node <= numbers.last_node,
+                None => self.hosts.contains_key(&HostId(node.0)),
+            },
         }
     }
 }

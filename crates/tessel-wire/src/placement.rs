@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{HostId, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -10,6 +10,12 @@ pub enum Message {
     Suspects(Vec<(NodeId, Suspicion)>),
     /// The sender has been told to stop. Gets [`Present`](crate::peer::PeerMessage::Present).
     Stopping,
+    /// Goes with each answer to a roll call.
+    Load(NodeLoad),
+    /// Goes to the directory's replicas. A worker asks for a new host, with this token.
+    NewHost(u64),
+    /// Goes with an answer to a roll call. The sender's replicas of these unborn hosts take part.
+    Founded(Vec<HostId>),
 }
 
 /// Why one node thinks that another should be replaced.
@@ -21,4 +27,28 @@ pub enum Suspicion {
     DelaysStop,
     /// It has crashed several times in a row, each soon after starting.
     Crashing,
+}
+
+/// How loaded a node has been over the last few seconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// The share of a core that its event loop has used.
+    pub busy: f32,
+    /// How much more memory it can use before it runs low, if that is known. It is negative once it has.
+    pub room_bytes: Option<i64>,
+    /// One entry for each of its replicas, in order of host.
+    pub hosts: Vec<HostLoad>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostLoad {
+    pub host: HostId,
+    pub leads: bool,
+    /// The transactions that this leader has committed in its term, and their recent rate.
+    pub commits: u64,
+    pub commits_per_s: f32,
+    /// An estimate of the share of a core that leading the host takes.
+    pub busy: f32,
+    /// An estimate of the size of its variables in memory.
+    pub bytes: u64,
 }

@@ -90,6 +90,8 @@ impl Request {
             | Self::Map
             | Self::Headroom
             | Self::Awaited
+            | Self::Load
+            | Self::NewHost(_)
             | Self::Status => Role::Worker,
         }
     }
@@ -136,6 +138,8 @@ impl Request {
             | Self::Map
             | Self::Headroom
             | Self::Awaited
+            | Self::Load
+            | Self::NewHost(_)
             | Self::Status
             | Self::Why(_)
             | Self::Residences(_)

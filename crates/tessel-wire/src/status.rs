@@ -24,6 +24,9 @@ pub struct NodeStatus {
     /// This is no part of the message. A probe fills it in from a request of its own.
     #[serde(skip)]
     pub headroom: Vec<crate::capacity::Headroom>,
+    /// The same goes for this.
+    #[serde(skip)]
+    pub load: Option<crate::placement::NodeLoad>,
 }
 
 /// What a node runs. The default is this build.

@@ -95,6 +95,11 @@ pub enum Request {
     Stopped(Vec<PredecessorId>),
     /// Asks how much disk and memory the node has left. The response is `Headroom`. Since format 0.3.
     Headroom,
+    /// Asks how busy the node and its hosts are. The response is `Load`. Since format 0.3.
+    Load,
+    /// Asks for a new host. The response is `Host`, and the worker repeats the request with the same
+    /// random token until that names one. Since format 0.3.
+    NewHost(u64),
     /// A request of the reader that has this priority. Any response is `Snapshot`, or `Later`. Since
     /// format 0.3.
     Snapshot(Priority, Box<snapshot::Request>),
@@ -226,6 +231,10 @@ pub enum Response {
     Returned(#[serde(deserialize_with = "crate::codec::shared")] Arc<deferred::Returns>),
     /// One entry for each resource that the node can measure. Since format 0.3.
     Headroom(Vec<capacity::Headroom>),
+    /// Since format 0.3.
+    Load(Box<placement::NodeLoad>),
+    /// The host that was asked for, once it is ready. Since format 0.3.
+    Host(Option<HostId>),
     /// Since format 0.3.
     Snapshot(Box<snapshot::Reply>),
     /// Since format 0.3.

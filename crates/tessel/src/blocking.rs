@@ -185,6 +185,7 @@ impl Tessel {
         fn export(handle: &impl Handle, life: Duration) -> Result<String>;
         fn import<H: Handle>(text: &str) -> Result<H>;
         fn hosts() -> Result<Vec<HostId>>;
+        fn new_host() -> Result<HostId>;
         fn map() -> Result<Arc<ClusterMap>>;
         fn status() -> Result<NodeStatus>;
         fn stop_waiting_for(host: HostId, gone: NodeId) -> Result<NodeStatus>;

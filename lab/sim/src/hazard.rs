@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use tessel_io::Fullness;
-use tessel_placement as placement;
 use tessel_wire::capacity::Resource;
 use tessel_wire::{NodeId, Standing};
 
@@ -483,8 +482,8 @@ impl Strike<'_> {
     /// The replicas of this node's own host: its usual leader, and then two followers in either
     /// order.
     pub(crate) fn cast(&mut self) -> Option<[NodeId; 3]> {
-        let host = placement::home_host(self.node);
-        let mut all = self.world.map().hosts[&host].clone();
+        let host = self.world.map().own_host(self.node);
+        let mut all = self.world.map().hosts.get(&host)?.clone();
         while all.len() > 3 {
             all.remove(1 + self.dice.below(all.len() - 1));
         }

@@ -196,6 +196,7 @@ func (p place) functions() map[string]any {
 		},
 		"close":    func() error { return client.Close() },
 		"hosts":    func() ([]tessel.Host, error) { return client.Hosts(p.ctx) },
+		"new_host": func() (tessel.Host, error) { return client.NewHost(p.ctx) },
 		"resolve":  func(id string) (bool, error) { return client.Resolve(p.ctx, id) },
 		"export":   func(v tessel.Variable, life any) (string, error) { return client.Export(p.ctx, v, seconds(life)) },
 		"import":   func(text string) (any, error) { return tessel.Import[tessel.Handle](p.ctx, client, text) },

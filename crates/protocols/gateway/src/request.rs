@@ -82,6 +82,8 @@ impl Gateway {
             | Request::Status
             | Request::Headroom
             | Request::Awaited
+            | Request::Load
+            | Request::NewHost(_)
             | Request::Backup(..)
             | Request::Snapshot(..)
             | Request::Override { .. }

@@ -233,6 +233,11 @@ impl Leader {
         self.scheduler.awaited(now)
     }
 
+    /// How many transactions have committed here in this term.
+    pub fn commits(&self) -> u64 {
+        self.participant.commits
+    }
+
     /// The kernel, for the calls that garbage collection makes.
     pub fn participant(&mut self) -> &mut Participant {
         &mut self.participant

@@ -34,6 +34,23 @@ use self::replicas::Sleep;
 use self::shrink::Shrink;
 use crate::cut::{HeldCommits, Images};
 
+/// What a leader has done in its term.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub commits: u64,
+    pub messages: u64,
+}
+
+impl Work {
+    #[must_use]
+    pub fn since(self, before: Self) -> Self {
+        Self {
+            commits: self.commits.saturating_sub(before.commits),
+            messages: self.messages.saturating_sub(before.messages),
+        }
+    }
+}
+
 pub struct HostedReplica {
     host: HostId,
     pub replica: Replica,
@@ -246,6 +263,11 @@ impl HostedReplica {
 
     pub fn awaited(&self, now: Time) -> impl Iterator<Item = Awaited> {
         self.leader.iter().flat_map(move |leader| leader.awaited(now))
+    }
+
+    pub fn work(&self) -> Work {
+        let work = |it: &Leader| Work { commits: it.commits(), messages: it.status().messages };
+        self.leader.as_ref().map(work).unwrap_or_default()
     }
 
     pub fn status(&self) -> CopyStatus {

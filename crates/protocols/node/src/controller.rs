@@ -17,9 +17,10 @@ use tessel_placement as placement;
 use tessel_state::State;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::log::Configuration;
-use tessel_wire::placement::Suspicion;
+use tessel_wire::placement::{Message, Suspicion};
 use tessel_wire::*;
 
+use crate::balancer::Balancer;
 use crate::rules;
 use crate::suspects::Reports;
 use crate::timing;
@@ -36,6 +37,8 @@ const CALLS_AT_ONCE: usize = 80;
 /// Every member is called at least once in this many roll calls. So a controller that is cut off
 /// with a minority finds that out before any node has missed enough calls to be absent.
 const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
+/// The most hosts that one change of the map adds. Workers repeat the other requests.
+const NEW_HOSTS_AT_ONCE: usize = 16;
 /// The session of the controller's commits. No worker draws this id.
 const SESSION: SessionId = SessionId(0);
 
@@ -62,6 +65,10 @@ pub struct PlacementController {
     rolls: usize,
     last_roll: Option<Time>,
     next_change: Time,
+    balancer: Balancer,
+    /// The tokens of the requests for new hosts, and the replicas of unborn hosts that take part.
+    wishes: BTreeSet<u64>,
+    founded: BTreeSet<(HostId, NodeId)>,
     next_look: Time,
 }
 
@@ -78,6 +85,19 @@ impl PlacementController {
         self.missed.remove(&from);
         self.returned.extend(map.absent.get(&from));
         self.arrivals.extend(arrivals);
+    }
+
+    /// Takes in what a node says of its load, or of new hosts.
+    pub fn take_report(&mut self, from: NodeId, report: Message, now: Time) {
+        match report {
+            Message::Load(load) => self.balancer.hear(from, load, now),
+            Message::Founded(hosts) => self.founded.extend(hosts.iter().map(|&host| (host, from))),
+            Message::NewHost(token) if self.wishes.len() < NEW_HOSTS_AT_ONCE => {
+                self.wishes.insert(token);
+                self.notify(now);
+            }
+            _ => {}
+        }
     }
 
     /// Wakes the controller before its next roll call, because something has changed.
@@ -97,7 +117,8 @@ impl PlacementController {
         reports: &Reports,
         now: Time,
     ) -> BTreeSet<NodeId> {
-        let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
+        let is_busy =
+            !map.moves.is_empty() || !map.hosting.unborn.is_empty() || self.approved != map.epoch;
         let is_alone = map.members.len() == 1;
         let next_roll = self.last_roll.map_or(now, |last| last + self.roll_interval(map, reports));
         if now < next_roll || is_alone {
@@ -105,7 +126,8 @@ impl PlacementController {
             self.next_look = if is_busy { now + timing::PLACEMENT_INTERVAL } else { idle_until };
             let has_spent = !map.spent().is_empty();
             let savers = map.holders(HostId::DIRECTORY).filter(|_| has_spent);
-            return map.moves.values().map(|under_way| under_way.to[0]).chain(savers).collect();
+            let founders = map.hosting.unborn.values().flatten().copied();
+            return map.moves.values().map(|it| it.to[0]).chain(savers).chain(founders).collect();
         }
         let interval =
             (now - self.last_roll.replace(now).unwrap_or(now)).min(timing::ROLL_CALL_INTERVAL);
@@ -144,7 +166,10 @@ impl PlacementController {
     pub fn review(&mut self, map: &ClusterMap, reports: &Reports, now: Time) -> Option<ClusterMap> {
         let absent = self.absent(map, reports);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
-        let has_news = absent != map.absent || !self.arrivals.is_empty();
+        self.founded.retain(|(host, _)| map.hosting.unborn.contains_key(host));
+        let has_news = absent != map.absent
+            || !(self.arrivals.is_empty() && self.wishes.is_empty() && self.founded.is_empty())
+            || self.balancer.is_due(now);
         if self.approved == map.epoch && !has_news && map.unrecorded.is_empty() {
             return None;
         }
@@ -159,6 +184,11 @@ impl PlacementController {
         }
         for node in &map.absent - &next.absent {
             placement::recall(&mut next, node);
+        }
+        placement::hosts::deliver(&mut next, |host, node| self.founded.contains(&(host, node)));
+        placement::hosts::conceive(&mut next, std::mem::take(&mut self.wishes));
+        if self.balancer.is_due(now) {
+            self.balancer.review(&mut next, now);
         }
         // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
         let may_go = if self.is_saved(map) { map.spent() } else { BTreeSet::new() };

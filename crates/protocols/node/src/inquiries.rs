@@ -14,6 +14,7 @@ use super::{ConnId, Node};
 #[derive(Clone, Copy)]
 pub enum Inquiry {
     Status,
+    Load,
     Why(VarId),
 }
 
@@ -63,6 +64,7 @@ impl Node {
         }
         let response = match inquiry {
             Inquiry::Status => self.status_response(now),
+            Inquiry::Load => Response::Load(Box::new(self.load())),
             Inquiry::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
         };
         self.gateway.respond(conn, id, response, now);

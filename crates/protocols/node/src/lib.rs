@@ -5,6 +5,7 @@
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
 //! together thus shares one log entry, one flush and one packet.
 
+mod balancer;
 mod controller;
 mod delays;
 mod detours;
@@ -12,7 +13,9 @@ mod fencing;
 mod inquiries;
 mod intake;
 mod lineage;
+mod load;
 mod membership;
+mod new_hosts;
 mod outbox;
 mod overrides;
 mod retirement;
@@ -55,6 +58,7 @@ pub use self::fencing::Fence;
 use self::inquiries::{Inquiries, Inquiry};
 use self::intake::Intake;
 pub use self::lineage::{Origin, confirmed_claim};
+use self::load::LoadMeter;
 use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
@@ -98,6 +102,7 @@ pub struct Node {
     reports: Reports,
     suspects: Suspects,
     intake: Intake,
+    load_meter: LoadMeter,
     retirement: Retirement,
     /// See [`Node::outdated`].
     outdated: Option<Unsupported>,
@@ -165,6 +170,7 @@ impl Node {
             reports: Reports::default(),
             suspects: Suspects::default(),
             intake: Intake::default(),
+            load_meter: LoadMeter::default(),
             retirement: Retirement::NotBegun,
             outdated: None,
             saved_epoch,
@@ -204,6 +210,7 @@ impl Node {
 
     /// Takes in one input.
     pub fn handle(&mut self, input: Input, now: Time) {
+        self.load_meter.inputs += 1;
         match input {
             Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
@@ -269,6 +276,7 @@ impl Node {
         self.serve_requests(now);
         self.take_in_next_chunk(now);
         self.report_suspects(now);
+        self.measure_load(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
         self.poll_retirement(now);
@@ -435,6 +443,8 @@ impl Node {
                 let all = self.replicas.values().flat_map(|hosted| hosted.awaited(now));
                 Response::Awaited(activity::Awaited::worst(all))
             }
+            Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
+            Request::NewHost(token) => self.ask_for_host(token, now),
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)

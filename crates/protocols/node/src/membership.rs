@@ -57,6 +57,9 @@ impl Node {
             return;
         }
         self.reports.expire(now);
+        for report in self.placement_reports() {
+            self.handle_placement(self.id, report, now);
+        }
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
         let controller = self.controller.get_or_insert_default();
         controller.hear(self.id, self.saved_epoch, arrivals, map);
@@ -110,6 +113,19 @@ impl Node {
     pub(super) fn answer_roll_call(&mut self, from: NodeId) {
         self.share_unrecorded(from);
         self.outbox.send(from, PeerMessage::Present(self.saved_epoch, self.arrivals()));
+        for report in self.placement_reports() {
+            self.outbox.send(from, PeerMessage::Placement(report));
+        }
+    }
+
+    /// What goes with an answer to a roll call.
+    fn placement_reports(&self) -> Vec<placement::Message> {
+        match self.map().formats.in_use >= tessel_wire::Format::V0_3 {
+            true => {
+                self.founded().into_iter().chain([placement::Message::Load(self.load())]).collect()
+            }
+            false => Vec::new(),
+        }
     }
 
     pub(super) fn handle_present(
@@ -143,6 +159,11 @@ impl Node {
             placement::Message::Stopping => {
                 self.suspects.note_stop(from, now);
                 self.answer_roll_call(from);
+            }
+            report => {
+                if let Some(controller) = &mut self.controller {
+                    controller.take_report(from, report, now);
+                }
             }
         }
     }
@@ -184,7 +205,7 @@ impl Node {
     pub(super) fn answer_for_no_replica(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
         if let Message::Ask { question, .. } = *message
-            && self.map().hosts.contains_key(&host)
+            && self.map().settled(host).is_some()
         {
             let known_replicas =
                 Assignment::of(self.map(), host, self.id, &self.seeds).known_replicas();
@@ -286,7 +307,8 @@ impl Node {
 
     fn renew_assignments(&mut self, now: Time) {
         let map = self.gateway.map();
-        for (&host, hosted) in self.replicas.iter_mut().filter(|(it, _)| map.hosts.contains_key(it))
+        for (&host, hosted) in
+            self.replicas.iter_mut().filter(|(it, _)| map.settled(**it).is_some())
         {
             hosted.replica.set_assignment(Assignment::of(map, host, self.id, &self.seeds), now);
         }
@@ -297,8 +319,11 @@ impl Node {
     pub(super) fn start_stored(&mut self, stored: Stored, now: Time) {
         let map = self.map().clone();
         for (host, hosted) in stored {
-            if !map.hosts.contains_key(&host) {
-                if rules::UnmappedReplicasAreKept.kept() {
+            if map.settled(host).is_none() {
+                if map.hosting.numbers.is_some_and(|numbers| host <= numbers.last_host) {
+                    // The host was dropped while it was unborn.
+                    self.outbox.discard(host);
+                } else if rules::UnmappedReplicasAreKept.kept() {
                     self.unmapped.insert(host, hosted);
                 }
             } else if hosted.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
@@ -337,6 +362,9 @@ impl Node {
         let assignment = Assignment::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
         replica.set_saved_epoch(self.saved_epoch);
+        if self.map().hosting.unborn.contains_key(&host) {
+            replica.found();
+        }
         replica.set_credentials(self.credentials(host));
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.is_retiring() {

@@ -46,3 +46,9 @@ pub const RERUN_PATIENCE: Duration = part(WAKE_DEADLINE, 1, 2);
 pub const PAGE_DELAY_LIMIT: Duration = part(WAKE_DEADLINE, 1, 4);
 /// Reads of a snapshot fail once the node that has their image has been silent for this long.
 pub const IMAGE_LOST_AFTER: Duration = UNREACHABLE_AFTER;
+/// The time over which a node measures its load.
+pub const LOAD_WINDOW: Duration = ROLL_CALL_INTERVAL;
+/// A node is relieved once it has been overloaded for this long.
+pub const OVERLOAD_PATIENCE: Duration = times(LOAD_WINDOW, 10);
+/// A host that was moved to relieve a node then stays for this long.
+pub const REST_AFTER_MOVE: Duration = times(OVERLOAD_PATIENCE, 20);

@@ -7,7 +7,7 @@
 //! | the map lists the member under | because | the folder founds |
 //! | --- | --- | --- |
 //! | the token, as a founder | the cluster was founded with this folder | all its replicas |
-//! | the token's complement, as a joiner | it has applied to join, and has never run | its home host |
+//! | the token's complement, as a joiner | it has applied to join, and has never run | its own host, unless it took that over |
 //! | anything else | the member has run, or was restored from a backup | nothing |
 //!
 //! A restore lists its members under tokens that no folder has drawn, so only the restore itself
@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use tessel_wire::{ClusterMap, HostId, Member, NodeId};
 
-use super::{REPLICAS, home_host, join_avoiding};
+use super::{REPLICAS, join_avoiding};
 
 /// What a folder with no data becomes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +81,8 @@ pub fn apply(
         (None, None) if lacks_a_machine(map, me, silent) => return Err(Refusal::TooFewMachines),
         (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
     };
-    Ok(Enrolment { node, token: me.token, founded: vec![home_host(node)] })
+    let new_host = Some(map.own_host(node)).filter(|_| !map.hosting.adopters.contains(&node));
+    Ok(Enrolment { node, token: me.token, founded: Vec::from_iter(new_host) })
 }
 
 /// Whether the cluster keeps its replicas on three machines, and an outage would leave fewer for a host
@@ -91,7 +92,7 @@ fn lacks_a_machine(map: &ClusterMap, joiner: &Member, silent: &[NodeId]) -> bool
     let stays = |node: &NodeId| is_permanent(node) && !map.is_leaving(*node);
     let machine = |node: NodeId| &map.members[&node].machine;
     let holders = map.hosts.iter().flat_map(|(&host, replicas)| {
-        replicas.iter().copied().filter(move |&node| home_host(node) != host)
+        replicas.iter().copied().filter(move |&node| map.owner(host) != Some(node))
     });
     let used = BTreeSet::from_iter(holders.filter(stays).map(machine));
     let is_running = |node: &NodeId| !map.absent.contains(node) && !silent.contains(node);
@@ -111,13 +112,13 @@ pub fn is_applicant(map: &ClusterMap, node: NodeId, token: u64) -> bool {
 /// Whether the map allows that `host` has never had data: it was made for a joiner, and has never
 /// moved. Only an operator can say that it has had none.
 pub fn may_be_unborn(map: &ClusterMap, host: HostId) -> bool {
-    let node = NodeId(host.0);
-    map.members.contains_key(&node) && !is_founder(map, node) && !map.arrivals.contains_key(&host)
+    let is_new = |node| !is_founder(map, node) && !map.hosting.adopters.contains(&node);
+    map.owner(host).is_some_and(is_new) && !map.arrivals.contains_key(&host)
 }
 
 /// Whether `node` has been a member since the cluster was founded or restored.
 fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
-    map.name_hosts.contains(&home_host(node))
+    map.name_hosts.contains(&HostId(node.0))
 }
 
 fn return_blank(map: &ClusterMap, node: NodeId) -> Result<Enrolment, Refusal> {

@@ -1,7 +1,9 @@
 //! Decides where replicas go when a cluster is founded and when a node joins. `plan` decides all
 //! later moves.
 
+pub mod balance;
 pub mod enrolment;
+pub mod hosts;
 mod loads;
 mod plan;
 #[cfg(test)]
@@ -26,7 +28,7 @@ pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
 /// As [`found`], with the id, the formats and the settings of a map that is otherwise `blank`.
 pub fn found_as(blank: ClusterMap, members: Vec<Member>) -> ClusterMap {
     let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
-    let name_hosts: Vec<_> = members.keys().map(|&node| home_host(node)).collect();
+    let name_hosts: Vec<_> = members.keys().map(|node| HostId(node.0)).collect();
     let mut map = ClusterMap { epoch: 1, members, name_hosts, ..blank };
     for host in map.name_hosts.clone() {
         place(&mut map, host, NodeId(host.0), &[]);
@@ -35,29 +37,26 @@ pub fn found_as(blank: ClusterMap, members: Vec<Member>) -> ClusterMap {
     map
 }
 
-/// Adds a node, and a host for it to be the home of.
+/// Adds a node, which takes over a host that no member owns, or else gets a new one.
 pub fn join(map: &mut ClusterMap, member: Member) -> NodeId {
     join_avoiding(map, member, &[])
 }
 
 /// As [`join`], with no follower on the `silent` nodes. A new host would wait for them.
 pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) -> NodeId {
-    let node = NodeId(map.hosts.last_key_value().map_or(1, |(host, _)| host.0 + 1));
+    let (node, new_host) = hosts::admit(map, member.permanent, silent);
     map.members.insert(node, member);
-    place(map, home_host(node), node, silent);
+    if let Some(host) = new_host {
+        place(map, host, node, silent);
+    }
     map.epoch += 1;
     node
-}
-
-/// The host that was made for `node`, where its workers create variables. The map says where it is.
-pub fn home_host(node: NodeId) -> HostId {
-    HostId(node.0)
 }
 
 /// The sponsors of the workers of `node`: its own host, and the one half way round from that. Replicas
 /// are placed on neighbours, so the two are unlikely to be away together.
 pub fn sponsors(map: &ClusterMap, node: NodeId) -> Sponsors {
-    let home = home_host(node);
+    let home = map.own_host(node);
     let round = map.hosts.range(home..).chain(map.hosts.range(..home)).map(|(&host, _)| host);
     let mut round = round.filter(|&host| host != HostId::DIRECTORY).peekable();
     let first = round.peek().copied().unwrap_or(home);

@@ -66,6 +66,13 @@ impl<'a> Loads<'a> {
         self.nodes.get(&node).map(|load| (load.leads, self.groups[load.group].leads))
     }
 
+    /// The node that is to lead the fewest hosts, and that has memory to spare if any does.
+    pub fn least_leading(&self) -> Option<NodeId> {
+        let cost =
+            |(&node, load): (_, &Load)| (self.map.hosting.full.contains(&node), load.leads, node);
+        self.nodes.iter().map(cost).min().map(|(.., node)| node)
+    }
+
     /// Keeps [`Self::least_crowded`] from choosing `node` again.
     pub fn withdraw(&mut self, node: NodeId) {
         if let Some(load) = self.nodes.remove(&node) {

@@ -82,7 +82,7 @@ fn drop_leavers(map: &mut ClusterMap) {
         map.members.remove(&node);
         map.standings.remove(&node);
         map.absent.remove(&node);
-        map.heirs.retain(|_, heir| *heir != node);
+        map.hosting.forget(node);
     }
 }
 
@@ -341,6 +341,7 @@ impl<'a> Planner<'a> {
         followers.sort_by_cached_key(|&(host, at)| {
             Reverse((self.loads.replicas(map.hosts[&host][at]), host))
         });
+        map.hosting.full.iter().for_each(|&node| self.loads.withdraw(node));
         let (mut orders, mut moved) = (Vec::new(), BTreeSet::new());
         for (host, at) in followers {
             if orders.len() < MAX_ORDERS

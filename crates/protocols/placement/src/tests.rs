@@ -21,7 +21,7 @@ fn cluster(words: &str) -> ClusterMap {
 }
 
 /// Carries out every order until there are none. Returns how many there were.
-fn settle(map: &mut ClusterMap) -> usize {
+pub fn settle(map: &mut ClusterMap) -> usize {
     let mut orders = 0;
     loop {
         map.epoch += 1;
@@ -161,7 +161,7 @@ fn a_leaver_stays_until_there_is_room_and_its_number_is_never_used_again() {
     settle(&mut map);
     assert!(!map.has_dismissed(NodeId(3)));
     let heir = join(&mut map, members("d").remove(0));
-    map.heirs.insert(HostId(3), heir);
+    map.hosting.heirs.insert(HostId(3), heir);
     settle(&mut map);
     assert!(map.has_dismissed(NodeId(3)));
     assert_eq!(map.hosts[&HostId(3)][0], heir);
@@ -203,9 +203,9 @@ fn a_node_that_is_undrained_keeps_every_host_that_has_not_left_it_yet() {
         map.standings.insert(last, Standing::Leaving);
         settle(&mut map);
         assert!(map.has_dismissed(last));
-        map.hosts.insert(home_host(last), map.hosts[&HostId(1)].clone());
+        map.hosts.insert(HostId(last.0), map.hosts[&HostId(1)].clone());
         let leads = |map: &ClusterMap| {
-            [HostId::DIRECTORY, HostId(1), home_host(last)].map(|it| map.wanted(it)[0] == NodeId(1))
+            [HostId::DIRECTORY, HostId(1), HostId(last.0)].map(|it| map.wanted(it)[0] == NodeId(1))
         };
         map.standings.insert(NodeId(1), Standing::Drained);
         map.epoch += 1;
@@ -470,7 +470,7 @@ fn load_is_not_evened_out_while_a_host_lacks_a_replica() {
     let mut map = cluster("a b c c");
     map.absent.insert(NodeId(1));
     map.hosts.values_mut().for_each(|replicas| *replicas = [2, 3, 1].map(NodeId).into());
-    map.heirs.extend(map.hosts.keys().map(|&host| (host, NodeId(2))));
+    map.hosting.heirs.extend(map.hosts.keys().map(|&host| (host, NodeId(2))));
     assert_eq!(settle(&mut map), 0);
 }
 
@@ -544,6 +544,22 @@ fn a_node_that_returns_before_it_is_replaced_keeps_its_replicas() {
     assert!(map.moves.len() >= 3 && before.iter().all(|(&host, it)| map.wanted(host) == it));
     settle(&mut map);
     assert_eq!(map.hosts, before);
+}
+
+#[test]
+fn a_joiner_takes_over_a_departed_nodes_host_and_does_not_found_it() {
+    let mut map = cluster("a b c d");
+    map.standings.insert(NodeId(2), Standing::Leaving);
+    settle(&mut map);
+    for (token, host, founded) in [(5, 2, &[][..]), (5, 2, &[]), (6, 5, &[HostId(5)])] {
+        let joiner = Member { token, ..members("e").remove(0) };
+        let enrolment = enrolment::apply(&mut map, &joiner, false, &[]).unwrap();
+        let (node, host) = (NodeId(token as u32), HostId(host));
+        settle(&mut map);
+        assert_eq!((enrolment.node, &enrolment.founded[..]), (node, founded));
+        assert_eq!((map.own_host(node), map.hosts[&host][0]), (host, node));
+    }
+    assert!(map.has_dismissed(NodeId(2)) && !map.has_dismissed(NodeId(7)));
 }
 
 #[test]

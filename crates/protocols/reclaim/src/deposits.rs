@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 
 use tessel_base::Time;
 use tessel_gateway::Gateway;
-use tessel_placement as placement;
 use tessel_wire::reclaim::{Deposit, Party, Reply, Request};
 use tessel_wire::{NodeId, SessionId};
 
@@ -45,7 +44,7 @@ impl Deposits {
         (self.exchange, self.kept) = Default::default();
         // The node has links to the other replicas of its own host already.
         let map = gateway.map();
-        let replicas = map.hosts.get(&placement::home_host(me)).into_iter().flatten();
+        let replicas = map.hosts.get(&map.own_host(me)).into_iter().flatten();
         let mut keepers = Vec::new();
         for &node in replicas.chain(map.members.keys()).filter(|_| !self.is_kept) {
             if keepers.len() < KEEPERS

@@ -130,7 +130,6 @@ use tessel_host::{Leader, Step};
 use tessel_hosted::{HostedReplica, Replicas};
 use tessel_io::Effect;
 use tessel_io::disk::{DiskJob, Litter};
-use tessel_placement as placement;
 use tessel_replica::Lead;
 use tessel_state::HOLDERS_AT_ONCE;
 use tessel_wire::peer::PeerMessage;
@@ -233,7 +232,7 @@ impl Reclaimer {
     pub fn new(me: NodeId, seed: u64) -> Self {
         let (retention, machine, led, goodbyes, machines, deposits, ended, inbox) =
             Default::default();
-        let enrolling = Enrolling::new(placement::home_host(me));
+        let enrolling = Enrolling::new(HostId(me.0));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
         Self {
             retention,

@@ -68,7 +68,7 @@ impl Assignment {
             knows_pairs: map.formats.required >= Format::V0_3,
             settled: Configuration {
                 at,
-                voters: map.hosts[&host].clone(),
+                voters: map.settled(host).expect("the host is in the map").to_vec(),
                 ..Configuration::default()
             },
             replicas: map.wanted(host).to_vec(),

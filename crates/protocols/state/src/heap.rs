@@ -70,6 +70,11 @@ impl Heap {
         self.live.get(&var).map(|live| &live.variable)
     }
 
+    /// About how many bytes the variables in memory take.
+    pub fn weight(&self) -> usize {
+        self.live.weight()
+    }
+
     /// The arrays, bags, queues and tables that are in memory, in no order.
     pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
         self.live.collections()

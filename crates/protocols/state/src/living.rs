@@ -39,6 +39,16 @@ impl Living {
         self.collections.len() + self.lone_count
     }
 
+    /// About how many bytes the variables take, judged by a sample of them.
+    pub fn weight(&self) -> usize {
+        fn scaled<'a>(all: impl Iterator<Item = &'a Live>, count: usize) -> usize {
+            let sample = count.clamp(1, 256);
+            all.take(sample).map(|live| live.variable.weight()).sum::<usize>() * count / sample
+        }
+        let lone = self.lone.values().flat_map(|packed| packed.variables.iter());
+        scaled(self.collections.values(), self.collections.len()) + scaled(lone, self.lone_count)
+    }
+
     pub fn get(&self, var: &VarId) -> Option<&Live> {
         self.collections.get(var).or_else(|| {
             let (block, bit) = Block::of(*var);

@@ -78,6 +78,29 @@ impl Report {
         out
     }
 
+    fn encode_load(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let Some(load) = &self.status.load else { return Ok(()) };
+        let help = "The share of a core that the event loop has lately used";
+        out.encode_descriptor("tessel_busy_ratio", help, None, MetricType::Gauge)?
+            .encode_gauge(&load.busy)?;
+        let sizes = load.hosts.iter().map(|it| ([("host", it.host.0)], it.bytes));
+        family(out, "tessel_copy_bytes", "About how large its variables are in memory", sizes)?;
+        let help = "Transactions that it has committed in its term as leader";
+        let mut commits =
+            out.encode_descriptor("tessel_copy_commits", help, None, MetricType::Counter)?;
+        for it in &load.hosts {
+            commits
+                .encode_family(&[("host", it.host.0)])?
+                .encode_counter::<NoLabelSet, _, u64>(&it.commits, None)?;
+        }
+        let help = "About what share of a core it takes to lead its host";
+        let mut busy =
+            out.encode_descriptor("tessel_copy_busy_ratio", help, None, MetricType::Gauge)?;
+        load.hosts
+            .iter()
+            .try_for_each(|it| busy.encode_family(&[("host", it.host.0)])?.encode_gauge(&it.busy))
+    }
+
     fn encode_surroundings(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         let build = [("version", env!("CARGO_PKG_VERSION")), ("commit", tessel_cli::COMMIT)];
         family(out, "tessel_build_info", "The release that this node runs", [(build, 1)])?;
@@ -131,6 +154,7 @@ impl Collector for Report {
         histogram(&mut out, "tessel_commit_seconds", help, &status.activity.latency)?;
         let help = "The time to write and flush one batch of the log";
         histogram(&mut out, "tessel_flush_seconds", help, &status.flushes)?;
+        self.encode_load(&mut out)?;
         self.encode_surroundings(&mut out)
     }
 }

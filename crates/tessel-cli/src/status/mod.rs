@@ -5,6 +5,7 @@
 
 mod activity;
 mod headroom;
+pub mod load;
 mod machines;
 mod names;
 mod problems;
@@ -67,10 +68,11 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
             dormant => format!(" and {dormant} dormant"),
         },
     ))?;
-    let heading = "node\taddress\tstate\tworkers\tparked\tcommits\tconflicts".to_owned();
+    let heading = "node\taddress\tstate\tworkers\tparked\tcommits\tconflicts\tbusy".to_owned();
     table([heading].into_iter().chain(survey.nodes.keys().map(|&node| node_row(survey, node))))?;
     say("")?;
-    let heading = "host\tled by\tvariables\tundecided\treplicas, home first".to_owned();
+    let heading = "host\tled by\tvariables\tundecided\tcommits/s\tsize\tbusy\treplicas, home first"
+        .to_owned();
     table(
         [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
     )?;
@@ -87,17 +89,22 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
 fn node_row(survey: &Survey, node: NodeId) -> String {
     let address = &survey.map.members[&node].address;
     let standing = standing(survey, node).map_or(String::new(), |it| format!(", {it}"));
+    let busy = load::of_node(survey, node).map_or("-".into(), load::percent);
     match survey.report(node).map(|report| &report.gateway) {
         Some(gateway) => format!(
-            "{node}\t{address}\tup{standing}\t{}\t{}\t{}\t{}",
+            "{node}\t{address}\tup{standing}\t{}\t{}\t{}\t{}\t{busy}",
             gateway.workers, gateway.parked, gateway.commits, gateway.conflicts
         ),
-        None => format!("{node}\t{address}\tdown{standing}\t-\t-\t-\t-"),
+        None => format!("{node}\t{address}\tdown{standing}\t-\t-\t-\t-\t-"),
     }
 }
 
 fn host_row(survey: &Survey, host: HostId) -> String {
-    let suffix = if host == HostId::DIRECTORY { " (directory)" } else { "" };
+    let suffix = match host {
+        HostId::DIRECTORY => " (directory)",
+        _ if survey.map.hosting.pinned.contains(&host) => " (pinned)",
+        _ => "",
+    };
     let leader = listed("node", survey.leader(host));
     let replicas = survey.map.holders(host).map(|node| match role(survey, host, node) {
         Some(Role::Waiting(on)) if !on.is_empty() => {
@@ -108,7 +115,10 @@ fn host_row(survey: &Survey, host: HostId) -> String {
     });
     let (variables, undecided) = (survey.variables(host), undecided(survey, host));
     let replicas = replicas.collect::<Vec<_>>().join(", ");
-    format!("{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{replicas}")
+    format!(
+        "{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{}\t{replicas}",
+        load::cells(survey, host)
+    )
 }
 
 pub fn to_json(survey: &Survey) -> Value {
@@ -143,6 +153,7 @@ fn node_json(survey: &Survey, node: NodeId) -> Value {
         "zone": member.zone,
         "standing": standing(survey, node),
         "up": report.is_ok(),
+        "busy": load::of_node(survey, node),
         "error": report.err(),
         "gateway": report.ok().map(|report| &report.gateway),
         "headroom": report.ok().map(|report| &report.headroom),
@@ -169,6 +180,8 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
     json!({
         "host": host,
         "home": nodes[0],
+        "pinned": survey.map.hosting.pinned.contains(&host),
+        "load": load::to_json(survey, host),
         "moving_to": survey.map.moves.get(&host).map(|under_way| &under_way.to),
         "leader": survey.leader(host),
         "stopped_by_loss_of": machines::vital(survey, host),

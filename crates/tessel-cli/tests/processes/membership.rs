@@ -274,3 +274,21 @@ fn a_removal_that_cannot_finish_fails() {
     rig.tessel(&["undrain", "1"]).ok();
     assert_eq!(rig.tessel(&["remove", "4", "--json"]).json()["done"], true);
 }
+
+#[test]
+fn a_program_makes_a_host_and_an_operator_moves_and_pins_it() {
+    let rig = Rig::new(4);
+    let tessel = tessel::blocking::Tessel::connect(rig.addresses()).unwrap();
+    assert_eq!(tessel.new_host().unwrap(), HostId(5));
+    tessel.spread_counters(100, 1).unwrap();
+    rig.tessel(&["move", "9", "--to", "4"]).fails_with("no host 9");
+    rig.tessel(&["move", "5", "--to", "4", "--pin"]).ok();
+    eventually("status shows the move", || {
+        let status = rig.tessel(&["status"]).ok().to_string();
+        status
+            .lines()
+            .any(|it| it.starts_with("5 (pinned)") && it.contains("node 4") && it.contains("MiB"))
+            .then_some(())
+    });
+    assert!(rig.tessel(&["rebalance", "--plan"]).ok().contains("No node is much busier"));
+}

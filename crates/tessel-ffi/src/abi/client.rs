@@ -116,7 +116,13 @@ impl Client {
                 let job = self.add_job(token, limit.clone())?;
                 self.drive(&job, |job| job.begin(Call::snapshot(tessel, limit, lifetime)))
             }
-            "connect" | "hosts" | "resolve" | "resolve_with_results" | "export" | "import" => {
+            "connect"
+            | "hosts"
+            | "new_host"
+            | "resolve"
+            | "resolve_with_results"
+            | "export"
+            | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = self.question(verb, args)?;
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
@@ -140,6 +146,7 @@ impl Client {
         let tessel = self.tessel()?;
         Ok(match verb {
             "hosts" => async move { Ok(operations::hosts(&tessel).await?) }.boxed(),
+            "new_host" => async move { Ok(tessel.new_host().await?.0.into()) }.boxed(),
             "resolve" => {
                 let id: DoubtId = args.text()?.parse()?;
                 async move { Ok(operations::resolve(&tessel, &id).await?.into()) }.boxed()

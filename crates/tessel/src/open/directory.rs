@@ -35,7 +35,8 @@ pub(super) async fn return_unaided(
 ) -> Result<Option<(Enrolment, ClusterMap)>> {
     let mut map = ClusterMap::clone(&*tessel.map().await?);
     let enrolment = enrolment::apply(&mut map, me, fixed_address, &[]);
-    let Some(enrolment) = enrolment.ok().filter(|it| it.founded.is_empty()) else {
+    let is_returning = |it: &Enrolment| !enrolment::is_applicant(&map, it.node, me.token);
+    let Some(enrolment) = enrolment.ok().filter(is_returning) else {
         return Ok(None);
     };
     // The directory is asked first, because it would know if the member had just been removed.
@@ -79,7 +80,7 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     loop {
         let mut trial = map.clone();
         let node = placement::join_avoiding(&mut trial, me.clone(), &silent);
-        match trial.hosts[&placement::home_host(node)][1..].iter().find(is_silent) {
+        match trial.hosts[&trial.own_host(node)][1..].iter().find(is_silent) {
             Some(&follower) => silent.push(follower),
             None => return silent,
         }

@@ -299,7 +299,8 @@ impl Start {
             node.offer_map(directory::record(&tessel, me, &member).await?.into());
         }
         if is_new {
-            let (map, host) = (tessel.map().await?, placement::home_host(me));
+            let map = tessel.map().await?;
+            let host = map.own_host(me);
             tokio::task::spawn_blocking(move || followers::await_joined(&map, host)).await?;
         }
         Ok(tessel)

@@ -222,6 +222,7 @@ impl World {
         let is_work = |input: &&Input| !matches!(input, Input::Peer(_, PeerMessage::Timing(_)));
         let work = process.inbox.iter().filter(is_work).count();
         self.occupancy.begin_turn(id, work, self.hardware.costs, now);
+        process.node.note_cpu(self.hardware.costs.input * work as u32);
         let reads = self.dormant_reads.all();
         for input in process.inbox.drain(..) {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));

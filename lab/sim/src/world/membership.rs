@@ -37,6 +37,10 @@ pub enum Order {
     Miss(NodeId),
     /// It is declared gone, even amid a move.
     GoneAnyway(NodeId),
+    /// It becomes the home of this host.
+    Give(NodeId, HostId),
+    /// A new machine joins, however many there are.
+    Grow,
     /// Each host is to have this many replicas.
     Replicas(Replication),
 }
@@ -83,7 +87,11 @@ impl World {
         let is_staying = |node: &NodeId| map.members.contains_key(node) && !map.is_leaving(*node);
         let staying = map.members.keys().filter(|node| is_staying(node)).count();
         match order {
-            Order::Join if self.machines.len() < MOST_NODES => {
+            Order::Join if self.machines.len() >= MOST_NODES => return false,
+            Order::Give(node, host) if is_staying(&node) => {
+                drop(map.hosting.heirs.insert(host, node))
+            }
+            Order::Join | Order::Grow => {
                 placement::join(map, self.hardware.member(self.machines.len() + 1));
                 return true;
             }
@@ -127,7 +135,11 @@ impl World {
 
     /// Whether the node's host is so far stored only on that node's disk.
     pub(super) fn is_newborn(&self, node: NodeId) -> bool {
-        let host = placement::home_host(node);
+        let host = self.map.own_host(node);
+        let is_unowned = self.map.hosting.numbers.is_some() && self.map.owner(host) != Some(node);
+        if is_unowned || self.map.hosting.adopters.contains(&node) {
+            return false;
+        }
         let has_it = |other: NodeId| self.machines[other.0 as usize - 1].disk.has_snapshot(host);
         self.map.hosts[&host].len() > 1
             && !self.map.hosts[&host].iter().copied().all(has_it)
@@ -147,7 +159,9 @@ impl World {
         self.note_spread();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {
-                let disk = Disk::founding(&map, [placement::home_host(node)].into_iter());
+                let new =
+                    Some(map.own_host(node)).filter(|_| !map.hosting.adopters.contains(&node));
+                let disk = Disk::founding(&map, new.into_iter());
                 self.machines.push(Machine::new(disk));
                 self.boot(node);
                 self.probes.hit("node joined");

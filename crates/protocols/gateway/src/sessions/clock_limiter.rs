@@ -10,7 +10,6 @@
 //! up.
 
 use tessel_base::Time;
-use tessel_placement as placement;
 use tessel_wire::Timestamp;
 use tessel_wire::host::Request;
 
@@ -43,7 +42,7 @@ impl ClockLimiter {
         let has_caught_up = timestamp.0 <= clock.0 + advance;
         if !has_caught_up && now - self.probed >= timing::CLOCK_PROBE_INTERVAL {
             self.probed = now;
-            transport.tell(placement::home_host(transport.node), Request::Probe);
+            transport.tell(transport.map.own_host(transport.node), Request::Probe);
         }
         has_caught_up
     }

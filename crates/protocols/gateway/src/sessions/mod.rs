@@ -102,7 +102,7 @@ impl Sessions {
         let welcome = Welcome {
             cluster: map.cluster,
             node,
-            home: placement::home_host(node),
+            home: map.own_host(node),
             name_hosts: map.name_hosts.clone(),
             fallbacks: placement::fallbacks(map, node),
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,

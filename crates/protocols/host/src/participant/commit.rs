@@ -102,6 +102,7 @@ impl Participant {
         step: &mut Step,
     ) -> Vec<Key> {
         step.speculative.begin_transaction(proposal.part.weight());
+        self.commits += proposal.members.len().max(1) as u64;
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {

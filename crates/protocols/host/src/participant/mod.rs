@@ -87,6 +87,8 @@ pub struct Participant {
     term: Term,
     clock: HostClock,
     pub timer_clocks: TimerClocks,
+    /// How many transactions have committed here in this term.
+    pub commits: u64,
     intents: Intents,
     members: BatchMembers,
     decisions: Decisions,
@@ -125,6 +127,7 @@ impl Participant {
             term,
             clock: HostClock::new(step),
             timer_clocks: TimerClocks::new(term, step.state()),
+            commits: 0,
             intents: Intents::default(),
             members: BatchMembers::default(),
             decisions: Decisions::default(),

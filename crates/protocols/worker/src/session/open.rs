@@ -156,6 +156,7 @@ impl Open {
             | (Request::Snapshot(..), Response::Snapshot(_) | Response::Later | Response::Again)
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
+            | (Request::NewHost(_), Response::Host(_))
             | (Request::Why(_), Response::Why(_))
             | (Request::Residences(_), Response::Residences(_))
             | (

@@ -182,6 +182,9 @@ function drawPlaces(state, now) {
     ["live", (it) => whole(it.variables), "number"],
     ["dormant", (it) => whole(it.dormant), "number"],
     ["undecided", (it) => whole(it.undecided), "number"],
+    ["commits/s", (it) => whole(it.load?.commits_per_s), "number"],
+    ["size", (it) => (it.load ? `${whole(it.load.bytes / 2 ** 20)} MiB` : "–"), "number"],
+    ["busy", (it) => (it.load ? `${whole(100 * it.load.busy)}%` : "–"), "number"],
   ]);
 }
 

@@ -166,6 +166,11 @@ public final class Tessel implements AutoCloseable {
     return ask(TypeOf.generic(List.class, Integer.class), "hosts");
   }
 
+  /** Makes a new, empty host, for variables that are used together. It is never deleted. */
+  public int newHost() {
+    return ask(Integer.class, "new_host");
+  }
+
   /**
    * Whether the commit of an {@link InDoubtException} was applied. Any process may ask.
    *

@@ -165,6 +165,7 @@ public final class Driver {
       case "notes" -> List.copyOf(notes);
 
       case "hosts" -> tessel.hosts();
+      case "new_host" -> tessel.newHost();
       case "resolve" -> tessel.resolve((String) first);
       case "export" -> tessel.export((Handle) first, seconds(args[1]));
       case "import" -> tessel.importHandle((String) first, ANY);

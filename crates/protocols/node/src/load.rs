@@ -1,0 +1,80 @@
+//! Measuring how busy this node is, and how much of that each host that it leads accounts for.
+//!
+//! The driver measures the event loop's CPU time. Timing each host would take a reading of the clock
+//! for every request, so that time is shared out by the number of messages that each part has handled.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessel_base::Time;
+use tessel_hosted::Work;
+use tessel_wire::HostId;
+use tessel_wire::capacity::{Headroom, Resource};
+use tessel_wire::placement::{HostLoad, NodeLoad};
+
+use super::Node;
+use crate::timing;
+
+#[derive(Default)]
+pub struct LoadMeter {
+    /// When the current window began, and what has been counted since.
+    began: Time,
+    cpu: Duration,
+    pub inputs: u64,
+    /// What each host had done when the window began.
+    before: BTreeMap<HostId, Work>,
+    /// The results of the last window: the busy share, and each host's share and commits a second.
+    busy: f32,
+    rates: BTreeMap<HostId, (f32, f32)>,
+    room_bytes: Option<i64>,
+}
+
+impl Node {
+    /// Notes that the event loop has used this much more CPU time.
+    pub fn note_cpu(&mut self, cpu: Duration) {
+        self.load_meter.cpu += cpu;
+    }
+
+    /// Whether the next poll will measure the load, and so needs a recent headroom.
+    pub fn is_load_due(&self, now: Time) -> bool {
+        now >= self.load_meter.began + timing::LOAD_WINDOW
+    }
+
+    /// Notes how much memory the node has left.
+    pub fn note_headroom(&mut self, headroom: &[Headroom]) {
+        let memory = headroom.iter().find(|it| it.resource == Resource::Memory);
+        self.load_meter.room_bytes =
+            memory.map(|it| it.spare_bytes() as i64 - it.reserve_bytes as i64);
+    }
+
+    pub(super) fn measure_load(&mut self, now: Time) {
+        if !self.is_load_due(now) {
+            return;
+        }
+        let meter = &mut self.load_meter;
+        let seconds = (now - std::mem::replace(&mut meter.began, now)).as_secs_f32();
+        meter.busy = (std::mem::take(&mut meter.cpu).as_secs_f32() / seconds).min(1.0);
+        let after = BTreeMap::from_iter(self.replicas.iter().map(|(&host, it)| (host, it.work())));
+        let done = after.iter().map(|(&host, work)| {
+            (host, work.since(meter.before.get(&host).copied().unwrap_or_default()))
+        });
+        let by_leaders: u64 = done.clone().map(|(_, work)| work.messages).sum();
+        let each = meter.busy / (by_leaders + std::mem::take(&mut meter.inputs)).max(1) as f32;
+        let rates = |work: Work| (each * work.messages as f32, work.commits as f32 / seconds);
+        meter.rates = done.map(|(host, work)| (host, rates(work))).collect();
+        meter.before = after;
+    }
+
+    /// The node's load over the last few seconds.
+    pub fn load(&self) -> NodeLoad {
+        let LoadMeter { busy, ref rates, room_bytes, .. } = self.load_meter;
+        let hosts = self.replicas.iter().map(|(&host, hosted)| {
+            let (leads, commits) = (hosted.has_leader(), hosted.work().commits);
+            let (busy, commits_per_s) =
+                rates.get(&host).copied().filter(|_| leads).unwrap_or_default();
+            let bytes = hosted.replica.speculative().state().heap().weight() as u64;
+            HostLoad { host, leads, commits, commits_per_s, busy, bytes }
+        });
+        NodeLoad { busy, room_bytes, hosts: hosts.collect() }
+    }
+}

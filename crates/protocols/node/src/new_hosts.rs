@@ -1,0 +1,35 @@
+//! A node's part in making a host for a program. `tessel_placement::hosts` has the rules.
+//!
+//! The worker repeats its request until the map lists the host, so no node need remember one.
+
+use tessel_base::Time;
+use tessel_placement::hosts;
+use tessel_wire::placement::Message;
+use tessel_wire::status::Role;
+use tessel_wire::worker::Response;
+
+use super::Node;
+
+impl Node {
+    pub(super) fn ask_for_host(&mut self, token: u64, now: Time) -> Response {
+        let map = self.map();
+        if let Some(host) = hosts::made_for(map, token) {
+            return Response::Host(map.hosts.contains_key(&host).then_some(host));
+        }
+        if let Err(why) = hosts::check_room(map, 1) {
+            return Response::Invalid(why);
+        }
+        self.tell_directory(&Message::NewHost(token), now);
+        Response::Host(None)
+    }
+
+    /// Says which replicas of unborn hosts take part here, if any do.
+    pub(super) fn founded(&self) -> Option<Message> {
+        let takes_part = |host: &_| {
+            let role = self.replicas.get(host).map(|hosted| hosted.replica.status().role);
+            matches!(role, Some(Role::Leader | Role::Follower))
+        };
+        let hosts = Vec::from_iter(self.map().hosting.unborn.keys().copied().filter(takes_part));
+        (!hosts.is_empty()).then_some(Message::Founded(hosts))
+    }
+}
