@@ -27,6 +27,10 @@ reports a silent follower. It still takes 15 missed calls, within which a contro
 a partition finds that out. The price is that a pause of six seconds now starts a copy. That is called
 off if the node returns before it ends.
 
+A leader's report was wrongly thought to be enough. In one story the leader was also the controller, and had
+one broken link. It replaced a healthy follower and then died, which stopped a host that would have
+survived. So any replica of the directory that can reach the node now refutes the report.
+
 Restarts are counted by every node, and not by the controller. A crashing node may be the directory's
 home, and would reset the controller's count each time that it took the lead back.
 

@@ -27,6 +27,8 @@ pub enum Suspicion {
     DelaysStop,
     /// It has crashed several times in a row, each soon after starting.
     Crashing,
+    /// Another node has reported it as silent, but it answers the sender. So only a link is broken.
+    Unfounded,
 }
 
 /// How loaded a node has been over the last few seconds.

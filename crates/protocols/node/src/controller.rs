@@ -227,15 +227,30 @@ impl PlacementController {
         if !is_cut_off || !rules::MinorityMovesNothing.kept() {
             let is_lost = |&(&node, silence): &(&NodeId, &Silence)| {
                 silence.length >= timing::ABSENT_AFTER
-                    || reports.has(node, Suspicion::Silent)
+                    || (reports.has(node, Suspicion::Silent)
+                        && !reports.has(node, Suspicion::Unfounded))
                     || reports.has(node, Suspicion::DelaysStop)
             };
             let lost = silent(MISSED_CALLS).filter(is_lost).map(|(&node, _)| node);
-            let lost = lost.chain(reports.of(Suspicion::Crashing));
+            let lost = lost.chain(crashing_alone(map, reports));
             absent.extend(lost.filter(|node| map.members.contains_key(node)));
         }
         absent
     }
+}
+
+/// The crashing nodes that share no host with another in service. A host that has two could not finish
+/// a move, and its data may be what crashes them, so it must not be copied to further nodes.
+fn crashing_alone(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
+    let all =
+        BTreeSet::from_iter(reports.of(Suspicion::Crashing).filter(|it| !map.absent.contains(it)));
+    let mut alone = all.clone();
+    for replicas in map.hosts.values().filter(|_| all.len() > 1) {
+        if replicas.iter().filter(|node| all.contains(node)).count() > 1 {
+            alone.retain(|node| !replicas.contains(node));
+        }
+    }
+    alone
 }
 
 /// The commit that replaces the map with `next`, if the map is still at `version`. `state` is the

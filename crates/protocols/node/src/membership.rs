@@ -136,7 +136,7 @@ impl Node {
         now: Time,
     ) {
         self.compare_epochs(from, saved_epoch);
-        self.suspects.note_answer(from);
+        self.clear_of_suspicion(from, now);
         if let Some(controller) = &mut self.controller {
             controller.hear(from, saved_epoch, arrivals, self.gateway.map());
             if self.gateway.map().absent.contains(&from) {

@@ -9,6 +9,9 @@
 //! - A node that is told to stop reports its silent neighbours, and waits until they are replaced.
 //! - Any node reports another that keeps crashing, which may never be silent for long.
 //!
+//! The directory's replicas each call a node that is reported as silent, and refute the report if it
+//! answers. A host has only two voters during a repair, which is worse than one broken link.
+//!
 //! Reports go to all the directory's replicas, so a new controller has them at once. They only bring
 //! moves forward, and no safety rule rests on them.
 
@@ -72,7 +75,7 @@ impl Suspects {
         self.note_answer(node);
     }
 
-    pub fn note_answer(&mut self, node: NodeId) {
+    fn note_answer(&mut self, node: NodeId) {
         self.unanswered.remove(&node);
     }
 }
@@ -122,7 +125,16 @@ impl Node {
         }
         *next_report = now + timing::REPORT_INTERVAL;
         restarts.retain(|_, (_, at)| now < *at + timing::SHORT_RUN);
-        let absent = &self.gateway.map().absent;
+        let map = self.gateway.map();
+        let (absent, directory) = (&map.absent, map.settled(HostId::DIRECTORY).unwrap_or_default());
+        if 2 * directory.iter().filter(|node| unanswered.contains(node)).count() > directory.len() {
+            // No order could reach this node, so there is no repair to wait for.
+            unanswered.clear();
+        }
+        self.reports.expire(now);
+        for node in self.reports.of(Suspicion::Silent).filter(|&node| node != self.id) {
+            self.outbox.send(node, PeerMessage::RollCall);
+        }
         let lost = self.replicas.values().flat_map(|hosted| hosted.replica.lost_followers());
         let silent = lost.filter(|node| !stops.contains_key(node) && !absent.contains(node));
         let crashing = restarts.iter().filter(|(_, (count, _))| *count >= RESTARTS);
@@ -131,6 +143,14 @@ impl Node {
         suspects.extend(crashing.map(|(&node, _)| (node, Suspicion::Crashing)));
         if !suspects.is_empty() {
             self.tell_directory(&Message::Suspects(Vec::from_iter(suspects)), now);
+        }
+    }
+
+    /// Notes that `node` has answered a call.
+    pub(super) fn clear_of_suspicion(&mut self, node: NodeId, now: Time) {
+        self.suspects.note_answer(node);
+        if self.reports.has(node, Suspicion::Silent) {
+            self.tell_directory(&Message::Suspects(vec![(node, Suspicion::Unfounded)]), now);
         }
     }
 
