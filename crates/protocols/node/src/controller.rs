@@ -245,6 +245,7 @@ fn crashing_alone(map: &ClusterMap, reports: &Reports) -> BTreeSet<NodeId> {
     let all =
         BTreeSet::from_iter(reports.of(Suspicion::Crashing).filter(|it| !map.absent.contains(it)));
     let mut alone = all.clone();
+    alone.retain(|&node| reports.has_stood(node, Suspicion::Crashing));
     for replicas in map.hosts.values().filter(|_| all.len() > 1) {
         if replicas.iter().filter(|node| all.contains(node)).count() > 1 {
             alone.retain(|node| !replicas.contains(node));

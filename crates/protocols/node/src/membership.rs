@@ -349,7 +349,8 @@ impl Node {
             self.discarding.insert(host);
             self.outbox.discard(host);
         }
-        for host in map.replicas_on(self.id) {
+        let unborn = map.hosting.unborn.iter().filter(|(_, nodes)| nodes.contains(&self.id));
+        for host in Vec::from_iter(map.replicas_on(self.id).chain(unborn.map(|(&host, _)| host))) {
             if !self.replicas.contains_key(&host) && !self.discarding.contains(&host) {
                 self.start_replica(host, StoredReplica::default(), now);
             }

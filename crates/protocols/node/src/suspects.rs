@@ -28,21 +28,30 @@ use crate::timing;
 /// A node is crashing once it has restarted this often in a row, with only short runs in between.
 const RESTARTS: u32 = 4;
 
-/// The reports that a node has received, each with the time at which it lapses.
+/// The reports that a node has received, each with when it was first and last made.
 #[derive(Default)]
-pub struct Reports(BTreeMap<(NodeId, Suspicion), Time>);
+pub struct Reports(BTreeMap<(NodeId, Suspicion), (Time, Time)>);
 
 impl Reports {
     pub fn note(&mut self, suspects: Vec<(NodeId, Suspicion)>, now: Time) {
-        self.0.extend(suspects.into_iter().map(|it| (it, now + timing::REPORT_LIFE)));
+        for report in suspects {
+            self.0.entry(report).or_insert((now, now)).1 = now;
+        }
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, until| now < *until);
+        self.0.retain(|_, (_, last)| now < *last + timing::REPORT_LIFE);
     }
 
     pub fn has(&self, node: NodeId, suspicion: Suspicion) -> bool {
         self.0.contains_key(&(node, suspicion))
+    }
+
+    /// Whether a report has stood for so long that any others with the same cause have come too.
+    pub fn has_stood(&self, node: NodeId, suspicion: Suspicion) -> bool {
+        self.0
+            .get(&(node, suspicion))
+            .is_some_and(|&(first, last)| last - first >= timing::REPORT_LIFE)
     }
 
     pub fn of(&self, suspicion: Suspicion) -> impl Iterator<Item = NodeId> {

@@ -89,7 +89,7 @@ impl World {
         match order {
             Order::Join if self.machines.len() >= MOST_NODES => return false,
             Order::Give(node, host) if is_staying(&node) => {
-                drop(map.hosting.heirs.insert(host, node))
+                _ = map.hosting.heirs.insert(host, node)
             }
             Order::Join | Order::Grow => {
                 placement::join(map, self.hardware.member(self.machines.len() + 1));
@@ -290,7 +290,7 @@ impl World {
     }
 
     pub(super) fn has_vote(&self, host: HostId, node: NodeId) -> bool {
-        self.map.hosts[&host].contains(&node)
+        self.map.hosts.get(&host).is_some_and(|replicas| replicas.contains(&node))
             || (self.map.moves.contains_key(&host)
                 && self.voters(host).any(|it| it.contains(&node)))
     }
