@@ -481,12 +481,13 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     world.run_for(ms(10));
     world.complete(1, [Set(A)])?;
     world.run_until("a rerun", |world| world.history().calls[holder].attempts.len() == 2)?;
+    // Each call has time to lose its first attempt and queue, so that a shorter one cannot overtake it.
     for steps in bodies {
         world.call(2, steps.clone());
-        world.run_for(ms(1));
+        world.run_for(ms(5));
     }
     // The calls are queued by now, and the slow one is still far from its commit.
-    world.run_for(ms(40));
+    world.run_for(ms(40 - 4 * bodies.len() as u64));
     Ok(())
 }
 

@@ -7,7 +7,7 @@
 //!
 //! A cut has no timestamp. Every attempt on one must instead have a place in the [order](super::order).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::worker::Reason;
 use tessel_wire::{HostId, Key, Timestamp, TxId};
@@ -30,8 +30,7 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let ops = without_reads_of_own_writes(
             &attempt.ops[..hosted.map_or(attempt.ops.len(), |it| it.1)],
         );
-        let told = Vec::from_iter(model::acts(&ops).map(|it| it.1).filter(|act| act.observes()));
-        if attempt.reason == Reason::First && told == [&Act::Room(true)] {
+        if attempt.reason == Reason::First && told(&ops) == [&Act::Room(true)] {
             // That was only presumed, as a deduction may be.
             continue;
         }
@@ -53,6 +52,26 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// What a body has learnt of the state. A take of no more than it has itself added says nothing of that.
+fn told(ops: &[Op]) -> Vec<&Act> {
+    let (mut added, mut told) = (BTreeMap::<Key, i128>::new(), Vec::new());
+    for op in ops {
+        match op {
+            Op::On(key, Act::Add(amount)) => *added.entry(*key).or_default() += i128::from(*amount),
+            Op::On(key, Act::Take(amount))
+                if let Some(own) = added.get_mut(key)
+                    && *own >= i128::from(*amount) =>
+            {
+                *own -= i128::from(*amount)
+            }
+            Op::On(_, act) if act.observes() => told.push(act),
+            Op::Undo => added.clear(),
+            _ => {}
+        }
+    }
+    told
 }
 
 /// A body's operations before and after the first that it deferred, if it then read a key that was new

@@ -2,6 +2,7 @@
 //! comes back on a copy of its folder from just before the loss.
 
 use tessel_sim::{Order, rules};
+use tessel_wire::Standing;
 
 use super::*;
 
@@ -56,7 +57,11 @@ fn the_copy_does_not_keep_lost_writes_in_its_snapshot() {
         lose_machine(world);
         write(world, A)?;
         happen(world, restart(B, Comeback::Old), 0);
-        world.run_until("the copy to catch up", |world| replica(world, B).role == Role::Follower)
+        // The node has no replica for a moment, while it discards the copy.
+        world.run_until("the copy to catch up", |world| {
+            world.node(B).is_some_and(|node| node.state(HOST).is_some())
+                && replica(world, B).role == Role::Follower
+        })
     };
     holds(&hardware, story);
     assert!(rules::LostCommitsAreDiscarded.broken_in(|| tell(&hardware, 0, story)).is_err());
@@ -70,6 +75,9 @@ fn the_copy_waits_for_a_node_that_only_a_lost_configuration_dropped() {
         world.hold(|packet| is_for(packet, D));
         happen(world, [Fault::Order(Order::Miss(C))], 0);
         world.run_until("C to be dropped", |world| replica(world, B).voters.len() == 2)?;
+        // Otherwise the move would be called off when C returns.
+        happen(world, [], 2000);
+        happen(world, [Fault::Order(Order::Stand(C, Standing::Drained))], 100);
         elect_leaders(world);
         world.hold(|packet| is_for(packet, A) && packet.configurations().next().is_some());
         lose_machine(world);
