@@ -4,8 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use tessel_server::FoundError;
-use tessel_wire::{HostId, NodeId};
+use tessel_server::{FoundError, found_cluster_with};
+use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use crate::folder::{Folder, Layout};
 use crate::{Claim, Error, Node, Survey, newest_map};
@@ -58,18 +58,26 @@ impl Cluster {
     /// Starts one more node, with these flags besides the plan's, and waits until it has joined.
     /// Returns its index. The cluster's folder does not remember it.
     pub fn add_node(&mut self, flags: &[&str]) -> Result<usize, Error> {
+        let index = self.start_joiner(flags)?;
+        self.wait(self.timeout, |cluster| {
+            let map = tessel_server::fetch_map(cluster.nodes[index].address(), SURVEY_TIMEOUT);
+            map.map_err(|why| why.to_string())
+        })?;
+        Ok(index)
+    }
+
+    /// As [`Self::add_node`], but it does not wait. Nodes that join side by side may get each other's
+    /// [numbers](Node::id).
+    pub fn start_joiner(&mut self, flags: &[&str]) -> Result<usize, Error> {
         let claim = Claim::any(1)?.remove(0);
         let (index, address) = (self.nodes.len(), claim.address());
         let running = self.nodes.iter().filter(|node| node.pid().is_some());
         let seeds = running.map(Node::address).collect::<Vec<_>>().join(",");
         let flags = ["--join", &seeds].into_iter().chain(flags.iter().copied()).map(String::from);
         let (id, launcher) = (NodeId(index as u32 + 1), self.nodes[0].launcher());
-        self.nodes.push(Node::new(id, address.clone(), flags.collect(), &self.folder, launcher));
+        self.nodes.push(Node::new(id, address, flags.collect(), &self.folder, launcher));
         self.claims.push(claim);
         self.nodes[index].restart()?;
-        self.wait(self.timeout, |_| {
-            tessel_server::fetch_map(&address, SURVEY_TIMEOUT).map_err(|why| why.to_string())
-        })?;
         Ok(index)
     }
 
@@ -93,7 +101,7 @@ impl Cluster {
     pub fn wait_until_served(&mut self, timeout: Duration) -> Result<Survey, Error> {
         self.wait(timeout, |cluster| {
             let survey = cluster.survey().map_err(|error| error.to_string())?;
-            match cluster.hosts().find(|&host| survey.leader(host).is_none()) {
+            match cluster.hosts(&survey.map).find(|&host| survey.leader(host).is_none()) {
                 Some(host) => Err(format!("host {host} has no leader")),
                 None => Ok(survey),
             }
@@ -109,7 +117,7 @@ impl Cluster {
                     return Err(format!("node {} does not report ({why})", node.id()));
                 }
             }
-            match cluster.hosts().find(|&host| !survey.has_settled(host)) {
+            match cluster.hosts(&survey.map).find(|&host| !survey.has_settled(host)) {
                 Some(host) => {
                     let replicas =
                         survey.replicas(host).map(|(node, hosted)| (node.0, &hosted.replica.role));
@@ -136,16 +144,20 @@ impl Cluster {
         self.nodes.iter().map(Node::rss_bytes).sum()
     }
 
-    /// The directory, and the hosts of the nodes that this launcher started. It does not wait for a
-    /// program that joined later.
-    fn hosts(&self) -> impl Iterator<Item = HostId> {
-        (0..=self.nodes.len() as u32).map(HostId)
+    /// The hosts to wait for. They are all but those of programs that joined later.
+    fn hosts(&self, map: &ClusterMap) -> impl Iterator<Item = HostId> + use<> {
+        let is_unowned = |host: &HostId| map.owner(*host).is_none();
+        let staying = self.nodes.iter().map(Node::id).filter(|&node| !map.has_dismissed(node));
+        let owned = staying.map(|node| map.own_host(node));
+        Vec::from_iter(map.hosts.keys().copied().filter(is_unowned).chain(owned)).into_iter()
     }
 
     fn found(&mut self) -> Result<(), Error> {
         // Make one short attempt at a time, so that a node that cannot start is noticed at once.
         self.wait(self.timeout, |cluster| {
-            match tessel_server::found_cluster(&cluster.addresses(), Duration::from_secs(1)) {
+            let (hosts, patience) =
+                (cluster.nodes[0].launcher().plan.hosts, Duration::from_secs(1));
+            match found_cluster_with(&cluster.addresses(), Default::default(), hosts, patience) {
                 // An earlier run founded the cluster, and was killed before it could record that.
                 Ok(_) | Err(FoundError::AlreadyFounded { .. }) => Ok(()),
                 Err(error) => Err(error.to_string()),

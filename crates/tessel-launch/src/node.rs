@@ -22,7 +22,7 @@ pub const LIFELINE_VARIABLE: &str = "TESSEL_EXIT_WITH_STDIN";
 /// What all of a cluster's nodes are started with.
 #[derive(Debug)]
 pub(crate) struct Launcher {
-    plan: Plan,
+    pub plan: Plan,
     /// The pipe that is every node's standard input. Nothing is ever written to it.
     lifeline: (PipeReader, PipeWriter),
 }
@@ -33,8 +33,11 @@ impl Launcher {
         Ok(Arc::new(Self { plan, lifeline }))
     }
 
-    fn spawn(&self, argv: &[String], log: File) -> io::Result<Child> {
-        let cpus: Vec<_> = self.plan.cpus.iter().map(usize::to_string).collect();
+    fn spawn(&self, id: NodeId, argv: &[String], log: File) -> io::Result<Child> {
+        let mut cpus: Vec<_> = self.plan.cpus.iter().map(usize::to_string).collect();
+        if self.plan.one_cpu_each {
+            cpus = Vec::from_iter(cpus.into_iter().cycle().nth(id.0 as usize - 1));
+        }
         let pinning = ["taskset".to_owned(), "-c".to_owned(), cpus.join(",")];
         let argv = if cpus.is_empty() { argv } else { &[&pinning, argv].concat() };
         Command::new(&argv[0])
@@ -88,7 +91,7 @@ impl Node {
         }
     }
 
-    /// The node's number in the cluster, which is also the number of its home host.
+    /// The node's number in the cluster.
     pub fn id(&self) -> NodeId {
         self.id
     }
@@ -163,7 +166,7 @@ impl Node {
     pub fn restart(&mut self) -> Result<(), Error> {
         self.kill();
         let log = File::options().create(true).append(true).open(&self.log);
-        let child = self.launcher.spawn(&self.command, log.map_err(Error::at(&self.log))?);
+        let child = self.launcher.spawn(self.id, &self.command, log.map_err(Error::at(&self.log))?);
         self.child = Some(child.map_err(Error::at(&self.command[0]))?);
         self.ended = None;
         Ok(())

@@ -23,6 +23,8 @@ pub struct Plan {
     pub dir: PathBuf,
     /// How many nodes.
     pub nodes: usize,
+    /// How many hosts a new cluster has, if not the usual number.
+    pub hosts: Option<usize>,
     /// The first of consecutive ports to listen on, or nothing to choose free ones.
     pub first_port: Option<u16>,
     /// Empty, or the address at which the others reach each node, such as a proxy's.
@@ -35,6 +37,8 @@ pub struct Plan {
     pub env: Vec<(String, String)>,
     /// Empty, or the processors that the nodes share.
     pub cpus: Vec<usize>,
+    /// Whether each node gets one of those processors, in rotation.
+    pub one_cpu_each: bool,
     /// How long starting may take.
     pub timeout: Duration,
 }
@@ -46,12 +50,14 @@ impl Plan {
             binary: binary.into(),
             dir: dir.into(),
             nodes,
+            hosts: None,
             first_port: None,
             advertise: Vec::new(),
             pages: false,
             args: Vec::new(),
             env: Vec::new(),
             cpus: Vec::new(),
+            one_cpu_each: false,
             timeout: Duration::from_secs(120),
         }
     }

@@ -126,6 +126,11 @@ pub fn batch<T>(tessel: &Tessel, work: impl FnOnce() -> T) -> T {
     tessel.link().then_flush(work)
 }
 
+/// Has a connection move to the node at `address` within a few seconds. Its calls carry on.
+pub fn move_to(tessel: &Tessel, address: String) {
+    tessel.link().move_to(address);
+}
+
 /// The error that stopped an operation, or none if it was a retry or a conflict.
 pub fn error_of(abort: Abort) -> Option<Error> {
     (!abort.is::<Stop>()).then(|| abort.into_error())

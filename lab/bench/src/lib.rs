@@ -18,6 +18,7 @@ mod body_set;
 mod burst;
 mod bystander;
 mod clock;
+mod growth;
 mod harness;
 mod kernel;
 mod layout;
@@ -38,6 +39,7 @@ use anyhow::{Result, anyhow, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::burst::Burst;
+pub use crate::growth::Resize;
 pub use crate::options::{Common, Cores};
 pub use crate::pool::WORKER_VARIABLE;
 pub use crate::report::{Check, Event, Observer, Report, Second};

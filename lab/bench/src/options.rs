@@ -12,6 +12,9 @@ pub struct Common {
     /// Nodes in the local cluster that the run starts
     #[arg(long, default_value_t = 3, conflicts_with = "address")]
     pub nodes: usize,
+    /// Hosts in that cluster, which all get the same data [default: one for each node]
+    #[arg(long, conflicts_with = "address")]
+    pub hosts: Option<usize>,
     /// Workers, on all machines together
     #[arg(long, default_value_t = 64)]
     pub workers: u32,
@@ -52,6 +55,9 @@ pub struct Common {
     /// Keep the nodes on these cores, such as 0-7
     #[arg(long, value_name = "CORES", conflicts_with = "address", help_heading = "This machine")]
     pub node_cores: Option<Cores>,
+    /// Give each node just one of those cores
+    #[arg(long, requires = "node_cores", help_heading = "This machine")]
+    pub one_core_each: bool,
     /// Keep the workers on these cores, such as 8-15,24-31
     #[arg(long, value_name = "CORES", help_heading = "This machine")]
     pub worker_cores: Option<Cores>,
@@ -81,6 +87,7 @@ pub struct Common {
 impl Common {
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.nodes > 0, "--nodes must be at least 1");
+        ensure!(self.hosts.is_none_or(|it| it >= self.nodes), "--hosts must be at least --nodes");
         ensure!(self.workers > 0, "--workers must be at least 1");
         ensure!(self.seconds > 0, "--seconds must be at least 1");
         ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");

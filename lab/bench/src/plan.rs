@@ -55,6 +55,8 @@ pub enum CpuPolicy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Run(Round),
+    /// Each host is now led from the node at this endpoint, so its workers should connect there.
+    Follow(Vec<Endpoint>),
     /// Give up every open call, learn its outcome, and report.
     Stop,
 }

@@ -1,6 +1,7 @@
 //! The cluster that a run drives, and the machine that it is driven from.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -27,7 +28,7 @@ const SEATING: Duration = Duration::from_secs(20);
 const PROBES: usize = 51;
 
 /// A node that workers attach to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Endpoint {
     pub node: NodeId,
     pub address: String,
@@ -166,6 +167,12 @@ impl Testbed {
         Ok(node.restart()?)
     }
 
+    /// Starts a node that joins the cluster, and does not wait for it.
+    pub fn add_node(&mut self) -> Result<()> {
+        let local = self.local.as_mut().context("a run can only grow a cluster that it started")?;
+        Ok(local.cluster.start_joiner(&[]).map(drop)?)
+    }
+
     fn busiest(&mut self) -> Result<&mut tessel_launch::Node> {
         let local = self.local.as_mut().context("a run can only kill a node that it started")?;
         Ok(local.cluster.node_mut(self.hosts[0].home.node.0 as usize - 1))
@@ -176,7 +183,8 @@ impl Testbed {
         let mut report = Report::default();
         report.set("scenario", scenario);
         report.set("seed", self.seed);
-        report.set("nodes", self.hosts.len());
+        report.set("nodes", BTreeSet::from_iter(self.hosts.iter().map(|it| it.home.node)).len());
+        report.set("hosts", self.hosts.len());
         report.set("copies", self.hosts[0].replicas);
         report.set("workers", common.workers);
         report.set("workers_per_process", common.workers_per_process);
@@ -197,6 +205,8 @@ impl Local {
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
         let mut plan = Plan::new(tessel_launch::server_program()?, folder.path(), common.nodes);
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
+        plan.one_cpu_each = common.one_core_each;
+        plan.hosts = common.hosts;
         plan.pages = common.page;
         let runtime = Handle::current();
         let listen = |_| runtime.block_on(TcpListener::bind("127.0.0.1:0"));
@@ -236,7 +246,7 @@ async fn wait_until_settled(addresses: &[String]) -> Result<()> {
 }
 
 /// The hosts of the permanent nodes, from the last node's to the first's.
-fn hosts_of(map: &ClusterMap) -> Vec<Host> {
+pub fn hosts_of(map: &ClusterMap) -> Vec<Host> {
     let host = |(&id, nodes): (&HostId, &Vec<NodeId>)| {
         let node = *nodes.first()?;
         let member = map.members.get(&node).filter(|member| member.permanent)?;

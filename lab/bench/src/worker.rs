@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::{Signal, getpid, kill_process};
-use tessel::{Attempt, Error, Failure, Tessel, Tx, binding};
+use tessel::{Attempt, Error, Failure, NodeId, Tessel, Tx, binding};
 use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -61,6 +61,8 @@ struct Process {
     /// The controller is waiting for one of the records.
     urgent: Notify,
     round: watch::Sender<Option<Round>>,
+    /// Where each host is led from, once any has moved.
+    seats: watch::Sender<Vec<Endpoint>>,
     stop: CancellationToken,
     run_queue: RunQueue,
     grain: Micros,
@@ -121,7 +123,7 @@ impl Process {
         configuration: Configuration,
         &Assignment { cpu_policy, backlog_bytes, used_serials, .. }: &Assignment,
     ) -> Self {
-        let (records, written, urgent, round, stop) = Default::default();
+        let (records, written, urgent, round, seats, stop) = Default::default();
         let grain = if matches!(cpu_policy, CpuPolicy::Batch) { CROWD_GRAIN } else { 1 };
         let run_queue = RunQueue::of_this_thread();
         Self {
@@ -131,6 +133,7 @@ impl Process {
             written,
             urgent,
             round,
+            seats,
             stop,
             run_queue,
             grain,
@@ -143,6 +146,7 @@ impl Process {
         loop {
             match receive(&mut from).await? {
                 Order::Run(round) => drop(self.round.send_replace(Some(round))),
+                Order::Follow(seats) => drop(self.seats.send_replace(seats)),
                 Order::Stop => self.stop.cancel(),
             }
         }
@@ -176,7 +180,10 @@ impl Process {
     async fn work(self: Rc<Self>, workload: Rc<impl Workload>, number: u32, endpoint: Endpoint) {
         let work = async {
             let worker = Rc::new(Worker::connect(self.clone(), number, &endpoint).await?);
+            let following = spawn_local(worker.clone().follow_host());
             workload.run(&worker).await?;
+            following.abort();
+            _ = following.await;
             Rc::into_inner(worker).context("a task outlived its worker")?.tessel.close().await;
             anyhow::Ok(())
         };
@@ -204,6 +211,8 @@ impl Process {
 pub struct Worker {
     pub number: u32,
     pub tessel: Tessel,
+    /// The node that it is meant to use.
+    seat: Cell<NodeId>,
     process: Rc<Process>,
     rng: RefCell<SmallRng>,
     serials: Cell<u32>,
@@ -215,7 +224,19 @@ impl Worker {
         let serials = Cell::new(process.used_serials);
         let seed = (process.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
-        Ok(Self { number, tessel, process, rng, serials })
+        Ok(Self { number, tessel, seat: endpoint.node.into(), process, rng, serials })
+    }
+
+    /// Moves the worker's connection to its host's node, whenever that changes.
+    async fn follow_host(self: Rc<Self>) {
+        let host = usize::from(self.configuration().home_of(self.number));
+        let mut seats = self.process.seats.subscribe();
+        while seats.changed().await.is_ok() {
+            let seat = seats.borrow_and_update()[host].clone();
+            if self.seat.replace(seat.node) != seat.node {
+                binding::move_to(&self.tessel, seat.address);
+            }
+        }
     }
 
     pub fn configuration(&self) -> &Configuration {

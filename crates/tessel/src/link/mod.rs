@@ -70,6 +70,8 @@ pub(crate) struct Link {
     is_backed_up: Notify,
     /// The hosts that the node says it cannot reach.
     unreachable: broadcast::Sender<HostId>,
+    /// The address of a node that the worker has been told to move to, and word that there is one.
+    destination: (Mutex<String>, Notify),
     /// Whether the keeper has been asked to run the timers.
     keeper_runs_timers: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
@@ -110,6 +112,7 @@ impl Link {
             has_work: Notify::new(),
             is_backed_up: Notify::new(),
             unreachable: broadcast::Sender::new(detour::MAX_SEARCHES),
+            destination: Default::default(),
             keeper_runs_timers: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
             task: Mutex::default(),
@@ -121,6 +124,12 @@ impl Link {
 
     pub(crate) fn address(&self) -> Option<String> {
         self.outbox.lock().address.clone()
+    }
+
+    /// Has the worker use the node at `address` as its first node, once that takes it.
+    pub(crate) fn move_to(&self, address: String) {
+        *self.destination.0.lock() = address;
+        self.destination.1.notify_one();
     }
 
     /// The other nodes that the last node's welcome named.

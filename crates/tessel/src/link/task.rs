@@ -12,6 +12,7 @@ use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use socket2::Socket;
 use tessel_base::Time;
+use tessel_wire::HostId;
 use tokio::io::Interest;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, sleep_until};
@@ -111,13 +112,11 @@ async fn flush_when_due(link: &Link) -> Infallible {
 /// A worker that has had to move goes back to its first node when it can, since that is the one
 /// it was put next to.
 async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
-    let home = first.1.clone().filter(|_| !routes.is_inside());
+    let mut home = first.1.clone().filter(|_| !routes.is_inside());
     let (mut dialled, mut failures, mut lost_at_home) = (first, 0, None);
     loop {
         let (began, (connection, address)) = (Instant::now(), dialled);
-        let away_from = home.as_deref().filter(|_| address != home);
-        let way_back =
-            away_from.map(|home| Box::pin(await_return(&routes.resolver, home, lost_at_home)));
+        let way_back = await_home(link, routes, &mut home, address.as_deref(), lost_at_home);
         let current = address.as_deref().filter(|_| !routes.is_inside());
         let detour = current.map(|current| await_detour(link, routes, current));
         let socket = connection.socket().clone();
@@ -125,9 +124,9 @@ async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
             select! {
                 biased;
                 Err(error) = unclog(link, &socket) => Err(error),
-                Some(back) = OptionFuture::from(way_back) => {
+                back = way_back => {
                     lost_at_home = None;
-                    Ok((back, home.clone()))
+                    Ok(back)
                 }
                 Some((other, host)) = OptionFuture::from(detour) => {
                     tracing::info!(address, %host, "leaving a node that cannot reach a host");
@@ -156,6 +155,26 @@ async fn stay_connected(link: &Arc<Link>, routes: &Routes, first: Dialled) {
                 Box::pin(reconnect(link, routes, address, stalled, failures)).await
             }
         };
+    }
+}
+
+/// Connects to the node at `home`, once that is another than the `current` one and takes workers.
+async fn await_home(
+    link: &Link,
+    routes: &Routes,
+    home: &mut Option<String>,
+    current: Option<&str>,
+    lost: Option<HostId>,
+) -> Dialled {
+    loop {
+        let away_from = home.clone().filter(|home| Some(&**home) != current);
+        let way_back =
+            away_from.as_ref().map(|home| Box::pin(await_return(&routes.resolver, home, lost)));
+        select! {
+            biased;
+            () = link.destination.1.notified() => *home = Some(link.destination.0.lock().clone()),
+            Some(back) = OptionFuture::from(way_back) => return (back, home.clone()),
+        }
     }
 }
 

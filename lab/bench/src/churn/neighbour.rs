@@ -54,7 +54,7 @@ pub struct Neighbour<'a> {
     dispatch: Dispatch<'a>,
     common: &'a Common,
     top_tps: Option<f64>,
-    load: Load,
+    load: Load<'static>,
     alone: Tally,
     stolen_alone: Option<f64>,
 }

@@ -44,6 +44,7 @@ pub const START: i64 = 1_000;
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let options = &with_hosts_to_grow(options)?;
     let Options { kill_at, restart_at, burst, ref common, .. } = *options;
     if let Some(kill_at) = kill_at {
         let seconds = f64::from(common.seconds);
@@ -55,20 +56,42 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let leaves_time = burst.is_none_or(|burst| burst.until < common.seconds);
     ensure!(leaves_time, "--burst must end before --seconds do, to leave time for the recovery");
     let mut dispatch = Dispatch::start(options, observer).await?;
-    let load = Load { kill_at, restart_at, burst, ..Load::of(common) };
+    let load = Load { kill_at, restart_at, burst, resizes: &options.grow, ..Load::of(common) };
     let stock_taker =
         options.stock_take.then(|| StockTaker::start(&dispatch.harness.testbed, &dispatch.bins));
     let tally = dispatch.harness.round(load).await?;
     let stock_takes = match stock_taker {
-        Some(taker) => Some(taker.finish(START * options.bins as i64, kill_at.is_some()).await?),
+        Some(taker) => Some(
+            taker
+                .finish(START * options.bins as i64, kill_at.is_some() || !options.grow.is_empty())
+                .await?,
+        ),
         None => None,
     };
     let mut report = dispatch.finish("dispatch", &tally, common.rate).await?;
     stock_takes.into_iter().for_each(|add_to| add_to(&mut report));
     if let Some((burst, rate)) = burst.zip(common.rate) {
-        burst.report(rate, tally.p99_of_first_ms(burst.from), &tally.calls_waiting(), &mut report);
+        burst.report(
+            rate,
+            tally.p99_of_seconds_ms(0..burst.from as usize),
+            &tally.calls_waiting(),
+            &mut report,
+        );
     }
     Ok(report)
+}
+
+/// Gives the cluster a host for each node that it is ever to have.
+fn with_hosts_to_grow(options: &Options) -> Result<Options> {
+    let mut options = options.clone();
+    let Options { grow, common, .. } = &mut options;
+    let times = grow.iter().map(|it| it.at).chain([common.seconds]);
+    ensure!(times.is_sorted_by(|a, b| a < b), "--grow must be in order, and within --seconds");
+    if let Some(most) = grow.iter().map(|it| it.nodes).max() {
+        ensure!(common.nodes >= 3, "--grow needs 3 nodes to start from");
+        common.hosts.get_or_insert(most.max(common.nodes));
+    }
+    Ok(options)
 }
 
 /// A warehouse whose workers have started.
@@ -147,6 +170,7 @@ impl<'a> Dispatch<'a> {
         report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
         report.set("load_ms", in_ms(self.loading));
         describe(options, &mut report);
+        harness.growth.report(tally, &mut report);
         if options.leases {
             report.set("redelivered", harness.ledger.jobs.redelivered());
             report.set("workers_killed", harness.killed);

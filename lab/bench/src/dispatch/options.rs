@@ -2,6 +2,7 @@
 
 use super::setting::SettingKind;
 use crate::burst::Burst;
+use crate::growth::Resize;
 use crate::options;
 use crate::options::Common;
 use crate::warehouse::Skew;
@@ -59,6 +60,10 @@ pub struct Options {
     /// Multiply the rate by FACTOR between these two whole seconds of the measured time
     #[arg(long, value_name = "FACTOR,FROM,UNTIL", requires = "rate")]
     pub burst: Option<Burst>,
+    /// Change to this many nodes at this whole second of the measured time. Give it again to shrink
+    /// back. The data is on as many hosts as there are ever nodes
+    #[arg(long, value_name = "AT,NODES", conflicts_with_all = ["address", "kill_at", "leases", "pinned"])]
+    pub grow: Vec<Resize>,
     /// Have the first worker also keep this many moves, transfers and looks open at all times
     #[arg(long, default_value_t = 0, value_name = "CALLS")]
     pub flood: usize,

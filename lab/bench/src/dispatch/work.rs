@@ -52,11 +52,13 @@ impl Work {
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
         let tessel = &worker.tessel;
         let open = |ids: &Vec<String>| ids.iter().map(|id| Queue::open(tessel, id)).collect();
+        let own = queue_of(worker.configuration(), worker.number);
+        let host = self.queues[usize::from(own.host)][0].parse::<tessel::Id>()?.variable().host;
         let warehouse = Warehouse {
             bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
-            own: queue_of(worker.configuration(), worker.number),
-            hand: tessel.var(None).await?,
+            own,
+            hand: tessel.on(host).var(None).await?,
             has_rush: self.workload.rush,
             has_orders: self.has_orders,
         };

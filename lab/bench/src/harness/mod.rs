@@ -20,6 +20,7 @@ pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
+use crate::growth::{Growth, Resize};
 use crate::options::Common;
 use crate::plan::{EncodedWork, Order, Round};
 use crate::pool::{Pool, relay_period};
@@ -39,7 +40,7 @@ const DELIVERY: Micros = 300 * MILLISECOND;
 
 /// The parameters of a round.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Load {
+pub struct Load<'a> {
     pub rate: Option<f64>,
     pub seconds: u32,
     pub with_long: bool,
@@ -47,9 +48,10 @@ pub struct Load {
     pub kill_at: Option<f64>,
     pub restart_at: Option<f64>,
     pub burst: Option<Burst>,
+    pub resizes: &'a [Resize],
 }
 
-impl Load {
+impl Load<'_> {
     pub fn of(common: &Common) -> Self {
         Self { rate: common.rate, seconds: common.seconds, ..Self::default() }
     }
@@ -66,6 +68,9 @@ enum TimedAction {
     Show(usize),
     Kill,
     Restart,
+    Resize(Resize),
+    /// Looks for hosts that have moved.
+    Follow,
 }
 
 pub struct Harness<'a, L> {
@@ -77,6 +82,7 @@ pub struct Harness<'a, L> {
     pub load_began: Micros,
     /// How many workers have been killed and replaced.
     pub killed: u32,
+    pub growth: Growth,
     common: &'a Common,
     observer: Observer<'a>,
     tally: Tally,
@@ -113,6 +119,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             ledger,
             load_began: Micros::MAX,
             killed: 0,
+            growth: Growth::default(),
             common,
             observer,
             tally,
@@ -142,7 +149,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     }
 
     /// Runs a round, and waits for all that it started to end.
-    pub async fn round(&mut self, load: Load) -> Result<Tally> {
+    pub async fn round(&mut self, load: Load<'_>) -> Result<Tally> {
         ensure!(!self.is_stopping, "the calls of an earlier round never ended");
         let begin = now() + DELIVERY;
         self.load_began = self.load_began.min(begin);
@@ -159,7 +166,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         self.stage(format!("warming up for {} s", self.common.warm_up));
         for (moment, action) in self.timed_actions(start, load) {
             self.listen(moment, |_| false).await?;
-            self.act(action)?;
+            self.act(action).await?;
         }
         if self.drain(end, load).await? {
             self.tally.drained_after = Some(self.last_ended.max(end) - end);
@@ -174,7 +181,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     /// Waits for the calls and jobs that were open at the load's `end`. Returns whether they all
     /// ended.
-    async fn drain(&mut self, end: Micros, load: Load) -> Result<bool> {
+    async fn drain(&mut self, end: Micros, load: Load<'_>) -> Result<bool> {
         let is_over = |this: &Self| this.quiet == this.clients() && this.ledger.is_settled();
         let limit = self.common.drain_limit.map(|seconds| end + Micros::from(seconds) * SECOND);
         let (limit, mut deadline) = (limit.unwrap_or(Micros::MAX), end);
@@ -203,11 +210,15 @@ impl<'a, L: Ledger> Harness<'a, L> {
         timed_actions.extend(load.kill_at.map(|seconds| (moment(seconds), TimedAction::Kill)));
         timed_actions
             .extend(load.restart_at.map(|seconds| (moment(seconds), TimedAction::Restart)));
+        let resize = |&it: &Resize| (moment(it.at.into()), TimedAction::Resize(it));
+        timed_actions.extend(load.resizes.iter().map(resize));
+        let quarters = load.resizes.first().into_iter().flat_map(|it| 4 * it.at..4 * load.seconds);
+        timed_actions.extend(quarters.map(|it| (moment(f64::from(it) / 4.0), TimedAction::Follow)));
         timed_actions.sort_by_key(|(moment, _)| *moment);
         timed_actions
     }
 
-    fn act(&mut self, action: TimedAction) -> Result<()> {
+    async fn act(&mut self, action: TimedAction) -> Result<()> {
         let event = match action {
             TimedAction::Show(second) => Event::Second(self.tally.second(second)),
             TimedAction::Kill => {
@@ -215,6 +226,18 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 Event::Killed(self.testbed.kill_busiest()?)
             }
             TimedAction::Restart => Event::Restarted(self.testbed.restart_busiest()?),
+            TimedAction::Resize(resize) => {
+                self.growth.resize(resize, &mut self.testbed).await?;
+                Event::Stage(format!("changing to {} nodes", resize.nodes))
+            }
+            TimedAction::Follow => {
+                let seats = self.growth.follow(&*self.testbed.tessel.map().await?)?;
+                return if let Some(seats) = seats {
+                    self.pool.reseat(seats).await
+                } else {
+                    Ok(())
+                };
+            }
         };
         (self.observer)(event);
         Ok(())
@@ -276,6 +299,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Usage(usage) => self.meter.enter(usage),
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
             Record::RoundTrip(_) | Record::BareCommits(_) => {}
+            // A node that has been removed is not lost.
+            Record::Lost { .. } if self.growth.has_begun() => {}
             Record::Lost { node, noticed } => {
                 if let Some(host) =
                     self.testbed.hosts.iter().position(|host| host.home.node == node)

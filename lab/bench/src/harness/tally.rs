@@ -154,10 +154,10 @@ impl Tally {
         self.seconds.iter().scan(0, sum).collect()
     }
 
-    /// The p99 of the calls that ended in the first `seconds`.
-    pub fn p99_of_first_ms(&self, seconds: u32) -> f64 {
+    /// The p99 of the calls that ended in these `seconds`.
+    pub fn p99_of_seconds_ms(&self, seconds: Range<usize>) -> f64 {
         let mut latency = Latency::default();
-        self.seconds[..seconds as usize].iter().for_each(|slice| latency.add(&slice.latency));
+        self.seconds[seconds].iter().for_each(|slice| latency.add(&slice.latency));
         latency.quantile_ms(0.99)
     }
 

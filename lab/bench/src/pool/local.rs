@@ -1,9 +1,11 @@
 //! The worker processes of one machine.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tessel::NodeId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -30,6 +32,7 @@ pub struct LocalPool {
     fork_groups: Vec<ForkGroup>,
     links: Vec<Arc<Mutex<Link>>>,
     tasks: JoinSet<()>,
+    monitored: BTreeSet<NodeId>,
 }
 
 /// The link to one worker process, or to its replacement.
@@ -70,9 +73,7 @@ impl LocalPool {
 
         let mut local_pool = Self::default();
         local_pool.tasks.spawn(count_packets(common.place, sender.clone()));
-        for endpoint in endpoints {
-            local_pool.tasks.spawn(monitor(endpoint.clone(), sender.clone()));
-        }
+        local_pool.monitor(endpoints, sender);
         let assign = |(process, workers): (usize, &[_])| {
             let own = layout.map(|layout| vec![layout.core_of(process, processes)]);
             let cores = own.or(common.worker_cores.clone().map(|cores| cores.0));
@@ -101,6 +102,13 @@ impl LocalPool {
             )?;
         }
         Ok(local_pool)
+    }
+
+    /// Starts to read the usage of those of these nodes that are new.
+    pub fn monitor(&mut self, endpoints: &[Endpoint], sender: &RecordSender) {
+        for endpoint in endpoints.iter().filter(|it| self.monitored.insert(it.node)) {
+            self.tasks.spawn(monitor(endpoint.clone(), sender.clone()));
+        }
     }
 
     async fn spawn(

@@ -40,6 +40,7 @@ pub struct Pool {
     local_pool: LocalPool,
     places: Places,
     records: mpsc::Receiver<Vec<Record>>,
+    sender: mpsc::WeakSender<Vec<Record>>,
 }
 
 impl Pool {
@@ -67,7 +68,10 @@ impl Pool {
             let found = testbed.hosts.iter().position(|host| host.home.node == endpoint.node);
             Ok(found.with_context(|| format!("{} is no permanent node", endpoint.address))? as _)
         };
-        let homes = own.iter().chain(places.endpoints()).map(home).collect::<Result<_>>()?;
+        let homes = match common.machines {
+            1 => (0..).take(own.len()).collect(),
+            _ => own.iter().chain(places.endpoints()).map(home).collect::<Result<_>>()?,
+        };
         let (workers, bystanders) = (common.workers, work.bystanders);
         let configuration = Configuration { workers, bystanders, homes };
         let plan = Plan { work, seed: testbed.seed, configuration };
@@ -76,7 +80,14 @@ impl Pool {
         places.assign(&plan, own.len()).await?;
         let local_pool =
             LocalPool::start(common, &plan, &own, 0, testbed.layout.as_ref(), &sender).await?;
-        Ok(Self { configuration: plan.configuration, bare_commits, local_pool, places, records })
+        let (configuration, sender) = (plan.configuration, sender.downgrade());
+        Ok(Self { configuration, bare_commits, local_pool, places, records, sender })
+    }
+
+    /// Sends each host's workers to the node at its place in `seats`.
+    pub async fn reseat(&mut self, seats: Vec<Endpoint>) -> Result<()> {
+        self.local_pool.monitor(&seats, &self.sender.upgrade().context("every worker has gone")?);
+        self.order(&Order::Follow(seats)).await
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {

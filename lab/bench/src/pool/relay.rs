@@ -215,6 +215,7 @@ pub async fn relay(common: &Common) -> Result<()> {
                             round.span = round.span.start - ahead..round.span.end - ahead;
                         }
                         Order::Stop => has_stopped = true,
+                        Order::Follow(_) => {}
                     }
                     local_pool.order(&order).await?;
                 }
