@@ -12,10 +12,19 @@ pub enum Message {
     Stopping,
     /// Goes with each answer to a roll call.
     Load(NodeLoad),
-    /// Goes to the directory's replicas. A worker asks for a new host, with this token.
-    NewHost(u64),
+    /// Goes to the directory's replicas. A worker asks for hosts.
+    NewHost(Wish),
     /// Goes with an answer to a roll call. The sender's replicas of these unborn hosts take part.
     Founded(Vec<HostId>),
+}
+
+/// The hosts that a worker asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Wish {
+    /// One for its own use. The random token tells a repeated request from a new one.
+    Own(u64),
+    /// As many spare hosts as a new spread collection should have, if the cluster lacks any.
+    Spares,
 }
 
 /// Why one node thinks that another should be replaced.

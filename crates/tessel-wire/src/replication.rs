@@ -85,7 +85,8 @@ impl ClusterMap {
         if is_set || (is_vital && has_five_machines()) { five } else { Replication::Three.count() }
     }
 
-    fn staying(&self) -> impl Iterator<Item = (&NodeId, &Member)> {
+    /// The permanent members that are not leaving.
+    pub fn staying(&self) -> impl Iterator<Item = (&NodeId, &Member)> {
         self.members.iter().filter(|(node, member)| member.permanent && !self.is_leaving(**node))
     }
 }

@@ -97,9 +97,9 @@ pub enum Request {
     Headroom,
     /// Asks how busy the node and its hosts are. The response is `Load`. Since format 0.3.
     Load,
-    /// Asks for a new host. The response is `Host`, and the worker repeats the request with the same
-    /// random token until that names one. Since format 0.3.
-    NewHost(u64),
+    /// Asks for hosts. The response is `Host`, and the worker repeats the request until that names
+    /// one. Since format 0.3.
+    NewHost(placement::Wish),
     /// A request of the reader that has this priority. Any response is `Snapshot`, or `Later`. Since
     /// format 0.3.
     Snapshot(Priority, Box<snapshot::Request>),
@@ -233,7 +233,7 @@ pub enum Response {
     Headroom(Vec<capacity::Headroom>),
     /// Since format 0.3.
     Load(Box<placement::NodeLoad>),
-    /// The host that was asked for, once it is ready. Since format 0.3.
+    /// The last of the hosts that were asked for, once all are ready. Since format 0.3.
     Host(Option<HostId>),
     /// Since format 0.3.
     Snapshot(Box<snapshot::Reply>),

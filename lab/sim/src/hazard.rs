@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessel_io::Fullness;
 use tessel_wire::capacity::Resource;
+use tessel_wire::placement::Wish;
 use tessel_wire::{NodeId, Standing};
 
 use crate::dice::{Dice, ms, us};
@@ -85,6 +86,10 @@ pub enum Hazard {
     Resize,
     /// A member is logged out, and the other two restart, lose power or are replaced.
     Pair,
+    /// A worker asks for a host.
+    NewHost,
+    /// A host is given another home, as the balancer would give it.
+    MoveHost,
 }
 
 impl Hazard {
@@ -199,6 +204,11 @@ impl Strike<'_> {
             Hazard::Disconnect => self.world.inflict(Fault::Disconnect(worker)),
             Hazard::Stall => self.world.inflict(Fault::StallConnection(worker, lasts)),
             Hazard::Join => self.world.inflict(Fault::Order(Order::Join)),
+            Hazard::NewHost => self.world.wish(Wish::Own(self.dice.seed())),
+            Hazard::MoveHost => {
+                let host = self.dice.pick(&Vec::from_iter(self.world.map().hosts.keys().copied()));
+                self.world.inflict(Fault::Order(Order::Give(node, host)));
+            }
             Hazard::Drain => self.spell(
                 Fault::Order(Order::Stand(node, Standing::Drained)),
                 Fault::Order(Order::Undrain(node)),

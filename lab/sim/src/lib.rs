@@ -86,6 +86,8 @@ pub struct Options {
     pub pairs: bool,
     /// Whether workers also take snapshots, and run slow bodies that only read.
     pub snapshots: bool,
+    /// Whether there are spare hosts, and hosts are made and moved as nodes come and go.
+    pub grows: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -125,6 +127,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let plan = if options.pairs { plan.with_pairs(&mut dice) } else { plan };
     let plan = if options.five { plan.with_five_replicas(&mut dice) } else { plan };
+    let plan = if options.grows { plan.growing(&mut dice) } else { plan };
     let stuck_limit = options.hand_backs.then(|| dice.pick(&[0, 0, 1, 3]));
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.excuse_lost_last_chances(options.hand_backs);
@@ -154,6 +157,7 @@ pub fn catching(story: impl FnOnce() -> Verdict) -> Verdict {
 /// Creates the variables that the run works on.
 fn lay_out(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict<Rc<Mix>> {
     world.settle()?;
-    let hosts = dice.some_of(&[&world.map().name_hosts[..]; 2].concat());
+    let hosts = Vec::from_iter(world.map().hosts.keys().copied().skip(1));
+    let hosts = dice.some_of(&hosts.repeat(2));
     Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps)).map(Rc::new)
 }

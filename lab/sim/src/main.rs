@@ -81,6 +81,9 @@ struct Arguments {
     /// Add snapshots, and slow bodies that only read
     #[arg(long)]
     snapshots: bool,
+    /// Start with spare hosts, and make and move hosts as nodes come and go
+    #[arg(long, conflicts_with_all = ["hours", "restore"])]
+    grow: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         five: arguments.five,
         pairs: arguments.pairs,
         snapshots: arguments.snapshots,
+        grows: arguments.grow,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

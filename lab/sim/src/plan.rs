@@ -51,6 +51,7 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let hardware = Hardware {
             nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
+            spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,
             workers: dice.within(2..=5) as usize,
@@ -189,6 +190,15 @@ impl Plan {
         self.hardware.nodes = self.hardware.nodes.max(3);
         self.hazards.extend(vec![Hazard::Pair; self.hazards.len().max(1)]);
         Self { lull: dice.span(ms(500), ms(5000)), length: self.length + ms(5000), ..self }
+    }
+
+    /// Gives the cluster spare hosts. Half of the faults then make hosts, move them, or add or remove nodes.
+    pub fn growing(mut self, dice: &mut Dice) -> Self {
+        use Hazard::*;
+        self.hardware.spare_hosts = dice.within(1..=5) as usize;
+        let changes = [NewHost, MoveHost, MoveHost, MoveHost, Join, Join, Remove];
+        self.hazards.extend((0..self.hazards.len().max(3)).map(|_| dice.pick(&changes)));
+        Self { lull: dice.span(ms(100), ms(800)), length: self.length + ms(1000), ..self }
     }
 
     /// Makes faults last long enough for gateways to take hosts for lost.

@@ -4,6 +4,7 @@ use tessel_placement::hosts::made_for;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::{Comeback, Costs, Fault, Order, World, ms};
+use tessel_wire::placement::Wish;
 use tessel_wire::worker::Request;
 use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
 
@@ -14,7 +15,7 @@ fn key(host: HostId) -> Key {
 /// Asks for a host until it has been made, as a worker does.
 fn new_host(world: &mut World, token: u64) -> HostId {
     let ask = |_| {
-        world.tell_nodes(&Request::NewHost(token));
+        world.tell_nodes(&Request::NewHost(Wish::Own(token)));
         world.run_for(ms(25));
         made_for(world.map(), token).filter(|host| world.map().hosts.contains_key(host))
     };

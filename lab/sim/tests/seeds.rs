@@ -51,6 +51,14 @@ fn so_do_they_while_nodes_come_and_go() {
 }
 
 #[test]
+fn so_do_they_while_hosts_are_made_and_moved() {
+    let grows = Options { grows: true, ..Options::default() };
+    check_many_seeds(SEEDS / 2, grows, &["host made", "host taken over", "node removed"]);
+    let with_all = Options { deferred: true, kinds: true, snapshots: true, ..grows };
+    check_many_seeds(SEEDS / 2, with_all, &["deferred: run by a host", "snapshot: taken"]);
+}
+
+#[test]
 fn safety_does_not_depend_on_the_scheduler() {
     let paths = [
         "scheduler: ignored locks",

@@ -17,7 +17,7 @@ use tessel_placement as placement;
 use tessel_state::State;
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::log::Configuration;
-use tessel_wire::placement::{Message, Suspicion};
+use tessel_wire::placement::{Message, Suspicion, Wish};
 use tessel_wire::*;
 
 use crate::balancer::Balancer;
@@ -37,7 +37,7 @@ const CALLS_AT_ONCE: usize = 80;
 /// Every member is called at least once in this many roll calls. So a controller that is cut off
 /// with a minority finds that out before any node has missed enough calls to be absent.
 const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
-/// The most hosts that one change of the map adds. Workers repeat the other requests.
+/// The most requests for hosts that one change of the map grants. Workers repeat the others.
 const NEW_HOSTS_AT_ONCE: usize = 16;
 /// The session of the controller's commits. No worker draws this id.
 const SESSION: SessionId = SessionId(0);
@@ -66,8 +66,8 @@ pub struct PlacementController {
     last_roll: Option<Time>,
     next_change: Time,
     balancer: Balancer,
-    /// The tokens of the requests for new hosts, and the replicas of unborn hosts that take part.
-    wishes: BTreeSet<u64>,
+    /// The requests for new hosts, and the replicas of unborn hosts that take part.
+    wishes: BTreeSet<Wish>,
     founded: BTreeSet<(HostId, NodeId)>,
     next_look: Time,
 }
@@ -92,8 +92,8 @@ impl PlacementController {
         match report {
             Message::Load(load) => self.balancer.hear(from, load, now),
             Message::Founded(hosts) => self.founded.extend(hosts.iter().map(|&host| (host, from))),
-            Message::NewHost(token) if self.wishes.len() < NEW_HOSTS_AT_ONCE => {
-                self.wishes.insert(token);
+            Message::NewHost(wish) if self.wishes.len() < NEW_HOSTS_AT_ONCE => {
+                self.wishes.insert(wish);
                 self.notify(now);
             }
             _ => {}

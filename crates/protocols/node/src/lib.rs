@@ -444,7 +444,7 @@ impl Node {
                 Response::Awaited(activity::Awaited::worst(all))
             }
             Request::Load => return self.inquire(conn, message.id, Inquiry::Load, now),
-            Request::NewHost(token) => self.ask_for_host(token, now),
+            Request::NewHost(wish) => self.ask_for_host(wish, now),
             Request::Condemn(machine) => {
                 self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)

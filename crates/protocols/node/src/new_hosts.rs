@@ -4,22 +4,29 @@
 
 use tessel_base::Time;
 use tessel_placement::hosts;
-use tessel_wire::placement::Message;
+use tessel_wire::placement::{Message, Wish};
 use tessel_wire::status::Role;
 use tessel_wire::worker::Response;
 
 use super::Node;
 
 impl Node {
-    pub(super) fn ask_for_host(&mut self, token: u64, now: Time) -> Response {
+    pub(super) fn ask_for_host(&mut self, wish: Wish, now: Time) -> Response {
         let map = self.map();
-        if let Some(host) = hosts::made_for(map, token) {
-            return Response::Host(map.hosts.contains_key(&host).then_some(host));
+        match wish {
+            Wish::Own(token) if let Some(host) = hosts::made_for(map, token) => {
+                return Response::Host(map.hosts.contains_key(&host).then_some(host));
+            }
+            Wish::Own(_) if let Err(why) = hosts::check_room(map, 1) => {
+                return Response::Invalid(why);
+            }
+            Wish::Spares if hosts::spares_lacking(map) == 0 => {
+                let last = map.hosts.keys().last().copied();
+                return Response::Host(last.filter(|_| map.hosting.unborn.is_empty()));
+            }
+            _ => {}
         }
-        if let Err(why) = hosts::check_room(map, 1) {
-            return Response::Invalid(why);
-        }
-        self.tell_directory(&Message::NewHost(token), now);
+        self.tell_directory(&Message::NewHost(wish), now);
         Response::Host(None)
     }
 

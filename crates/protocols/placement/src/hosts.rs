@@ -4,11 +4,14 @@
 //! lists it among the hosts only once all of those take part.
 //!
 //! - Nothing is routed to an unborn host, so it has no data. If one of its nodes dies, it is dropped.
+//! - An outage delays a new host, rather than leave it with fewer replicas or machines.
 //! - No number is used twice, so a replica of a dropped host can never pass for one of another.
 //! - A node that founds a replica late, by an old map, has only an old disk. Rejoining allows for that.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
+use tessel_wire::placement::Wish;
 use tessel_wire::{ClusterMap, Format, HostId, NodeId, Numbers, limits};
 
 use super::loads::Loads;
@@ -16,6 +19,11 @@ use super::{REPLICAS, place};
 
 /// The most hosts for each permanent node. Every replica has a file, and a share of each turn.
 const HOSTS_PER_NODE: usize = 64;
+/// A spread collection can use this many times the nodes that it was made on. `journal/placement.md` has
+/// the cost of each choice.
+const SPREAD_HOSTS_PER_NODE: usize = 3;
+/// The most spare hosts that one change of the map adds, since each takes a search of all the nodes.
+const SPARES_AT_ONCE: usize = 64;
 
 /// Says why the cluster cannot have `more` hosts than it has, if it cannot.
 pub fn check_room(map: &ClusterMap, more: usize) -> Result<(), String> {
@@ -52,8 +60,7 @@ pub fn add_spares(map: &mut ClusterMap, count: usize) -> Result<(), String> {
         check_room(map, spares)?;
     }
     for &home in nodes.iter().cycle().take(spares) {
-        let host = next_host(map);
-        place(map, host, home, &[]);
+        let host = add_on(map, home);
         map.hosting.heirs.insert(host, home);
     }
     Ok(())
@@ -64,19 +71,42 @@ pub fn made_for(map: &ClusterMap, token: u64) -> Option<HostId> {
     map.hosting.requested.iter().find(|(_, it)| **it == token).map(|(&host, _)| host)
 }
 
-/// Adds an unborn host for each new request, on the node that leads the fewest.
-pub fn conceive(map: &mut ClusterMap, tokens: impl IntoIterator<Item = u64>) {
+/// How many more hosts the cluster should make for a new spread collection, and could make now.
+pub fn spares_lacking(map: &ClusterMap) -> usize {
+    let nodes = map.staying().count();
+    let wanted = (SPREAD_HOSTS_PER_NODE * nodes).min(limits::HOSTS / 2);
+    let lacking = (wanted + 1).saturating_sub(map.hosts.len() + map.hosting.unborn.len());
+    if check_room(map, lacking).is_ok() && can_found(map) { lacking } else { 0 }
+}
+
+/// Whether a new host would have as many replicas, on as many machines, as when no node is away.
+fn can_found(map: &ClusterMap) -> bool {
+    let reach = |counts: &dyn Fn(NodeId) -> bool| {
+        let members = || map.staying().filter(|(node, _)| counts(**node));
+        let machines = BTreeSet::from_iter(members().map(|(_, member)| &member.machine));
+        [members().count(), machines.len()].map(|it| it.min(map.replication().count()))
+    };
+    reach(&|node| map.is_active(node)) == reach(&|_| true)
+}
+
+/// Adds the unborn hosts that these wishes lack, each on the node that leads the fewest.
+pub fn conceive(map: &mut ClusterMap, wishes: impl IntoIterator<Item = Wish>) {
     // The unborn hosts are listed with the others meanwhile, so that they count as load.
     let mut unborn = Vec::from_iter(map.hosting.unborn.keys().copied());
     map.hosts.append(&mut map.hosting.unborn);
-    for token in tokens {
-        if made_for(map, token).is_none()
-            && check_room(map, 1).is_ok()
-            && let Some(home) = Loads::of(map).least_leading()
-        {
-            let host = next_host(map);
-            place(map, host, home, &[]);
-            map.hosting.requested.insert(host, token);
+    for wish in wishes {
+        let lacking = match wish {
+            Wish::Own(token) => usize::from(
+                made_for(map, token).is_none() && check_room(map, 1).is_ok() && can_found(map),
+            ),
+            Wish::Spares => spares_lacking(map).min(SPARES_AT_ONCE),
+        };
+        for _ in 0..lacking {
+            let Some(home) = Loads::of(map).least_leading() else { break };
+            let host = add_on(map, home);
+            if let Wish::Own(token) = wish {
+                map.hosting.requested.insert(host, token);
+            }
             unborn.push(host);
         }
     }
@@ -130,8 +160,71 @@ fn vacant(map: &ClusterMap, silent: &[NodeId]) -> Option<HostId> {
     vacant.map(|(&host, _)| host).min_by_key(|&host| Reverse(loads.leads(map.wanted(host)[0])))
 }
 
+/// Places a new host. The hosts of one node name their followers in different orders, so that different
+/// nodes take over their leads if it fails.
+fn add_on(map: &mut ClusterMap, home: NodeId) -> HostId {
+    let (host, led) = (next_host(map), map.hosts.iter());
+    let led = led.filter(|&(&it, replicas)| it != HostId::DIRECTORY && replicas[0] == home);
+    let successors = Vec::from_iter(led.filter_map(|(_, replicas)| replicas.get(1).copied()));
+    place(map, host, home, &[]);
+    let turns = |node: &NodeId| successors.iter().filter(|it| *it == node).count();
+    map.hosts.entry(host).and_modify(|replicas| replicas[1..].sort_by_key(turns));
+    host
+}
+
 fn next_host(map: &mut ClusterMap) -> HostId {
     let last_host = HostId(map.numbers().last_host.0 + 1);
     map.hosting.numbers = Some(Numbers { last_host, ..map.numbers() });
     last_host
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::{ClusterId, Member, Standing};
+
+    use super::*;
+    use crate::tests::settle;
+
+    fn member(number: u32) -> Member {
+        Member { machine: number.to_string(), permanent: true, ..Member::default() }
+    }
+
+    fn three_nodes() -> ClusterMap {
+        crate::found(ClusterId(1), (1..=3).map(member).collect())
+    }
+
+    /// For each member, how many hosts have it at this place among their replicas.
+    fn counts(map: &ClusterMap, place: usize) -> Vec<usize> {
+        let count = |node| map.hosts.values().skip(1).filter(|it| it[place] == node).count();
+        map.members.keys().copied().map(count).collect()
+    }
+
+    #[test]
+    fn no_host_is_made_while_it_would_have_only_one_replica() {
+        let mut map = three_nodes();
+        map.absent.insert(NodeId(2));
+        conceive(&mut map, [Wish::Own(1), Wish::Spares]);
+        assert!(map.hosting.unborn.is_empty());
+        map.absent.clear();
+        (0..2).for_each(|_| conceive(&mut map, [Wish::Own(1), Wish::Spares]));
+        assert_eq!(Vec::from_iter(map.hosting.unborn.values().map(Vec::len)), [3; 6]);
+    }
+
+    #[test]
+    fn leads_stay_even_as_a_cluster_triples_and_shrinks_again() {
+        let mut map = three_nodes();
+        add_spares(&mut map, 9).unwrap();
+        let of_first = map.hosts.values().filter(|it| it[0] == NodeId(1));
+        assert_eq!(BTreeSet::from_iter(of_first.map(|it| it[1])).len(), 2, "successors");
+        for all_at_once in [false, true, false] {
+            let joiners = Vec::from_iter((4..=9).map(|it| crate::join(&mut map, member(it))));
+            settle(&mut map);
+            assert_eq!(counts(&map, 0), [1; 9]);
+            for leavers in joiners.chunks(if all_at_once { 6 } else { 1 }) {
+                map.standings.extend(leavers.iter().map(|&node| (node, Standing::Leaving)));
+                settle(&mut map);
+            }
+            assert_eq!(counts(&map, 0), [3; 3]);
+        }
+    }
 }

@@ -211,11 +211,13 @@ impl<'a> Planner<'a> {
         self.admit(host, replicas)
     }
 
-    /// Puts first the replica whose node, and then whose zone, leads the fewest hosts. One that has the
-    /// data already is better than any other.
+    /// Puts first the replica whose node, and then whose zone, leads the fewest hosts. If the leader is
+    /// lost, one that has the data already is better than any other.
     fn choose_leader(&self, host: HostId, replicas: &mut [NodeId]) {
+        let settled = &self.map.hosts[&host];
         let costs = replicas.iter().enumerate().filter_map(|(at, node)| {
-            Some((!self.map.hosts[&host].contains(node), self.loads.leads(*node)?, at))
+            let is_new = !settled.contains(node);
+            Some((is_new && !is_there(self.map, settled[0]), self.loads.leads(*node)?, is_new, at))
         });
         if let Some((.., at)) = costs.min() {
             replicas[..=at].rotate_right(1);

@@ -14,6 +14,8 @@ use crate::dice::us;
 pub struct Hardware {
     /// With fewer than three nodes, each host has one replica.
     pub nodes: usize,
+    /// How many more hosts than nodes the cluster is founded with.
+    pub spare_hosts: usize,
     /// The format that the cluster is founded in.
     pub format: Format,
     /// The number of replicas that it is founded with.
@@ -57,6 +59,7 @@ impl Hardware {
     pub fn plain(nodes: usize, workers: usize) -> Self {
         Self {
             nodes,
+            spare_hosts: 0,
             format: Format::NEWEST,
             replication: Replication::Three,
             workers,

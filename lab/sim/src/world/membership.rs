@@ -10,6 +10,7 @@ use tessel_io::Input;
 use tessel_node::Seeds;
 use tessel_placement as placement;
 use tessel_wire::log::Record;
+use tessel_wire::placement::Wish;
 use tessel_wire::status::Hindrance;
 use tessel_wire::worker::{FromWorker, Request};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, Replication, RequestId, Role, Standing};
@@ -63,6 +64,7 @@ impl World {
         let is_informed = |id| self.node(id).is_some_and(|node| *node.map() == self.map);
         next == *self.map
             && next.moves.is_empty()
+            && next.hosting.unborn.is_empty()
             && next.absent.iter().all(|&node| next.has_dismissed(node))
             && self.nodes().into_iter().all(|id| is_informed(id) && !self.is_paired(id))
     }
@@ -154,8 +156,13 @@ impl World {
         }
         self.trace.note(self.now(), format_args!("MAP {map:?}"));
         self.sight("map changed", id, id);
+        if self.map.hosting.unborn.keys().any(|host| map.hosts.contains_key(host)) {
+            self.probes.hit("host made");
+        }
+        if map.hosting.adopters.len() > self.map.hosting.adopters.len() {
+            self.probes.hit("host taken over");
+        }
         self.map = map.clone();
-        self.ordered |= !map.moves.is_empty();
         self.note_spread();
         for &node in map.members.keys() {
             if node.0 as usize > self.machines.len() {
@@ -256,6 +263,12 @@ impl World {
     /// Gives every node an operator's request.
     pub fn tell_nodes(&mut self, request: &Request) {
         self.nodes().into_iter().for_each(|node| self.tell_node(node, request));
+    }
+
+    /// Asks for hosts once, as a worker does. Like an order, that may make any two nodes share a host.
+    pub fn wish(&mut self, wish: Wish) {
+        self.ordered = true;
+        self.tell_nodes(&Request::NewHost(wish));
     }
 
     /// Gives one node an operator's request.

@@ -99,7 +99,7 @@ pub struct World {
     hardware: Hardware,
     /// The newest map that any node has seen.
     map: Arc<ClusterMap>,
-    /// Whether an operator has ever given an order, or a replica has been moved.
+    /// Whether an operator has ever given an order.
     ordered: bool,
     /// Whether the faults have been ended since the last order.
     mended: bool,
@@ -137,7 +137,9 @@ impl World {
         blank.formats = hardware.format.into();
         blank.set_replication(hardware.replication);
         let members = (1..=hardware.nodes).map(|n| hardware.member(n)).collect();
-        let map = placement::found_as(blank, members);
+        let mut map = placement::found_as(blank, members);
+        placement::hosts::add_spares(&mut map, hardware.nodes + hardware.spare_hosts)
+            .expect("there is room for the spare hosts");
         Self::start(hardware, seed, map, Snapshot::founding)
     }
 
