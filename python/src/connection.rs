@@ -17,7 +17,7 @@ use crate::errors::exception;
 use crate::local::Local;
 use crate::reference::Reference;
 use crate::task::{Caller, Reply, Task};
-use crate::{lock, with_thread_locals};
+use crate::{lock, values, with_thread_locals};
 
 /// What a connection's tasks share.
 pub struct Session {
@@ -182,6 +182,21 @@ impl Connection {
         let (handle, life) = (reference.handle.clone(), span(seconds).map_err(exception)?);
         self.ask(None, |tessel| async move {
             Ok(Reply::Value(operations::export(&tessel, &handle, life).await?.into()))
+        })
+    }
+
+    /// See [`tessel_ffi::bulk::load`]. The entries are encoded now.
+    fn load(
+        &self,
+        map: &Reference,
+        keys: Vec<Bound<PyAny>>,
+        items: Vec<Bound<PyAny>>,
+    ) -> PyResult<Task> {
+        let keys = keys.iter().map(values::key_from_python).collect::<PyResult<_>>()?;
+        let items = items.iter().map(values::from_python).collect::<PyResult<_>>()?;
+        let args = vec![map.handle.to_dynamic(), keys, items].into();
+        self.ask(None, |tessel| async {
+            Ok(Reply::Value(tessel_ffi::bulk::load(tessel, args).await?))
         })
     }
 

@@ -103,6 +103,11 @@ impl Task {
         }
     }
 
+    /// Has it fail as cancelled, even while another thread is waiting for it.
+    fn interrupt(&self) -> PyResult<()> {
+        self.caller().map(|caller| caller.limit.cancel())
+    }
+
     /// Drops whatever is left of it.
     fn cancel(&self) {
         _ = self.state.get().map(|(_, work)| lock(work).take());

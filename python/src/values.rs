@@ -21,6 +21,10 @@ pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
     Encoder { bytes: 0, is_key: false }.encode(object, 0)
 }
 
+pub fn key_from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
+    Encoder { bytes: 0, is_key: true }.encode(object, 0)
+}
+
 /// What reading `object` back with no type would give.
 #[pyfunction]
 pub fn as_stored<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

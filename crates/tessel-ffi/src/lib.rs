@@ -17,6 +17,7 @@
 //! `docs/abi.md` specifies it.
 
 mod arguments;
+pub mod bulk;
 mod call;
 mod fault;
 pub mod holds;

@@ -8,11 +8,12 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
-    AnyHandle, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome, TArray, TBag,
-    TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem, TSpreadArray,
-    TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
+    AnyHandle, AnyMap, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome,
+    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem,
+    TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
+use crate::bulk::found;
 use crate::later::{self, Results};
 use crate::{Arguments, ErrorKind, Fault, reply};
 
@@ -284,6 +285,8 @@ macro_rules! map_verbs {
                 "wait_for" => map.wait_for(tx, args.value()).await?,
                 "insert" => map.insert(tx, args.value(), args.value()).await?.into_iter().collect(),
                 "remove" => map.remove(tx, args.value()).await?.into_iter().collect(),
+                "get_many" => found(map.get_many(tx, &args.values()?).await?),
+                "insert_many" => found(map.replace_many(tx, &args.entries()?).await?),
                 "len" => map.len(tx).await?.into(),
                 "entries" => pairs(map.entries(tx).await?),
                 "page" => {
@@ -321,8 +324,7 @@ async fn record_map(
         }
         "field" => map.field(tx, args.value(), &args.text()?).await,
         "field_many" => {
-            let keys = args.list()?.rest(|keys| Ok(keys.value()))?;
-            map.field_many(tx, &keys, &args.text()?).await.map(Dynamic::Array)
+            map.field_many(tx, &args.values()?, &args.text()?).await.map(Dynamic::Array)
         }
         _ => whole_records(tx, map, verb, args).await,
     }

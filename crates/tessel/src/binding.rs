@@ -21,6 +21,7 @@ pub use crate::later::dynamic::{
 };
 pub use crate::link::anchor::prepare_to_exit;
 use crate::link::{Link, random};
+pub use crate::load::{Loader, next_chunk_len};
 use crate::unknown::memory;
 use crate::{
     Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Id, Kind, Tessel, Tx, value,

@@ -137,6 +137,20 @@ impl Tessel {
         self.engine.run(self.inner.snapshot_for(lifetime, async move |tx| read(&Tx(tx))))
     }
 
+    /// See [`crate::Tessel::load`].
+    pub fn load<K, V>(
+        &self,
+        map: &(impl crate::AnyMap<Key = K, Value = V> + Send + Sync + 'static),
+        entries: impl IntoIterator<Item = (K, V)>,
+        progress: impl FnMut(u64),
+    ) -> Result<u64>
+    where
+        K: Serialize + Send + Sync + 'static,
+        V: Serialize + Send + Sync + 'static,
+    {
+        self.engine.run(self.inner.load(map, entries, progress))
+    }
+
     /// The same connection, in the form that async code takes.
     pub fn as_async(&self) -> &crate::Tessel {
         &self.inner

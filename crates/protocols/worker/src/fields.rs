@@ -101,9 +101,18 @@ impl Tx {
     ) -> Result<(Value, Vec<Option<i64>>), Stop> {
         self.run(|attempt| {
             attempt.require_known(cell, fields)?;
-            Ok((attempt.read(cell)?, each(fields, |key| attempt.count(key).map(field_count))?))
+            attempt.read_record(cell, fields)
         })
         .await
+    }
+
+    /// As [`Self::read_record`], for a record that the attempt has read before. It never waits.
+    pub fn reread_record(
+        &self,
+        cell: Key,
+        fields: &[Key],
+    ) -> Result<(Value, Vec<Option<i64>>), Stop> {
+        self.with(|state| without_asking(state.attempt.read_record(cell, fields)))
     }
 
     /// Sets a cell and the fields that [`Self::read_record`] has read. A count of `None` says that
@@ -115,12 +124,15 @@ impl Tx {
         fields: &[(Key, Option<i64>)],
     ) -> Result<(), Stop> {
         self.hold(value.refs());
-        self.with(|state| match state.attempt.write_record(cell, value, fields) {
-            Ok(()) => Ok(()),
-            Err(Halt::Stop(stop)) => Err(stop),
-            Err(_) => Err(Error::Invalid("the record has not been read".into()).into()),
-        })
+        self.with(|state| without_asking(state.attempt.write_record(cell, value, fields)))
     }
+}
+
+fn without_asking<T>(result: Result<T, Halt>) -> Result<T, Stop> {
+    result.map_err(|halt| match halt {
+        Halt::Stop(stop) => stop,
+        Halt::Ask(_) => Error::Invalid("the record has not been read".into()).into(),
+    })
 }
 
 impl Worker {
@@ -142,6 +154,10 @@ impl Attempt {
             false => self.count(key).map(drop),
         };
         each(&[&[value], counts].concat(), require).map(drop)
+    }
+
+    fn read_record(&self, cell: Key, fields: &[Key]) -> Result<(Value, Vec<Option<i64>>), Halt> {
+        Ok((self.read(cell)?, each(fields, |key| self.count(key).map(field_count))?))
     }
 
     fn write_record(

@@ -121,6 +121,7 @@ impl Client {
             | "new_host"
             | "resolve"
             | "resolve_with_results"
+            | "load"
             | "export"
             | "import" => {
                 let limit = self.limit(&mut args)?;
@@ -156,6 +157,7 @@ impl Client {
                 let resolve = async move { operations::resolve_with_results(&tessel, &id).await };
                 resolve.map(|results| Ok(results?.map_or(Dynamic::Nil, process::lend))).boxed()
             }
+            "load" => crate::bulk::load(tessel, args).map(|reply| Ok(reply?)).boxed(),
             "export" => {
                 let (handle, life) = (args.handle()?, args.seconds()?);
                 async move { Ok(operations::export(&tessel, &handle, life).await?.into()) }.boxed()

@@ -53,6 +53,7 @@ enum Form {
 }
 
 /// One form of a key, and the index at which an entry with that form is stored.
+#[derive(Clone)]
 pub(crate) struct Place {
     pub index: u64,
     pub key: Dynamic,
@@ -110,7 +111,10 @@ pub(crate) struct Canonical {
 
 impl Canonical {
     pub fn of(tx: &Tx, key: &impl Serialize) -> Result<Self> {
-        let cluster = tx.welcome.cluster;
+        Self::in_cluster(tx.welcome.cluster, key)
+    }
+
+    pub fn in_cluster(cluster: ClusterId, key: &impl Serialize) -> Result<Self> {
         let marked = value::encode(&marking::Marked::<_, true>(key), cluster)?;
         let given: Dynamic = value::parse(&marked).map_err(crate::Error::Unencodable)?;
         let (key, stored, identity) = if has_one_form(&given) {

@@ -14,9 +14,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessel_wire::{Key, Shape, Value, VarId};
 
+use super::spread::place_of;
 use crate::handle::typed_handle;
 use crate::key::{Place, Places};
-use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Id, Kind, Result, Tessel, Tx};
 
 /// The index of the counter of keys that have been added or removed. It is the table's head.
 const TURNOVER: u64 = 0;
@@ -77,6 +78,59 @@ struct Slot<V> {
     others: Vec<(Dynamic, V)>,
 }
 
+/// The cells in which a key's entry may be, each with the form that the key has there.
+struct Search {
+    /// Where earlier versions put the entry, in the order in which to look.
+    earlier: Vec<(Key, Place)>,
+    canonical: (Key, Place),
+}
+
+impl Search {
+    fn new(tx: &Tx, parts: &[Id], key: &impl Serialize) -> Result<Self> {
+        let Places { canonical, earlier, earlier_spread } = Places::of(tx, key, parts[0])?;
+        let table = |index| parts[place_of(index, parts.len())].var;
+        let (home, mut cells) = (table(canonical.index), Vec::new());
+        for table in earlier_spread.into_iter().map(table).filter(|&it| it != home) {
+            cells.extend(
+                earlier.iter().chain([&canonical]).map(|it| (table.at(it.index), it.clone())),
+            );
+        }
+        cells.extend(earlier.into_iter().map(|it| (home.at(it.index), it)));
+        Ok(Self { earlier: cells, canonical: (home.at(canonical.index), canonical) })
+    }
+
+    fn cells(&self) -> impl Iterator<Item = Key> {
+        self.earlier.iter().chain([&self.canonical]).map(|(cell, _)| *cell)
+    }
+
+    /// Reads the cells of all these searches in one round.
+    async fn read_all(tx: &Tx, searches: Result<Vec<Self>>) -> Attempt<Vec<Self>> {
+        let searches = searches?;
+        let cells = Vec::from_iter(searches.iter().flat_map(Self::cells));
+        tx.core.read_many(&cells).await?;
+        Ok(searches)
+    }
+}
+
+impl<K, V: Serialize + DeserializeOwned> AnyMap for TMap<K, V> {
+    type Key = K;
+    type Value = V;
+
+    fn replace_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl Serialize, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TMap::insert_many`", async move {
+            self.replace_among(tx, &[tx.admit(self)?], entries).await
+        })
+    }
+
+    async fn part_count(&self, _: &Tx) -> Attempt<Option<usize>> {
+        Ok(Some(1))
+    }
+}
+
 impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     /// The value for `key`, if there is one. Like the others, it takes a `K`, a `&K`, or a
     /// `&str` for a `String`.
@@ -99,13 +153,29 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         value: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TMap::insert`", async move {
-            let slot = self.slot(tx, &key).await?;
-            slot.store(tx, Some(value.borrow()))?;
-            if slot.value.is_none() {
-                note_turnover(tx, slot.cell.var, false)?;
-            }
-            Ok(slot.value)
+            self.slot(tx, &key).await?.replace(tx, value.borrow())
         })
+    }
+
+    /// The value for each of `keys`, in one round trip.
+    pub fn get_many(
+        &self,
+        tx: &Tx,
+        keys: &[impl AsKey<K>],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TMap::get_many`", async move {
+            self.get_among(tx, &[tx.admit(self)?], keys).await
+        })
+    }
+
+    /// Inserts these in order, in one round trip, and returns how many of their keys are new. For more
+    /// than fit in a transaction, use [`Tessel::load`].
+    pub fn insert_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl AsKey<K>, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<usize>> {
+        tx.insert_many(self, entries)
     }
 
     /// Removes `key`, and returns the value that it had.
@@ -125,22 +195,51 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
     }
 
     async fn slot(&self, tx: &Tx, key: &impl Serialize) -> Attempt<Slot<V>> {
-        let id = tx.admit(self)?;
-        let Places { canonical, earlier, .. } = Places::of(tx, key, id)?;
-        let cell_of = |place: &Place| id.var.at(place.index);
-        let cell = cell_of(&canonical);
-        if earlier.is_empty() {
-            return self.slot_in(tx, cell, &tx.core.read(cell).await?, canonical);
+        let search = Search::new(tx, &[tx.admit(self)?], key)?;
+        if search.earlier.is_empty() {
+            let (cell, place) = search.canonical;
+            return self.slot_in(tx, cell, &tx.core.read(cell).await?, place);
         }
-        let cells: Vec<_> = earlier.iter().map(cell_of).chain([cell]).collect();
-        let stored = tx.core.read_many(&cells).await?;
-        for (place, stored) in earlier.into_iter().zip(&stored) {
-            let slot = self.slot_in(tx, cell_of(&place), stored, place)?;
+        tx.core.read_many(&Vec::from_iter(search.cells())).await?;
+        self.find(tx, search)
+    }
+
+    /// The values for these keys, in a map that has these parts.
+    pub(super) async fn get_among(
+        &self,
+        tx: &Tx,
+        parts: &[Id],
+        keys: &[impl Serialize],
+    ) -> Attempt<Vec<Option<V>>> {
+        let searches = keys.iter().map(|key| Search::new(tx, parts, key)).collect();
+        let searches = Search::read_all(tx, searches).await?;
+        searches.into_iter().map(|search| Ok(self.find(tx, search)?.value)).collect()
+    }
+
+    /// As [`AnyMap::replace_many`], in a map that has these parts.
+    pub(super) async fn replace_among(
+        &self,
+        tx: &Tx,
+        parts: &[Id],
+        entries: &[(impl Serialize, impl Borrow<V>)],
+    ) -> Attempt<Vec<Option<V>>> {
+        let searches = entries.iter().map(|(key, _)| Search::new(tx, parts, key)).collect();
+        let searches = Search::read_all(tx, searches).await?;
+        let values = entries.iter().map(|(_, value)| value.borrow());
+        let replace = |(search, value)| self.find(tx, search)?.replace(tx, value);
+        tx.all_or_nothing(|| searches.into_iter().zip(values).map(replace).collect())
+    }
+
+    /// Ends a search whose cells have been read.
+    fn find(&self, tx: &Tx, Search { earlier, canonical }: Search) -> Attempt<Slot<V>> {
+        let slot_at = |(cell, place)| self.slot_in(tx, cell, &tx.core.reread(cell)?, place);
+        for candidate in earlier {
+            let slot = slot_at(candidate)?;
             if slot.value.is_some() {
                 return Ok(slot);
             }
         }
-        self.slot_in(tx, cell, &stored[cells.len() - 1], canonical)
+        slot_at(canonical)
     }
 
     fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, place: Place) -> Attempt<Slot<V>> {
@@ -229,6 +328,14 @@ where
 }
 
 impl<V: Serialize> Slot<V> {
+    fn replace(self, tx: &Tx, value: &V) -> Attempt<Option<V>> {
+        self.store(tx, Some(value))?;
+        if self.value.is_none() {
+            note_turnover(tx, self.cell.var, false)?;
+        }
+        Ok(self.value)
+    }
+
     fn store(&self, tx: &Tx, value: Option<&V>) -> Attempt<()> {
         let others = self.others.iter().map(|(key, value)| (key, value));
         let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();

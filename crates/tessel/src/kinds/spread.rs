@@ -22,8 +22,8 @@ use super::record_map::layout::RecordLayout;
 use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
-    AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap, TVar,
-    Tessel, Tx, value,
+    AnyHandle, AnyMap, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap,
+    TVar, Tessel, Tx, value,
 };
 
 /// A connection that has read more directories than this forgets them all, and reads them again.
@@ -115,6 +115,27 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
         })
     }
 
+    /// See [`TMap::insert_many`].
+    pub fn insert_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl AsKey<K>, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<usize>> {
+        tx.insert_many(self, entries)
+    }
+
+    /// See [`TMap::get_many`].
+    pub fn get_many(
+        &self,
+        tx: &Tx,
+        keys: &[impl AsKey<K>],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TSpreadMap::get_many`", async move {
+            let parts = tx.parts_of(&self.any).await?;
+            self.any.part(parts[0]).cast::<TMap<K, V>>()?.get_among(tx, &parts, keys).await
+        })
+    }
+
     async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
         let places = Places::of(tx, key, self.id())?;
         let parts = tx.parts_of(&self.any).await?;
@@ -170,6 +191,26 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
 
     async fn parts(&self, tx: &Tx) -> Attempt<Vec<TMap<K, V>>> {
         tx.parts_of(&self.any).await?.iter().map(|&id| Ok(self.any.part(id).cast()?)).collect()
+    }
+}
+
+impl<K, V: Serialize + DeserializeOwned> AnyMap for TSpreadMap<K, V> {
+    type Key = K;
+    type Value = V;
+
+    fn replace_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl Serialize, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TSpreadMap::insert_many`", async move {
+            let parts = tx.parts_of(&self.any).await?;
+            self.any.part(parts[0]).cast::<TMap<K, V>>()?.replace_among(tx, &parts, entries).await
+        })
+    }
+
+    async fn part_count(&self, tx: &Tx) -> Attempt<Option<usize>> {
+        Ok(Some(tx.parts_of(&self.any).await?.len()))
     }
 }
 

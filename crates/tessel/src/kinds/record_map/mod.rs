@@ -1,5 +1,6 @@
 //! Maps of records in which some fields are counters.
 
+mod bulk;
 pub(crate) mod layout;
 mod slot;
 
@@ -16,7 +17,7 @@ use tessel_wire::{Content, HostId, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
-use self::slot::{Slot, entries_in, fill_counts, read_fields};
+use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
 use super::map::{AsKey, Cursor, Page, all_pages, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
@@ -159,8 +160,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// The record for `key`, with its exact counts, if there is one.
     pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TRecordMap::get`", async move {
-            let record = Slot::of(tx, &self.any, &key).await?.load().await?.record()?;
-            Ok(record.map(|record| self.typed(tx, &record)).transpose()?)
+            Ok(self.record_of(tx, &Slot::of(tx, &self.any, &key).await?.load().await?)?)
         })
     }
 
@@ -194,8 +194,22 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     ) -> Attempt<Option<V>> {
         let slot = Slot::of(tx, &self.any, &key).await?;
         let loaded = slot.load().await?;
+        self.exchange(tx, &slot, loaded, new)
+    }
+
+    fn record_of(&self, tx: &Tx, loaded: &Loaded) -> Result<Option<V>> {
+        loaded.record()?.map(|record| self.typed(tx, &record)).transpose()
+    }
+
+    fn exchange(
+        &self,
+        tx: &Tx,
+        slot: &Slot,
+        loaded: Loaded,
+        new: Option<impl Borrow<V>>,
+    ) -> Attempt<Option<V>> {
         // The old record is decoded first, so that a write which would drop its fields is refused.
-        let old = loaded.record()?.map(|record| self.typed(tx, &record)).transpose()?;
+        let old = self.record_of(tx, &loaded)?;
         let dynamic =
             |new: &V| value::decode(&tx.encode_over(new, Some(self.id().var))?.0, self.id());
         slot.replace(loaded, new.map(|new| dynamic(new.borrow())).transpose()?)?;

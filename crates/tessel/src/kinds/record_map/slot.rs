@@ -114,7 +114,31 @@ impl<'a> Slot<'a> {
     /// Reads the record and its counts, in one round.
     pub async fn load(&self) -> Attempt<Loaded> {
         let cells = self.counters()?;
-        let (stored, counts) = self.tx.core.read_record(self.cell, &cells).await?;
+        let read = self.tx.core.read_record(self.cell, &cells).await?;
+        self.loaded(cells, read)
+    }
+
+    /// Reads the records and counts of all these slots, in one round.
+    pub async fn read_all(tx: &Tx, slots: &[Self]) -> Attempt<()> {
+        let (cells, mut counters) = (Vec::from_iter(slots.iter().map(|it| it.cell)), Vec::new());
+        for slot in slots {
+            counters.append(&mut slot.counters()?);
+        }
+        Ok(tx.core.read_records(&cells, &counters).await.map(drop)?)
+    }
+
+    /// As [`Self::load`], for a slot that has been read. It never waits.
+    pub fn reload(&self) -> Attempt<Loaded> {
+        let cells = self.counters()?;
+        let read = self.tx.core.reread_record(self.cell, &cells)?;
+        self.loaded(cells, read)
+    }
+
+    fn loaded(
+        &self,
+        cells: Vec<Key>,
+        (stored, counts): (Value, Vec<Option<i64>>),
+    ) -> Attempt<Loaded> {
         let (entry, others) = self.parse(&stored)?;
         Ok(Loaded { entry, others, counts: cells.into_iter().zip(counts).collect() })
     }

@@ -1,0 +1,68 @@
+//! Reading and inserting many records in one round trip.
+
+use std::borrow::Borrow;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::TRecordMap;
+use super::slot::Slot;
+use crate::{AnyMap, AsKey, Attempt, Result, Tx};
+
+impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
+    /// See [`TMap::insert_many`](crate::TMap::insert_many).
+    pub fn insert_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl AsKey<K>, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<usize>> {
+        tx.insert_many(self, entries)
+    }
+
+    /// See [`TMap::get_many`](crate::TMap::get_many).
+    pub fn get_many(
+        &self,
+        tx: &Tx,
+        keys: &[impl AsKey<K>],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TRecordMap::get_many`", async move {
+            let slots = self.read_slots(tx, keys.iter().collect()).await?;
+            slots.iter().map(|slot| Ok(self.record_of(tx, &slot.reload()?)?)).collect()
+        })
+    }
+
+    /// Reads the records and counts for these keys, so that each slot can be reloaded.
+    async fn read_slots<'a>(
+        &self,
+        tx: &'a Tx,
+        keys: Vec<&impl Serialize>,
+    ) -> Attempt<Vec<Slot<'a>>> {
+        let layout = tx.layout_of(&self.any).await?;
+        let slots = keys.into_iter().map(|key| Slot::new(tx, self.id(), layout.clone(), key));
+        let slots = slots.collect::<Result<Vec<_>>>()?;
+        Slot::read_all(tx, &slots).await.map(|()| slots)
+    }
+}
+
+impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
+    type Key = K;
+    type Value = V;
+
+    fn replace_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl Serialize, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<Vec<Option<V>>>> {
+        tx.operation("`TRecordMap::insert_many`", async move {
+            let keys = entries.iter().map(|(key, _)| key).collect();
+            let slots = self.read_slots(tx, keys).await?;
+            let records = entries.iter().map(|(_, record)| Some(record.borrow()));
+            let replace = |(slot, new): (&Slot, _)| self.exchange(tx, slot, slot.reload()?, new);
+            tx.all_or_nothing(|| slots.iter().zip(records).map(replace).collect())
+        })
+    }
+
+    async fn part_count(&self, tx: &Tx) -> Attempt<Option<usize>> {
+        Ok(Some(tx.layout_of(&self.any).await?.parts.len()))
+    }
+}
