@@ -156,6 +156,15 @@ async def found(operation):
     return [] if (value := await operation) is None else [value]
 
 
+async def get_many(tx, map, *keys):
+    return [[] if it is ... else [it] for it in await map.get_many(tx, keys, ...)]
+
+
+async def load(_, map, count, keys, *values):
+    entries = ((i % keys, values[i * len(values) // count]) for i in range(count))
+    await Driver.t.load(map, entries, progress=Driver.notes.append)
+
+
 def plain(it):
     return [it.lease, it.tries, it.job] if isinstance(it, tessel.Claim) else it
 
@@ -253,6 +262,9 @@ FUNCTIONS = {
     "keep_result": lambda _, later: later.get() and None,
     "untyped": lambda _, later: later.of().get(),
     "resolved": resolved,
+    "get_many": get_many,
+    "insert_many": lambda tx, map, entries: map.insert_many(tx, entries),
+    "load": load,
     "map.entries": lambda tx, map: map.items(tx),
     "map.get": lambda tx, map, key: found(map.get(tx, key)),
     "map.insert": lambda tx, map, key, value: found(map.insert(tx, key, value)),

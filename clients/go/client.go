@@ -128,8 +128,8 @@ func codeOf(body any) uintptr { return reflect.ValueOf(body).Pointer() }
 
 // run runs body for each attempt of the transaction or snapshot that verb starts.
 func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, argument any) error {
-	if outer, ok := ctx.Value(bodyKey{}).(*attempt); ok && outer.mayRerun && !outer.ended.Load() {
-		return fmt.Errorf("%w: a transaction was started inside another; use its tx", ErrMisuse)
+	if err := refuseNesting(ctx); err != nil {
+		return err
 	}
 	next := &attempt{}
 	call, stop, err := c.start(ctx, next.fields(), verb, argument)
@@ -151,6 +151,13 @@ func (c *Client) run(ctx context.Context, body func(tx *Tx) error, verb string, 
 		}
 	}
 	return contextError(ctx, err)
+}
+
+func refuseNesting(ctx context.Context) error {
+	if outer, ok := ctx.Value(bodyKey{}).(*attempt); ok && outer.mayRerun && !outer.ended.Load() {
+		return fmt.Errorf("%w: a transaction was started inside another; use its tx", ErrMisuse)
+	}
+	return nil
 }
 
 // Atomically is [Client.Atomically] for a body that has a result.

@@ -191,11 +191,12 @@ impl Connection {
         map: &Reference,
         keys: Vec<Bound<PyAny>>,
         items: Vec<Bound<PyAny>>,
+        timeout: Option<f64>,
     ) -> PyResult<Task> {
         let keys = keys.iter().map(values::key_from_python).collect::<PyResult<_>>()?;
         let items = items.iter().map(values::from_python).collect::<PyResult<_>>()?;
         let args = vec![map.handle.to_dynamic(), keys, items].into();
-        self.ask(None, |tessel| async {
+        self.ask(timeout, |tessel| async {
             Ok(Reply::Value(tessel_ffi::bulk::load(tessel, args).await?))
         })
     }

@@ -5,13 +5,13 @@ from __future__ import annotations
 import os
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 
 from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
 from ._client import Addresses, Client, Folder, give_up, routes
-from ._errors import Misuse
+from ._errors import Misuse, TooLarge
 from ._handle import Handle
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
@@ -29,6 +29,7 @@ from ._kinds import (
 )
 from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
+from ._load import Load, Progress
 from ._running import is_from_signal, running
 from ._snapshot import admit_any_thread, next_page, revive_and_forget
 from ._tracing import Trace
@@ -299,6 +300,38 @@ class Tessel(Client):
             call.give_up()
         _run_actions(snapshot)
 
+    def load(
+        self,
+        map: TMap[K, T],
+        entries: Mapping[K, T] | Iterable[tuple[K, T]],
+        *,
+        progress: Progress = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Inserts a dict or any number of pairs, in many transactions, and returns how many.
+
+        Now and then it calls `progress` with how many of the first entries are on disk. A load is
+        not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
+        from that count. If a key comes twice, its last value wins.
+        """
+        from concurrent.futures import ThreadPoolExecutor  # Most programs never need it.
+
+        load = Load(self, map, entries, progress, timeout)
+        following = load.gather()
+        with ThreadPoolExecutor(1, "tessel-load") as pool:
+            while chunk := following:
+                if not chunk.task:  # Only this thread could interrupt its transactions.
+                    load.note_stored(chunk, chunk.store())
+                    following = load.gather()
+                    continue
+                try:
+                    storing = pool.submit(chunk.store)
+                    following = load.gather()
+                    load.note_stored(chunk, storing.result())
+                finally:
+                    chunk.interrupt()
+        return load.finish()
+
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of
         times.
@@ -330,6 +363,15 @@ class Tessel(Client):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
+        try:
+            self.atomically(map.insert_many, entries, timeout=timeout)
+        except TooLarge:
+            if not (half := len(entries) // 2):
+                raise
+            self._insert_all(map, entries[:half], timeout)
+            self._insert_all(map, entries[half:], timeout)
 
     def _connection(self) -> _native.Connection:
         connection = super()._connection()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 from . import _native
@@ -11,9 +11,10 @@ from ._errors import Misuse
 from ._handle import Handle
 from ._jobs import Claim, Lease, Target, TTimer, TWorkQueue
 from ._later import Later, expect, number_of
-from ._native import Key
+from ._maps import TMap as TMap
+from ._maps import TRecordMap as TRecordMap
 from ._running import in_body
-from ._signatures import operation, operation_with_default
+from ._signatures import operation
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_write, revive
 from ._values.overwriting import possible_loss
@@ -322,145 +323,6 @@ class TSpreadArray(Handle, Generic[E]):
     def at(self, tx: Attempt, index: int) -> E:
         """A handle on one element. Only a connection's first use of the array sends a message."""
         return tx._ask(self, "at", index, then=lambda element: revive(element, self._type()))
-
-
-class TMap(Handle, Generic[K, T]):
-    """Millions of entries. Transactions conflict, and wake each other, only over the same key.
-
-    A key is any value. Two are the same if they are stored alike, whatever the order of their
-    dicts, sets or fields. Equal numbers, instants and decimals are the same, but 1 is not True.
-    """
-
-    __slots__ = ()
-
-    if TYPE_CHECKING:
-
-        @overload
-        def of(self, keys: type[L], values: type[U], /) -> TMap[L, U]: ...
-        @overload
-        def of(self, *types: Any) -> TMap[Any, Any]: ...
-        def of(self, *types: Any) -> Any: ...
-
-    @operation_with_default
-    def get(self, tx: Attempt, key: K, default: Any = None) -> T:
-        """The value for `key`, or else `default`."""
-        return tx._ask(self, "get", Key(key), then=self._or(tx, key, default))
-
-    @operation
-    def contains(self, tx: Attempt, key: K) -> bool:
-        """Whether it has `key`."""
-        return tx._ask(self, "get", Key(key), then=bool)
-
-    @operation
-    def wait_for(self, tx: Attempt, key: K) -> T:
-        """The value for `key`, or retries if there is none."""
-        return tx._ask(self, "wait_for", Key(key), then=partial(self._revive_at, tx, key))
-
-    @operation
-    def insert(self, tx: Attempt, key: K, value: T) -> T | None:
-        """Sets the value for `key`, and returns the one that it replaces, or None."""
-        check_write(key, self._type(0))
-        hint = self._type(1)
-        stored = tx._prepare((self, repr(key)) if hint else None, value, hint)
-
-        def replaced(found: list[Any]) -> Any:
-            old = revive(found[0], hint) if found else None
-            if found and (loss := possible_loss(value, hint)) and (why := loss.if_it_replaces(old)):
-                tx._native.refuse(why)
-            return old
-
-        return tx._ask(self, "insert", Key(key), stored, then=replaced)
-
-    @operation_with_default
-    def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
-        """Removes `key`, and returns the value that it had, or else `default`."""
-        return tx._ask(self, "remove", Key(key), then=self._or(tx, key, default))
-
-    @operation
-    def len(self, tx: Attempt) -> int:
-        """How many entries it has. This conflicts with the adding and removing of any key."""
-        return tx._ask(self, "len")
-
-    @operation
-    def items(self, tx: Attempt) -> list[tuple[K, T]]:
-        """A list of each key with its value, in no order. This conflicts with every change.
-
-        One transaction can read about 200,000 entries. Go through more by `page`.
-        """
-        return tx._ask(self, "entries", then=lambda it: tx._revive_entries(self, it))
-
-    @operation
-    def page(self, tx: Attempt, cursor: Any = None) -> tuple[list[tuple[K, T]], Any]:
-        """Up to about a thousand items, and the cursor of the next page, or None after the last.
-
-        Each page may be read in a transaction of its own. A key that is there throughout is then
-        seen exactly once. A page of a spread map may be empty though it is not the last.
-        """
-        return tx._ask(
-            self, "page", cursor, then=lambda it: (tx._revive_entries(self, it[0]), it[1])
-        )
-
-    def _or(self, tx: Attempt, key: K, default: Any) -> Callable[[list[Any]], Any]:
-        return lambda found: self._revive_at(tx, key, found[0]) if found else default
-
-    def _revive_at(self, tx: Attempt, key: K, value: Any) -> Any:
-        hint = self._type(1)
-        return value if hint is None else tx._revive_at((self, repr(key)), value, hint)
-
-
-class TRecordMap(TMap[K, T]):
-    """A map of records in which some fields are counters, which many can change at once.
-
-    Those fields are plain integers in the record. Reading a whole record gives its exact counts,
-    and so conflicts with changes to them. An operation that takes a `field` raises `Misuse` if
-    there is no such record or field.
-    """
-
-    __slots__ = ()
-
-    if TYPE_CHECKING:
-
-        @overload
-        def of(self, keys: type[L], values: type[U], /) -> TRecordMap[L, U]: ...
-        @overload
-        def of(self, *types: Any) -> TRecordMap[Any, Any]: ...
-        def of(self, *types: Any) -> Any: ...
-
-    @operation
-    def add(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
-        """Raises a counter field. On a first attempt, only the commit finds a missing record."""
-        return tx._ask(self, "add", Key(key), field, amount)
-
-    @operation
-    def take(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
-        """Lowers a counter field, or retries if it is less than `amount`."""
-        return tx._ask(self, "take", Key(key), field, amount)
-
-    @operation
-    def deduct(self, tx: Attempt, key: K, field: str, amount: int = 1) -> None:
-        """As `take`, but saves a round trip as `TCounter.deduct` does."""
-        return tx._ask(self, "deduct", Key(key), field, amount)
-
-    @operation
-    def check_field(
-        self, tx: Attempt, key: K, field: str, min: int | None = None, max: int | None = None
-    ) -> None:
-        """Retries unless a field holds an integer from `min` to `max`.
-
-        Like `deduct`, a first attempt leaves that to the commit, and so saves a round trip.
-        """
-        return tx._ask(self, "check_field", Key(key), field, min, max)
-
-    @operation
-    def field(self, tx: Attempt, key: K, field: str, of: Any = None) -> Any:
-        """One field, as the type `of`. This does not conflict with changes to other counts."""
-        return tx._ask(self, "field", Key(key), field, then=of and (lambda it: revive(it, of)))
-
-    @operation
-    def field_many(self, tx: Attempt, keys: Iterable[K], field: str, of: Any = None) -> list[Any]:
-        """The same field of several records, in one request."""
-        then = of and (lambda found: [revive(it, of) for it in found])
-        return tx._ask(self, "field_many", Key(list(keys)), field, then=then)
 
 
 class TMVar(_Cell, Generic[T]):

@@ -21,7 +21,15 @@ import asyncio
 import inspect
 import sys
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Generator,
+    Iterable,
+    Mapping,
+)
 from concurrent.futures import Future
 from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING, Any, TypeVar, overload
@@ -33,7 +41,7 @@ from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import Addresses, Client, Folder, give_up, routes, transactional
 from ._deferred import Deferred
-from ._errors import Closed, InDoubt
+from ._errors import Closed, InDoubt, TooLarge
 from ._handle import Handle
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
@@ -51,6 +59,7 @@ from ._kinds import (
 )
 from ._later import Later, as_claim_later, deliver, results_of_committed, untyped
 from ._lending import pauses
+from ._load import Load, Progress
 from ._running import is_from_signal, running
 from ._scope import Scopes
 from ._snapshot import next_page, revive_and_forget
@@ -412,6 +421,20 @@ class Tessel(Client):
             call.give_up()
         await _run_actions(snapshot)
 
+    async def load(
+        self,
+        map: TMap[K, T],
+        entries: Mapping[K, T] | Iterable[tuple[K, T]],
+        *,
+        progress: Progress = None,
+        timeout: float | None = None,
+    ) -> int:
+        """See `tessel.Tessel.load`. `progress` may be async too."""
+        load = Load(self, map, entries, progress, timeout)
+        while chunk := load.gather():
+            await _settle(load.note_stored(chunk, await chunk.store()))
+        return load.finish()
+
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
         return results_of_committed(id) is not None or await complete(
@@ -435,6 +458,15 @@ class Tessel(Client):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _insert_all(self, map: TMap[K, T], entries: list[Any], timeout: float | None) -> None:
+        try:
+            await self.atomically(map.insert_many, entries, timeout=timeout)
+        except TooLarge:
+            if not (half := len(entries) // 2):
+                raise
+            await self._insert_all(map, entries[:half], timeout)
+            await self._insert_all(map, entries[half:], timeout)
 
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         connection.serve_in_background()

@@ -62,6 +62,22 @@ fn tessel() -> Tessel {
     driver(|it| it.tessel.clone()).expect("the harness connects first")
 }
 
+async fn load(
+    map: AnyHandle,
+    count: usize,
+    keys: usize,
+    values: &[Dynamic],
+) -> tessel::Result<u64> {
+    use tessel::{Kind, TMap, TRecordMap, TSpreadMap};
+    let entries = (0..count).map(|i| (i % keys, values[i * values.len() / count].clone()));
+    let (tessel, note) = (tessel(), |loaded: u64| driver(|it| it.notes.push(loaded.into())));
+    match map.kind() {
+        Kind::SpreadMap => tessel.load(&map.cast::<TSpreadMap<_, _>>()?, entries, note).await,
+        Kind::RecordMap => tessel.load(&map.cast::<TRecordMap<_, _>>()?, entries, note).await,
+        _ => tessel.load(&map.cast::<TMap<_, _>>()?, entries, note).await,
+    }
+}
+
 /// Where an expression is evaluated.
 #[derive(Clone, Copy)]
 struct Place<'a> {
@@ -329,6 +345,25 @@ impl<'a> Place<'a> {
                     }));
                     position = page[1][2].clone();
                 }
+            }
+            "get_many" => {
+                let keys = vec![values[1..].to_vec().into()].into();
+                let found = operations::apply(self.tx(), &args.handle()?, name, keys).await?;
+                let mut all = vec![Dynamic::Array(Vec::new()); values.len() - 1];
+                for it in found.as_array().unwrap() {
+                    all[it[0].as_u64().unwrap() as usize] = vec![it[1].clone()].into();
+                }
+                all.into()
+            }
+            "insert_many" => {
+                let pairs = values[1].as_array().unwrap();
+                let lists = (0..2).map(|at| pairs.iter().map(|it| it[at].clone()).collect());
+                let replaced =
+                    operations::apply(self.tx(), &args.handle()?, name, lists.collect()).await?;
+                (pairs.len() - replaced.as_array().unwrap().len()).into()
+            }
+            "load" => {
+                nil(load(args.handle()?, args.number()?, args.number()?, &values[3..]).await?)
             }
             "lookup_bag" => {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()

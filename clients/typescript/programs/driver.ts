@@ -161,6 +161,14 @@ const functions: Table = {
   result: (_, later) => plain(later.get()),
   keep_result: (_, later) => void (keptStock = later.get()),
   resolved: async (_, id) => (await tessel.resolveWithResults(id))?.map((it) => plain(it.get())),
+  get_many: async ({ tx }, map, ...keys) => Promise.all((await map.getMany(tx, keys)).map(found)),
+  insert_many: ({ tx }, map, entries) => map.insertMany(tx, entries),
+  async load({ signal }, map, count, keys, ...values) {
+    const entry = (_: unknown, i: number) =>
+      [i % keys, values[Math.floor((i * values.length) / count)]] as const;
+    const progress = (loaded: number) => notes.push(loaded);
+    await tessel.load(map, Array.from({ length: count }, entry), { signal, progress });
+  },
   "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
   "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
   "map.remove": ({ tx }, map, key) => found(map.remove(tx, key)),

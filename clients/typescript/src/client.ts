@@ -1,7 +1,9 @@
 import { Call, refuseNesting } from "./call.js";
 import { TesselError } from "./errors.js";
-import { type Handle, type Kind, claimOf, ofKind } from "./kinds.js";
+import { FloatsRead } from "./floats.js";
+import { type Handle, type Kind, type TMap, claimOf, ofKind } from "./kinds.js";
 import { Later, type Results, itemOf, received } from "./later.js";
+import { load } from "./load.js";
 import { Connection, askProcess } from "./native.js";
 import { runs } from "./run.js";
 import type { Body } from "./tx.js";
@@ -103,6 +105,28 @@ export class Tessel {
       const call = new Call(this.#connection, token, body, caller, options);
       this.#connection.start([verb, seconds(options), argument], call, token);
     });
+  }
+
+  /**
+   * Inserts any number of entries, in many transactions, and resolves to how many there were.
+   *
+   * Now and then it tells `progress` how many of the first entries are on disk. A load is not atomic.
+   * If it fails, those entries stay, and so may some later ones. It is safe to go on from that count.
+   * If a key comes twice, its last value wins.
+   */
+  async load<K, V>(
+    map: TMap<K, V>,
+    entries: Iterable<readonly [K, V]> | AsyncIterable<readonly [K, V]>,
+    options?: Options & { progress?: (loaded: number) => unknown },
+  ): Promise<number> {
+    refuseNesting();
+    const start = performance.now();
+    const store = (keys: unknown[], values: unknown[]) => {
+      const timeout = options?.timeout && options.timeout - (performance.now() - start);
+      const args = new FloatsRead().restore("map.insert_many", [map, keys, values]);
+      return this.#ask<number>({ ...options, timeout }, "load", ...args);
+    };
+    return load(entries, store, options?.progress);
   }
 
   /** The hosts that variables can be made on. */

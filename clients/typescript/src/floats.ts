@@ -11,6 +11,8 @@ import { type Floats, Over, Writer, latest } from "./msgpack.js";
 /** The verbs whose reply is a stored value, and those whose reply is a list of one or none. */
 const READS = /\.(read|take|pop|peek|wait_for)$/;
 const LOOKS_UP = /^map\.(get|insert|remove)$/;
+/** Their reply has the values that were found, each after the position of its key. */
+const LOOKS_UP_MANY = /^map\.(get|insert)_many$/;
 /** The verbs on a place that holds one value, unlike a bag or a queue. */
 const IN_PLACE = /^(var\.|mvar\.|map\.|read_many)/;
 /** The verbs whose first argument after the handle, and after any key, is stored. */
@@ -55,13 +57,24 @@ export class FloatsRead {
     if (verb === "read_many") args.forEach((cell, i) => set([cell], within(floats, i)));
     else if (verb === "map.entries") entries(reply, floats);
     else if (verb === "map.page") entries(reply[0], within(floats, 0));
-    else if (LOOKS_UP.test(verb)) set(place, within(floats, 0));
+    else if (LOOKS_UP_MANY.test(verb)) {
+      const keys = args[1] as unknown[];
+      entries(
+        reply.map(([at]: [number]) => [keys[at]]),
+        floats,
+      );
+    } else if (LOOKS_UP.test(verb)) set(place, within(floats, 0));
     else if (READS.test(verb)) set(place, floats);
   }
 
   /** The arguments of a request, with the floats of whatever its value replaces. */
   restore(verb: string, args: readonly unknown[]): readonly unknown[] {
-    if (!(this.#places || remembersAny()) || !WRITES.test(verb)) return args;
+    if (!(this.#places || remembersAny())) return args;
+    if (verb === "map.insert_many") {
+      const [map, keys, values] = args as [unknown, unknown[], unknown[]];
+      return [map, keys, values.map((it, i) => this.restore("map.insert", [map, keys[i], it])[2])];
+    }
+    if (!WRITES.test(verb)) return args;
     const at = verb.startsWith("map.") ? 2 : 1;
     if (!this.#places && !isObject(args[at])) return args;
     const name = nameOf(args.slice(0, at));

@@ -4,6 +4,7 @@
 
 import { TesselError } from "./errors.js";
 import { type Guard, type Later, type Result, askLater, itemOf, numberOf } from "./later.js";
+import { keysAndValues } from "./load.js";
 import { packed } from "./msgpack.js";
 import { askProcess, decoding, readReply } from "./native.js";
 import { scopeOf } from "./scope.js";
@@ -364,6 +365,26 @@ export class TMap<K, V> extends Handle {
   /** Sets the value for `key`, and returns the value that it replaces. */
   insert(tx: Tx, key: K, value: V): Promise<V | undefined> {
     return scopeOf(tx).ask("map.insert", [this, key, value], first<V>);
+  }
+
+  /** The value for each of `keys`, if there is one, in one round trip. */
+  getMany(tx: Tx, keys: Iterable<K>): Promise<(V | undefined)[]> {
+    const all = [...keys];
+    return scopeOf(tx).ask("map.get_many", [this, all], (found: [number, V][]) => {
+      const values = new Array<V | undefined>(all.length).fill(undefined);
+      for (const [at, value] of found) values[at] = value;
+      return values;
+    });
+  }
+
+  /**
+   * Inserts these in order, in one round trip, and returns how many of their keys are new. For more
+   * than fit in a transaction, use `Tessel.load`.
+   */
+  insertMany(tx: Tx, entries: Iterable<readonly [K, V]>): Promise<number> {
+    const [keys, values] = keysAndValues(entries);
+    const count = (replaced: unknown[]) => keys.length - replaced.length;
+    return scopeOf(tx).ask("map.insert_many", [this, keys, values], count);
   }
 
   /** Removes `key`, and returns the value that it had. */

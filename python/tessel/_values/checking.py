@@ -32,7 +32,7 @@ from .hints import (
 )
 from .parts import add_step, attributes_of, path_of, typed_parts
 from .reading import revive
-from .simple import is_simple
+from .simple import are_simple, is_simple
 from .unknown import Trial, class_of
 
 #: Stands for the type of a part that must come back just as it was written.
@@ -65,6 +65,11 @@ def check_write(value: Any, hint: Any, *, is_first: bool = False) -> Any:
     finally:
         trial.discard()
     return value
+
+
+def check_writes(values: list[Any], hint: Any) -> list[Any]:
+    """As `check_write`, for each of these."""
+    return values if are_simple(values, hint) else [check_write(it, hint) for it in values]
 
 
 def _name(value: Any, error: Exception) -> str:

@@ -60,6 +60,12 @@ def is_simple(value: Any, hint: Any) -> bool:
     return (hint is None and _native.is_plain(value, DEPTH)) or _pattern_of(hint).matches(value)
 
 
+def are_simple(values: list[Any], hint: Any) -> bool:
+    """The same, for all of these."""
+    is_plain = hint is None and _native.is_plain(values, DEPTH)
+    return is_plain or all(map(_pattern_of(hint).matches, values))
+
+
 @per_type
 def is_simple_model(kind: Any) -> bool:
     """Whether pydantic only checks its fields' types and constraints, as in each model in it."""

@@ -141,6 +141,9 @@ func (p place) function(name string, args []any) (any, error) {
 		return call(reflect.ValueOf(maker), append([]any{p.tx}, args...))
 	}
 	kind, verb, _ := strings.Cut(name, ".")
+	if v, ok := args[0].(tessel.Variable); ok && kind == "map" && strings.HasSuffix(untyped(v).Kind(), "-map") {
+		kind = untyped(v).Kind()
+	}
 	target, err := typed(kind, args[0])
 	if err != nil {
 		return nil, err
@@ -219,6 +222,30 @@ func (p place) functions() map[string]any {
 				err, _ = failure.Interface().(error)
 			}
 			return items, err
+		},
+		"get_many": func(m any, keys ...any) (any, error) {
+			values, found, err := tessel.Map[any, any]{Handle: untyped(m)}.GetMany(p.tx, keys)
+			for i, value := range values {
+				if values[i] = []any{}; found[i] {
+					values[i] = []any{value}
+				}
+			}
+			return values, err
+		},
+		"insert_many": func(m any, pairs [][]any) (int, error) {
+			entries := make([]tessel.Entry[any, any], len(pairs))
+			for i, pair := range pairs {
+				entries[i].Key, entries[i].Value = pair[0], pair[1]
+			}
+			return tessel.Map[any, any]{Handle: untyped(m)}.InsertMany(p.tx, entries)
+		},
+		"load": func(m any, count, keys int, values ...any) error {
+			entries := func(yield func(int, any) bool) {
+				for i := 0; i < count && yield(i%keys, values[i*len(values)/count]); i++ {
+				}
+			}
+			_, err := tessel.Map[int, any]{Handle: untyped(m)}.Load(p.ctx, client, entries, func(loaded int) { note(loaded) })
+			return err
 		},
 		"timer.arm": func(timer tessel.Timer, target, item any, due tessel.Due) error {
 			target, _ = typed(untyped(target).Kind(), target)

@@ -2,6 +2,9 @@ package tessel;
 
 import java.lang.reflect.Type;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +28,25 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   /** Sets the value for {@code key}, and returns the value that it replaces. */
   public Optional<V> insert(Tx tx, K key, V value) {
     return optional(tx, "map.insert", this, new Encoder.Key(key), value);
+  }
+
+  /** As {@link #get}, for each of {@code keys}, in one round trip. */
+  public List<Optional<V>> getMany(Tx tx, List<? extends K> keys) {
+    List<Map.Entry<Integer, V>> found =
+        tx.ask(foundList(), "map.get_many", this, new Encoder.Key(keys));
+    List<Optional<V>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+    found.forEach(it -> values.set(it.getKey(), Optional.ofNullable(it.getValue())));
+    return values;
+  }
+
+  /**
+   * Inserts these in order, in one round trip, and returns how many of their keys are new. For more
+   * than fit in a transaction, use {@link Tessel#load}.
+   */
+  public int insertMany(Tx tx, Collection<? extends Map.Entry<K, V>> entries) {
+    List<?> replaced =
+        tx.ask(foundList(), "map.insert_many", this, keysOf(entries), valuesOf(entries));
+    return entries.size() - replaced.size();
   }
 
   /** Removes {@code key}, and returns the value that it had. */
@@ -63,6 +85,19 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   private Optional<V> optional(Tx tx, String verb, Object... arguments) {
     List<V> found = tx.ask(TypeOf.generic(List.class, content(1)), verb, arguments);
     return Optional.ofNullable(found.isEmpty() ? null : found.getFirst());
+  }
+
+  static Encoder.Key keysOf(Collection<? extends Map.Entry<?, ?>> entries) {
+    return new Encoder.Key(entries.stream().map(Map.Entry::getKey).toList());
+  }
+
+  static List<?> valuesOf(Collection<? extends Map.Entry<?, ?>> entries) {
+    return entries.stream().map(Map.Entry::getValue).toList();
+  }
+
+  /** The type of a reply that has some values, each with the position of its key. */
+  private Type foundList() {
+    return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, Integer.class, content(1)));
   }
 
   private Type entryList() {

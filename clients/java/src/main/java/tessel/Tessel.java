@@ -6,10 +6,13 @@ import static tessel.TesselException.Kind.MISUSE;
 import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
  * call, interrupt its thread.
  */
 public final class Tessel implements AutoCloseable {
+  private static final int FIRST_CHUNK = 64;
+  private static final int CHECKED_CHUNK = 1000;
   private static final ThreadLocal<Boolean> IN_BODY = ThreadLocal.withInitial(() -> false);
 
   private final Connection connection;
@@ -148,6 +153,52 @@ public final class Tessel implements AutoCloseable {
     attempt.end("returned");
     attempt.runActions();
     return result;
+  }
+
+  /**
+   * Inserts any number of entries, in many transactions, and returns how many there were. For a
+   * stream, pass {@code stream::iterator}.
+   *
+   * <p>Now and then it tells {@code progress} how many of the first entries are on disk. A load is
+   * not atomic. If it fails, those entries stay, and so may some later ones. It is safe to go on
+   * from that count. If a key comes twice, its last value wins.
+   */
+  public <K, V> long load(
+      TMap<K, V> map, Iterable<Map.Entry<K, V>> entries, LongConsumer progress) {
+    refuseNesting();
+    long start = System.nanoTime();
+    long loaded = 0;
+    int length = FIRST_CHUNK;
+    for (var rest = entries.iterator(); rest.hasNext(); ) {
+      List<Map.Entry<K, V>> chunk = new ArrayList<>();
+      while (chunk.size() < length && rest.hasNext()) {
+        chunk.add(new SimpleImmutableEntry<>(rest.next())); // An iterator may reuse its entry.
+      }
+      Tessel timed = timeout == null ? this : within(timeout.minusNanos(System.nanoTime() - start));
+      length = timed.store(map, chunk);
+      loaded += chunk.size();
+      progress.accept(loaded);
+    }
+    return loaded;
+  }
+
+  /** Stores one chunk of a load, and returns how many entries the next should have. */
+  private <K, V> int store(TMap<K, V> map, List<Map.Entry<K, V>> chunk) {
+    try {
+      List<?> values = TMap.valuesOf(chunk);
+      if (!UnknownFields.mayHaveLost(values)) {
+        return ask(Integer.class, "load", map, TMap.keysOf(chunk), values);
+      }
+      // Only this package can see that a record would replace one that has more fields.
+      atomically(tx -> map.insertMany(tx, chunk));
+      return CHECKED_CHUNK;
+    } catch (TesselException e) {
+      if (e.kind() != TesselException.Kind.TOO_LARGE || chunk.size() == 1) {
+        throw e;
+      }
+      store(map, chunk.subList(0, chunk.size() / 2));
+      return store(map, chunk.subList(chunk.size() / 2, chunk.size()));
+    }
   }
 
   private static void refuseNesting() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tessel.Body;
 import tessel.Claim;
@@ -239,6 +241,17 @@ public final class Driver {
         ((TRecordMap) first).checkField(tx, args[1], (String) args[2], guard);
         yield null;
       }
+      case "get_many" ->
+          ((TMap<Object, Object>) first)
+              .getMany(tx, Stream.of(args).skip(1).toList()).stream()
+                  .map(it -> it.stream().toList())
+                  .toList();
+      case "insert_many" ->
+          ((TMap) first)
+              .insertMany(
+                  tx,
+                  ((List<List<?>>) args[1])
+                      .stream().map(it -> new SimpleEntry<>(it.get(0), it.get(1))).toList());
       case "record-map.field" ->
           ((TRecordMap) first).field(tx, args[1], (String) args[2], Object.class);
       case "record-map.field_many" ->
@@ -285,6 +298,16 @@ public final class Driver {
       case "keep_older" -> keptStock = readStock(tx, (Handle) first);
       case "keep_result" -> keptStock = ((Later<Stock>) first).get();
       case "store_kept" -> storeStock(tx, (Handle) first, keptStock, (Long) args[1]);
+      case "load" -> {
+        long count = (Long) args[1];
+        Stream<Map.Entry<Long, Object>> entries =
+            LongStream.range(0, count)
+                .mapToObj(
+                    i ->
+                        Map.entry(
+                            i % (Long) args[2], args[3 + (int) (i * (args.length - 3) / count)]));
+        tessel.load((TMap<Long, Object>) first, entries::iterator, notes::add);
+      }
       case "wait_out" -> ((Delay) first).await(tx);
       default -> throw new IllegalArgumentException("there is no expression " + name);
     }

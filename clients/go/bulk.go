@@ -1,0 +1,94 @@
+package tessel
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+)
+
+const (
+	firstChunk   = 64
+	checkedChunk = 1000
+)
+
+// GetMany returns the value for each of keys, and whether there is one, in one round trip.
+func (m Map[K, V]) GetMany(tx *Tx, keys []K) (values []V, found []bool, err error) {
+	present, err := get[[]Entry[int, V]](tx, "map.get_many", m.Handle, mapKey{spread(keys)})
+	if err != nil {
+		return nil, nil, err
+	}
+	values, found = make([]V, len(keys)), make([]bool, len(keys))
+	for _, it := range present {
+		values[it.Key], found[it.Key] = it.Value, true
+	}
+	return values, found, nil
+}
+
+// InsertMany inserts entries in order, in one round trip, and returns how many of their keys are new.
+// For more than fit in a transaction, use [Map.Load].
+func (m Map[K, V]) InsertMany(tx *Tx, entries []Entry[K, V]) (int, error) {
+	keys, values := keysAndValues(entries)
+	replaced, err := get[[]Entry[int, V]](tx, "map.insert_many", m.Handle, keys, values)
+	if err != nil {
+		return 0, err
+	}
+	return len(entries) - len(replaced), nil
+}
+
+// Load inserts any number of entries, in many transactions. It keeps them for a while, so the sequence
+// must not change those that it has yielded.
+//
+// It returns how many of the first entries are on disk, and meanwhile tells that to progress, which may
+// be nil. A load is not atomic. If it fails, those entries stay, and so may some later ones. It is safe
+// to go on from that count. If a key comes twice, its last value wins.
+func (m Map[K, V]) Load(ctx context.Context, c *Client, entries iter.Seq2[K, V], progress func(loaded int)) (loaded int, err error) {
+	if err := refuseNesting(ctx); err != nil {
+		return 0, err
+	}
+	var chunk []Entry[K, V]
+	length := firstChunk
+	flush := func() {
+		if length, err = m.store(ctx, c, chunk); err == nil {
+			if loaded, chunk = loaded+len(chunk), chunk[:0]; progress != nil {
+				progress(loaded)
+			}
+		}
+	}
+	for key, value := range entries {
+		if chunk = append(chunk, Entry[K, V]{key, value}); len(chunk) == length {
+			if flush(); err != nil {
+				return loaded, err
+			}
+		}
+	}
+	if len(chunk) > 0 {
+		flush()
+	}
+	return loaded, err
+}
+
+// store stores one chunk of a load, and returns how many entries the next should have.
+func (m Map[K, V]) store(ctx context.Context, c *Client, chunk []Entry[K, V]) (next int, err error) {
+	if keys, values := keysAndValues(chunk); !slices.ContainsFunc(values, mayHaveLost) {
+		err = c.ask(ctx, &next, "load", m.Handle, keys, values)
+	} else {
+		// Only this package can see that a struct would replace one that has more fields.
+		next = checkedChunk
+		_, err = Atomically(ctx, c, func(tx *Tx) (int, error) { return m.InsertMany(tx, chunk) })
+	}
+	if half := len(chunk) / 2; half > 0 && errors.Is(err, ErrTooLarge) {
+		if _, err = m.store(ctx, c, chunk[:half]); err == nil {
+			return m.store(ctx, c, chunk[half:])
+		}
+	}
+	return next, err
+}
+
+func keysAndValues[K, V any](entries []Entry[K, V]) (mapKey, []any) {
+	keys, values := make([]any, len(entries)), make([]any, len(entries))
+	for i, entry := range entries {
+		keys[i], values[i] = entry.Key, entry.Value
+	}
+	return mapKey{keys}, values
+}

@@ -1,0 +1,87 @@
+"""The part of a load that the blocking and asyncio forms share.
+
+This gathers and encodes chunks of entries, and the native library stores them.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import islice
+
+from ._errors import WrongType
+from ._maps import TMap, keys_and_values, pairs_in
+from ._running import is_from_signal
+from ._typing import Any
+from ._values.checking import check_writes
+from ._values.unknown import marked_kinds, outdated_kinds
+
+Progress = Callable[[int], object] | None
+
+_FIRST_CHUNK = 64
+_CHECKED_CHUNK = 1000
+
+
+class Chunk:
+    def __init__(self, length: int, store: Callable[[], Any], task: Any = None) -> None:
+        #: It blocks or returns a coroutine, as its connection's calls do.
+        self.store = store
+        self.length, self.task = length, task
+
+    def interrupt(self) -> None:
+        if self.task:
+            self.task.interrupt()
+
+
+class Load:
+    def __init__(
+        self, client: Any, map: Any, entries: Any, progress: Progress, timeout: float | None
+    ) -> None:
+        if not isinstance(map, TMap):
+            raise WrongType(f"{map!r} is not a map")
+        self._connection = client._outside_body()
+        self._client, self._map, self._progress = client, map, progress
+        self._entries: Iterator[Any] = pairs_in(entries)
+        self._deadline = None if timeout is None else time.monotonic() + timeout
+        self._length = _FIRST_CHUNK
+        self._errors: list[Exception] = []
+        self.loaded = 0
+
+    def gather(self) -> Chunk | None:
+        """The next chunk, if there is one. An error is kept until the last has been stored."""
+        try:
+            return self._gather()
+        except Exception as error:
+            if is_from_signal(error):
+                raise
+            self._errors.append(error)
+            return None
+
+    def finish(self) -> int:
+        if self._errors:
+            raise self._errors.pop()
+        return self.loaded
+
+    def _gather(self) -> Chunk | None:
+        # Only `insert_many` can see that a record would replace one that has more fields.
+        may_drop_fields = outdated_kinds or marked_kinds
+        length = _CHECKED_CHUNK if may_drop_fields else self._length
+        keys, values = keys_and_values(islice(self._entries, length))
+        if not keys:
+            return None
+        client, map = self._client, self._map
+        timeout = None if self._deadline is None else self._deadline - time.monotonic()
+        if may_drop_fields:
+            entries = list(zip(keys, values, strict=True))
+            return Chunk(len(keys), partial(client._insert_all, map, entries, timeout))
+        keys, values = check_writes(keys, map._type(0)), check_writes(values, map._type(1))
+        task = self._connection.load(map._reference, keys, values, timeout)
+        return Chunk(len(keys), partial(client._wait, task), task)
+
+    def note_stored(self, chunk: Chunk, reply: int) -> object:
+        """Reports a chunk, and returns what `progress` does."""
+        self.loaded += chunk.length
+        if chunk.task:
+            self._length = reply
+        return self._progress(self.loaded) if self._progress else None

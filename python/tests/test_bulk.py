@@ -1,0 +1,71 @@
+"""What is particular to Python in `get_many`, `insert_many` and `load`."""
+
+import dataclasses
+import itertools
+import threading
+
+import pytest
+
+import tessel
+
+
+@dataclasses.dataclass
+class Bin:
+    sku: str
+    count: int
+
+
+def test_typed_keys_and_records_are_loaded_and_read_back(t):
+    bins = t.spread_record_map(t.hosts(), ["count"], of=(frozenset[int], Bin))
+    stock = {frozenset({n, -n, 99}): Bin(f"sku-{n}", n) for n in range(100, 3100)}
+    reported = []
+    assert t.load(bins, stock, progress=reported.append) == 3000
+    assert reported == sorted(set(reported)) and len(reported) > 2 and reported[-1] == 3000
+    assert t.atomically(bins.get_many, stock) == list(stock.values())
+    assert t.atomically(bins.get, frozenset({99, -100, 100})) == Bin("sku-100", 100)
+    assert t.atomically(bins.get_many, [frozenset()], "none") == ["none"]
+
+
+@pytest.mark.parametrize(
+    ("bad", "error"),
+    [("ab", tessel.Misuse), ((1, 2, 3), tessel.Misuse), ((1, print), tessel.BadValue)],
+)
+def test_a_bad_entry_ends_a_load_once_the_chunk_before_it_is_reported(t, bad, error):
+    numbers, reported = t.map(of=(int, int)), []
+    with pytest.raises(error):
+        t.load(numbers, [*((n, n) for n in range(1000)), bad], progress=reported.append)
+    assert t.atomically(numbers.len) == reported[-1] > 0
+    with pytest.raises(error):
+        t.atomically(numbers.insert_many, [bad])
+
+
+def test_a_load_that_is_cut_off_can_be_timed_out_or_interrupted(lone):
+    def interrupted():
+        yield from ((n, n) for n in range(100))
+        raise KeyboardInterrupt
+
+    with tessel.connect(lone.address) as t:
+        numbers = t.map()
+        with lone.paused():
+            with pytest.raises(tessel.Timeout):
+                t.load(numbers, ((n, n) for n in itertools.count()), timeout=0.2)
+            with pytest.raises(KeyboardInterrupt):
+                t.load(numbers, interrupted())
+        assert not any(it.name.startswith("tessel-load") for it in threading.enumerate())
+        assert t.atomically(numbers.len) == 0
+
+
+def test_a_load_does_not_drop_the_fields_that_its_class_lacks(t):
+    @dataclasses.dataclass
+    class Older:
+        text: str
+
+    stored = {"text": "old", "note": "new"}
+    plain = t.map()
+    t.atomically(plain.insert, 0, stored)
+    older = plain.of(int, Older)
+    t.atomically(older.get_many, [0])
+    with pytest.raises(tessel.Misuse, match="note"):
+        t.load(older, {0: Older("fresh")})
+    assert t.load(older, {n: Older("x" * 500_000) for n in range(1, 21)}) == 20
+    assert t.atomically(lambda tx: (plain.get(tx, 0), plain.len(tx))) == (stored, 21)
