@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tessel::{ClusterMap, NodeId};
 use tokio::task::JoinSet;
 
-use crate::clock::{Micros, SECOND, in_ms, now};
+use crate::clock::{Micros, SECOND, in_ms, now, until};
 use crate::harness::Tally;
 use crate::report::{Check, Report, rounded};
 use crate::testbed::{Endpoint, Testbed, hosts_of};
@@ -59,9 +59,9 @@ impl Growth {
     pub async fn resize(&mut self, resize: Resize, testbed: &mut Testbed) -> Result<()> {
         let members = Vec::from_iter(testbed.tessel.map().await?.members.keys().copied());
         (members.len()..resize.nodes).try_for_each(|_| testbed.add_node())?;
-        let (leavers, address) = (members.into_iter().skip(resize.nodes), testbed.addresses());
-        let remove_all = move || leavers.rev().try_for_each(|it| remove(it, &address.join(",")));
-        self.removals.spawn_blocking(remove_all);
+        let leavers = Vec::from_iter(members.into_iter().skip(resize.nodes));
+        let address = testbed.addresses().join(",");
+        self.removals.spawn_blocking(move || retire(&leavers, &address));
         self.changes.push(Change { resize, at_rest: None });
         Ok(())
     }
@@ -116,12 +116,23 @@ fn tps(tally: &Tally, seconds: Range<usize>) -> Option<f64> {
     (!seconds.is_empty()).then(|| rounded(commits as f64 / seconds.len() as f64))
 }
 
-fn remove(node: NodeId, address: &str) -> Result<()> {
-    let mut command = Command::new(tessel_launch::server_program()?);
-    let output =
-        command.args(["remove", &node.to_string(), "--no-wait", "--address", address]).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+/// Drains these nodes, gives their workers time to leave, and then removes them.
+fn retire(nodes: &[NodeId], address: &str) -> Result<()> {
+    let order = |words: &[&str]| {
+        nodes.iter().try_for_each(|node| {
+            let mut command = Command::new(tessel_launch::server_program()?);
+            let done =
+                command.args(words).args([&node.to_string(), "--address", address]).output()?;
+            ensure!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr).trim());
+            Ok(())
+        })
+    };
+    order(&["drain", "--no-wait"])?;
+    order(&["drain"])?;
+    if !nodes.is_empty() {
+        std::thread::sleep(until(now() + RESEATING));
+    }
+    order(&["remove", "--no-wait"])
 }
 
 #[test]

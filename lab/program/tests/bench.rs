@@ -153,6 +153,12 @@ fn dispatch_with_records() {
 }
 
 #[test]
+fn dispatch_with_several_hosts_on_each_node() {
+    let result = passes_alone("dispatch --bins 5000 --seconds 2 --hosts 6", DISPATCH);
+    assert_eq!([&result["nodes"], &result["hosts"]], [3, 6]);
+}
+
+#[test]
 fn dispatch_with_a_stock_take() {
     passes_alone("dispatch --bins 5000 --seconds 2 --stock-take", "stock_take_s stock_takes");
 }
