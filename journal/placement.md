@@ -42,7 +42,7 @@ copying at about 128 MB a second for each node. Its effect on the tail has not b
 When six nodes became nine, the new ones stayed at 1% of a core. Splitting a host blindly relieved nothing:
 a transfer cost its node 11.5 µs on one host, and 11.4 on two when half of the pairs crossed them. So whole
 hosts move. Four hosts a node cost about a quarter more CPU a commit than one, and eight about 40% more.
-That is why a cluster has no spare hosts unless it is founded with them.
+That is why a cluster has no spare hosts until something asks for them.
 
 A new replica waits for all the others, so a host placed on a node that had just died would never be
 served, and would block every backup. An unborn host is therefore kept out of the map's list of hosts,
@@ -53,4 +53,49 @@ The map cannot gain a field, because clients of 0.2 decode it. The new fields tr
 `heirs`. The alternative was to translate the map for each old client, on three separate paths.
 
 The balancer's threshold is 30% of a core, and not a half, since the old nodes above ran at no more than 52%.
-Its thresholds have been tried only in the simulator.
+Its thresholds have been tried only in the simulator. On real processes, a joiner that took over one host of nine
+and a quarter of the workers was already as busy as the others, so the balancer rightly did nothing.
+
+A host that was made while one of three nodes was absent got a single replica. Now none is made unless it would
+have as many replicas, on as many machines, as with every node up.
+
+## How many hosts a spread collection gets
+
+These are test builds on a busy machine, with three nodes on eight cores. Each figure is the nodes' CPU time for
+one commit, in µs, and each cell lists alternating runs.
+
+| hosts | one key of a map | two random counters | `dispatch` |
+| --- | --- | --- | --- |
+| 3 | 23.1, 26.6, 20.9 | 26.7, 32.0, 31.3 | 39.7, 37.9 |
+| 6 | 25.5, 24.9, 24.6 | 28.5, 37.1, 32.7 | 42.1, 47.5 |
+| 9 | 22.4, 24.2, 21.4 | 36.9, 39.4, 32.4 | 49.3, 48.3 |
+
+So more hosts cost nothing that could be measured while a transaction stays on one. What costs is crossing them.
+A random pair shares a host one time in nine, where it did one time in three, and a transfer of `dispatch`
+spans five hosts on average, where it could span only three. The aim was that a cluster which never grows pays
+under 5%. That holds for one with no such collection, and for single keys. It is missed for random pairs, at 18%.
+
+Three hosts a node were chosen over two. With two, a cluster that triples leaves a third of its nodes idle.
+A program that will never grow can still name its hosts.
+
+A transfer took 20 to 26 µs on one host, 29 to 35 over three hosts of one node, and 32 to 34 over three nodes.
+Hosts of one node already share each flush and packet, but each logs a prepare, a decision and a release. They cannot
+commit in one step, since each has its own Raft group, and one may lose an entry that the other keeps.
+
+An idle replica takes 0.013% of a core and 50 KB. Nodes with 3, 9 and 96 hosts' replicas used 0.98%, 1.05% and 2.2%
+of a core, and were woken about 50 times a second in each case. Making six spare hosts took 0.3 s.
+
+## Growing and shrinking under load
+
+`dispatch --grow` ran at 25,000 calls a second on 30 million bins, with all its nodes and workers on eight cores.
+
+| change | until nothing moved | p99 until the workers had followed | p99 of the worst second |
+| --- | --- | --- | --- |
+| from 3 nodes to 9, twice | 1.5 and 2.5 s | 16 and 20 ms | 22 and 30 ms |
+| back, by removing six at once | 1.5 s | 95 ms | 166 ms |
+| back, by draining them first | 6.8 s | 48 ms | 124 ms |
+
+A node that is removed under its workers leaves their commits to be recovered, so the benchmark drains first.
+Shrinking still has a bad second. The likely cause is that moves off a drained node count as repairs, and all start at once.
+
+With 18 hosts on nine real nodes, a lost zone was replaced within 7 s. The six survivors then led two to four hosts each.

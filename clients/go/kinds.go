@@ -142,7 +142,7 @@ func (SpreadVarArray[T]) kind() string { return "spread-var-array" }
 
 // NewSpreadVarArray makes length variables that each hold fill, spread over hosts.
 func NewSpreadVarArray[T any](tx *Tx, hosts []Host, length int, fill T) (SpreadVarArray[T], error) {
-	return create[SpreadVarArray[T]](tx, "spread_array", hosts, length, fill)
+	return create[SpreadVarArray[T]](tx, "spread_array", hostsOrAll(hosts), length, fill)
 }
 
 // Len returns its length, which never changes.
@@ -161,7 +161,7 @@ func (SpreadCounterArray) kind() string { return "spread-counter-array" }
 
 // NewSpreadCounterArray makes length counters that each start at fill, spread over hosts.
 func NewSpreadCounterArray(tx *Tx, hosts []Host, length int, fill int64) (SpreadCounterArray, error) {
-	return create[SpreadCounterArray](tx, "spread_counters", hosts, length, fill)
+	return create[SpreadCounterArray](tx, "spread_counters", hostsOrAll(hosts), length, fill)
 }
 
 // Len returns its length, which never changes.
@@ -289,9 +289,17 @@ func NewMap[K, V any](tx *Tx) (Map[K, V], error) {
 }
 
 // NewSpreadMap makes an empty map whose entries are spread evenly over hosts. A transaction that
-// uses one key involves one host.
+// uses one key involves one host. If hosts is nil, a spread collection of any kind lies on every
+// host, and follows the cluster as that grows.
 func NewSpreadMap[K, V any](tx *Tx, hosts []Host) (Map[K, V], error) {
-	return create[Map[K, V]](tx, "spread_map", hosts)
+	return create[Map[K, V]](tx, "spread_map", hostsOrAll(hosts))
+}
+
+func hostsOrAll(hosts []Host) any {
+	if hosts == nil {
+		return nil
+	}
+	return hosts
 }
 
 // Get returns the value for key, and whether there is one.

@@ -17,7 +17,7 @@ func NewRecordMap[K, V any](tx *Tx, counters []string) (RecordMap[K, V], error) 
 
 // NewSpreadRecordMap is like [NewRecordMap], but the records are spread evenly over hosts.
 func NewSpreadRecordMap[K, V any](tx *Tx, hosts []Host, counters []string) (RecordMap[K, V], error) {
-	return create[RecordMap[K, V]](tx, "spread_record_map", hosts, counters)
+	return create[RecordMap[K, V]](tx, "spread_record_map", hostsOrAll(hosts), counters)
 }
 
 // Add raises a counter field. A first attempt leaves it to the commit to find a missing record.

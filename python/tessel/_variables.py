@@ -168,26 +168,35 @@ class Variables(ABC):
         return self._create("timer", host, [])
 
     @overload
-    def spread_map(self, hosts: Iterable[int], *, of: tuple[type[K], type[T]]) -> TMap[K, T]: ...
+    def spread_map(
+        self, hosts: Iterable[int] | None = None, *, of: tuple[type[K], type[T]]
+    ) -> TMap[K, T]: ...
     @overload
-    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]: ...
-    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]:
-        """As `map`, but its entries are spread evenly over `hosts`, such as `t.hosts()`."""
-        return self._create("spread_map", None, [list(hosts)], *of)
+    def spread_map(
+        self, hosts: Iterable[int] | None = None, *, of: tuple[Any, ...] = ()
+    ) -> TMap[Any, Any]: ...
+    def spread_map(
+        self, hosts: Iterable[int] | None = None, *, of: tuple[Any, ...] = ()
+    ) -> TMap[Any, Any]:
+        """As `map`, but its entries are spread evenly over `hosts`.
+
+        With `None`, it lies on every host, and follows the cluster as that grows.
+        """
+        return self._create("spread_map", None, [_listed(hosts)], *of)
 
     def spread_array(
-        self, hosts: Iterable[int], length: int, fill: Any = None, *, of: Any = None
+        self, hosts: Iterable[int] | None, length: int, fill: Any = None, *, of: Any = None
     ) -> TSpreadArray[TVar[Any]]:
-        """As `array`, but spread over `hosts`."""
+        """As `array`, but spread over `hosts`, or over the cluster if that is `None`."""
         of = of or type_of(fill)
         check_write(fill, of, is_first=True)
-        return self._create("spread_array", None, [list(hosts), length, fill], of and TVar[of])
+        return self._create("spread_array", None, [_listed(hosts), length, fill], of and TVar[of])
 
     def spread_counters(
-        self, hosts: Iterable[int], length: int, fill: int = 0
+        self, hosts: Iterable[int] | None, length: int, fill: int = 0
     ) -> TSpreadArray[TCounter]:
-        """As `counters`, but spread over `hosts`."""
-        return self._create("spread_counters", None, [list(hosts), length, fill])
+        """As `counters`, but spread over `hosts`, or over the cluster if that is `None`."""
+        return self._create("spread_counters", None, [_listed(hosts), length, fill])
 
     @overload
     def copied(self, hosts: Iterable[int], value: Any, *, of: type[T]) -> TCopied[T]: ...
@@ -211,10 +220,10 @@ class Variables(ABC):
         return self._create("record_map", host, [counters], *of)
 
     def spread_record_map(
-        self, hosts: Iterable[int], counters: list[str], *, of: tuple[Any, ...] = ()
+        self, hosts: Iterable[int] | None, counters: list[str], *, of: tuple[Any, ...] = ()
     ) -> TRecordMap[Any, Any]:
-        """As `record_map`, but its records are spread evenly over `hosts`."""
-        return self._create("spread_record_map", None, [list(hosts), counters], *of)
+        """As `record_map`, but spread over `hosts`, or over the cluster if that is `None`."""
+        return self._create("spread_record_map", None, [_listed(hosts), counters], *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""
@@ -267,6 +276,10 @@ class Variables(ABC):
         handle: Handle | None = None,
         then: Callable[[Any], Any] | None = None,
     ) -> Any: ...
+
+
+def _listed(hosts: Iterable[int] | None) -> list[int] | None:
+    return None if hosts is None else list(hosts)
 
 
 def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:

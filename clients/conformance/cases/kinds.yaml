@@ -161,3 +161,10 @@
     - do: [let, host, [new_host]]
     - tx: [name.register, ~/v, ["on", $host, [new.var, 7]]]
     - { tx: [list, [host_of, [name.lookup, ~/v]], [var.read, [name.lookup, ~/v]]], by: second, gives: [2, 7] }
+
+- case: a spread collection that names no hosts gets spare ones
+  cluster: one node
+  steps:
+    - tx: [do, [let, c, [new.spread_counters, null, 9, 7]], [let, v, [new.spread_array, null, 9, x]], [let, m, [new.spread_map, null]], [new.spread_record_map, null, [list, count]], null]
+    - { do: [hosts], gives: [1, 2, 3] }
+    - { tx: [list, [host_of, [spread-array.at, $c, 2]], [host_of, [spread-array.at, $v, 4]], [map.len, $m]], gives: [3, 2, 0] }

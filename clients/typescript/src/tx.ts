@@ -199,8 +199,11 @@ export class Tx {
     return this.#create("map");
   }
 
-  /** As `map`, but its entries are spread evenly over `hosts`. */
-  spreadMap<K, V>(hosts: number[]): TMap<K, V> {
+  /**
+   * As `map`, but its entries are spread evenly over `hosts`. If that is null, a spread collection of
+   * any kind lies on every host, and follows the cluster as that grows.
+   */
+  spreadMap<K, V>(hosts: number[] | null = null): TMap<K, V> {
     return this.#create("spread_map", hosts);
   }
 
@@ -210,7 +213,7 @@ export class Tx {
   }
 
   /** As `recordMap`, but its records are spread evenly over `hosts`. */
-  spreadRecordMap<K, V>(hosts: number[], counters: CounterOf<V>[]): TRecordMap<K, V> {
+  spreadRecordMap<K, V>(hosts: number[] | null, counters: CounterOf<V>[]): TRecordMap<K, V> {
     return this.#create("spread_record_map", hosts, counters);
   }
 
@@ -223,13 +226,13 @@ export class Tx {
   }
 
   /** As `array`, but spread over `hosts`. */
-  spreadArray<T>(hosts: number[], length: number, fill: T): TSpreadArray<TVar<T>> {
+  spreadArray<T>(hosts: number[] | null, length: number, fill: T): TSpreadArray<TVar<T>> {
     return this.#create("spread_array", hosts, length, fill);
   }
 
   /** As `counters`, but spread over `hosts`. */
   spreadCounters(
-    hosts: number[],
+    hosts: number[] | null,
     length: number,
     fill: number | bigint = 0,
   ): TSpreadArray<TCounter> {

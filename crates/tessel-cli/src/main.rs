@@ -25,6 +25,7 @@ mod refound;
 mod replicas;
 mod settings;
 mod siblings;
+mod spread;
 mod status;
 mod typed;
 mod up;
@@ -91,6 +92,8 @@ enum Command {
     Replace(membership::Replace),
     /// Relieve overloaded nodes now, or show how the cluster would
     Rebalance(rebalance::Rebalance),
+    /// Spread a map or array anew, over the hosts that the cluster has now
+    Spread(spread::Spread),
     /// Make a node the home of a host
     Move(rebalance::Move),
     /// Keep the balancer from giving a host another home
@@ -137,6 +140,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Certs(certs) => certs.run(),
         Command::Init(init) => init.run(),
         Command::Rebalance(rebalance) => rebalance.run(),
+        Command::Spread(spread) => spread.run(),
         Command::Move(order) => order.run(),
         Command::Pin(host) => host.set_pinned(true),
         Command::Unpin(host) => host.set_pinned(false),

@@ -18,11 +18,11 @@ use crate::path::{Path, Root, Step};
 use crate::place::{Place, is_array};
 
 #[derive(clap::Args)]
-struct Target {
+pub struct Target {
     /// A registered name, an id such as var:1.9f3a61c0.7, or a path from either, such as
     /// 'stock[7]' or 'users[ann][email]'
     #[arg(value_name = "NAME|ID|PATH")]
-    name: String,
+    pub name: String,
     /// One element of an array
     #[arg(long, short)]
     index: Option<u64>,
@@ -51,7 +51,7 @@ impl Target {
         Some(())
     }
 
-    async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Place> {
+    pub async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Place> {
         let (start, steps) = match self.start(tessel, tx).await? {
             Some(start) => (start, self.path()?.steps),
             // A name that looks like a path, or like a broken one, needs no quotes.

@@ -35,16 +35,23 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
         "bounded_bag" => tx.bounded_bag::<Dynamic>(args.number()?)?.erase(),
         "timer" => tx.timer()?.erase(),
         "work_queue" => tx.work_queue::<Dynamic>(args.number()?)?.erase(),
-        "spread_map" => tx.spread_map::<Dynamic, Dynamic>(&args.hosts()?)?.erase(),
-        "spread_array" => tx.spread_array(&args.hosts()?, args.number()?, args.value())?.erase(),
-        "spread_counters" => {
-            tx.spread_counters(&args.hosts()?, args.number()?, args.number()?)?.erase()
+        "spread_map" => tx.spread_map::<Dynamic, Dynamic>(&hosts_or_all(tx, &mut args)?)?.erase(),
+        "spread_array" => {
+            tx.spread_array(&hosts_or_all(tx, &mut args)?, args.number()?, args.value())?.erase()
         }
+        "spread_counters" => tx
+            .spread_counters(&hosts_or_all(tx, &mut args)?, args.number()?, args.number()?)?
+            .erase(),
         "copied" => tx.copied(&args.hosts()?, args.value())?.erase(),
         "record_map" => new_record_map(tx, &[tx.home()], args)?,
-        "spread_record_map" => new_record_map(tx, &args.hosts()?, args)?,
+        "spread_record_map" => new_record_map(tx, &hosts_or_all(tx, &mut args)?, args)?,
         _ => return unknown(kind),
     })
+}
+
+/// The hosts that the next argument lists, or the cluster's choice if it is nil.
+fn hosts_or_all(tx: &Tx, args: &mut Arguments) -> Attempt<std::sync::Arc<[tessel::HostId]>> {
+    args.optional(Arguments::hosts)?.map_or_else(|| tx.spread_hosts(), |hosts| Ok(hosts.into()))
 }
 
 fn new_record_map(tx: &Tx, hosts: &[tessel::HostId], mut args: Arguments) -> Attempt<AnyHandle> {

@@ -31,6 +31,7 @@ pub mod demand;
 pub mod fields;
 pub mod format;
 pub mod frame;
+mod freeze;
 pub mod handshake;
 pub mod host;
 mod hosting;
@@ -59,6 +60,7 @@ pub mod worker;
 
 pub use block::Block;
 pub use format::{Format, Formats};
+pub use freeze::Freeze;
 pub use hosting::{Hosting, Numbers};
 pub use ids::*;
 pub use job::*;

@@ -15,6 +15,7 @@ use crate::key::index_of;
 pub use crate::key::orders::may_lose_key;
 pub use crate::key::{Mark, Placing};
 pub use crate::kinds::record_map::layout::RecordLayout;
+pub use crate::kinds::respread::{Respread, parts_of_spread, respread};
 pub use crate::kinds::spread::place_of as part_of_spread_map;
 pub use crate::later::dynamic::{
     add_later, number_result, numbered_result, numbered_results, park_before,

@@ -57,6 +57,7 @@ pub(crate) struct Notes {
     /// When the first of the delays that it found running ends.
     pub(crate) alarm: Option<Instant>,
     pub(crate) unknown: Unknown,
+    pub(crate) spread_hosts: crate::kinds::spread_hosts::SpreadHosts,
     /// The values that it has decoded which have handles in them.
     pub(crate) referring: Vec<Value>,
     /// The results that a binding knows by number, in order.

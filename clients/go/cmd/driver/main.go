@@ -477,7 +477,7 @@ func convert(value any, to reflect.Type) reflect.Value {
 		return reflect.Zero(to)
 	}
 	if items, ok := value.([]any); ok && to.Kind() == reflect.Slice {
-		slice := reflect.Zero(to)
+		slice := reflect.MakeSlice(to, 0, len(items))
 		for _, item := range items {
 			slice = reflect.Append(slice, convert(item, to.Elem()))
 		}

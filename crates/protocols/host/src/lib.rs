@@ -147,6 +147,9 @@ impl Leader {
             self.on_resolved(aborted, step);
         }
         self.retry_deferred(step);
+        if let Some(record) = self.participant.thaw_if_lapsed(step) {
+            self.on_changed(record, step);
+        }
         self.scheduler.expire(detector, self.participant.view(step));
         while let Some(pending) = self.scheduler.next_due(step.now) {
             self.attempt(pending, step);

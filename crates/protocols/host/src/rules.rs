@@ -164,6 +164,15 @@ tessel_base::rules! {
     /// A session's commit or confirmation withdraws the horizon that the host has logged for it.
     ContactWithdrawsHorizon,
 
+    // Spreading a collection anew.
+
+    /// No commit that uses a frozen variable is accepted.
+    FrozenVariablesRefuse,
+    /// A freeze is renewed only once every transaction that uses its variables has been decided.
+    FreezesAwaitIntents,
+    /// A frozen variable is not read while the commit that may delete it is undecided.
+    ReadsAwaitDeletion,
+
     // Dropping the outcomes of sessions that are gone.
 
     /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.

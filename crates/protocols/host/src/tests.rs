@@ -1,6 +1,7 @@
 //! A leader on its own, and readers that meet its intents.
 
 mod consumers;
+mod freezing;
 mod timers;
 mod wide;
 

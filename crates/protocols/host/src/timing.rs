@@ -9,6 +9,11 @@ pub use tessel_base::timing::*;
 /// A node is contended once a call has waited this long for a lock there.
 pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
 
+// Spreading a collection anew.
+
+/// A freeze ends by itself if it has not been renewed for this long.
+pub const FREEZE_LIFE: Duration = times(LOST_AFTER, 5);
+
 // Waking parked calls.
 
 /// A key's watchers are notified at most this far apart.

@@ -61,6 +61,8 @@ pub struct Attempt {
     /// Whether operations may be [deferred](crate::deferred), and the results of all that could be.
     pub may_defer: bool,
     pub results: Vec<Later>,
+    /// The generation of the remembered [layouts](crate::layouts) that it has used, if it has used any.
+    pub layouts: Option<u64>,
 }
 
 impl Attempt {

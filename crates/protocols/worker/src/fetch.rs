@@ -122,6 +122,8 @@ impl Tx {
             | Found::SpeculativeItem { value, .. } = &sighting.seen.found
             {
                 self.hold(value.refs());
+            } else if let Found::Missing = sighting.seen.found {
+                self.note_missing(sighting.key.var)?;
             }
         }
         self.admit(new).await

@@ -23,6 +23,7 @@ mod error;
 mod fetch;
 mod fields;
 mod holding;
+mod layouts;
 mod locks;
 mod operations;
 mod pending;
@@ -134,6 +135,7 @@ impl PartialEq for Worker {
 struct Shared {
     session: Mutex<Session>,
     copied: Mutex<copied::Cache>,
+    layouts: layouts::Layouts,
     driver: Arc<dyn Driver>,
 }
 
@@ -143,7 +145,12 @@ impl Worker {
     /// and must be drawn at random each time a program starts.
     pub fn new(seed: u64, driver: Arc<dyn Driver>) -> Self {
         let session = Mutex::new(Session::new(seed, driver.process(), driver.now()));
-        Self(Arc::new(Shared { session, copied: Mutex::default(), driver }))
+        Self(Arc::new(Shared {
+            session,
+            copied: Mutex::default(),
+            layouts: Default::default(),
+            driver,
+        }))
     }
 
     /// The welcome from the most recent node.

@@ -180,6 +180,7 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
     json!({
         "host": host,
         "home": nodes[0],
+        "owner": survey.map.owner(host),
         "pinned": survey.map.hosting.pinned.contains(&host),
         "load": load::to_json(survey, host),
         "moving_to": survey.map.moves.get(&host).map(|under_way| &under_way.to),

@@ -280,7 +280,6 @@ fn a_program_makes_a_host_and_an_operator_moves_and_pins_it() {
     let rig = Rig::new(4);
     let tessel = tessel::blocking::Tessel::connect(rig.addresses()).unwrap();
     assert_eq!(tessel.new_host().unwrap(), HostId(5));
-    tessel.spread_counters(100, 1).unwrap();
     rig.tessel(&["move", "9", "--to", "4"]).fails_with("no host 9");
     rig.tessel(&["move", "5", "--to", "4", "--pin"]).ok();
     eventually("status shows the move", || {
@@ -291,4 +290,25 @@ fn a_program_makes_a_host_and_an_operator_moves_and_pins_it() {
             .then_some(())
     });
     assert!(rig.tessel(&["rebalance", "--plan"]).ok().contains("No node is much busier"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_array_is_spread_anew_unless_a_handle_on_an_element_is_stored() {
+    let rig = Rig::new(3);
+    let tessel = tessel::Tessel::connect(rig.addresses()).await.unwrap();
+    let create = async |tx: &tessel::Tx| {
+        let stock = tx.spread_counters(&[HostId(1)], 100, 1)?;
+        let element = stock.at(tx, 7).await?;
+        element.add(tx, 41)?;
+        tx.register("stock", &stock).await?;
+        tx.register("tea", &element).await
+    };
+    tessel.atomically(create).await.unwrap();
+    rig.tessel(&["spread", "tea"]).fails_with("is not a spread map");
+    rig.tessel(&["spread", "stock", "--hosts", "1,77"]).fails_with("no host 77");
+    rig.tessel(&["spread", "stock"]).fails_with("one of its elements is stored");
+    tessel.unregister("tea").await.unwrap();
+    assert_eq!(rig.tessel(&["spread", "stock", "--json"]).json()["copied"], 1);
+    assert!(rig.tessel(&["spread", "stock"]).ok().contains("already"));
+    assert_eq!(rig.tessel(&["get", "stock[7]"]).ok().trim(), "42");
 }

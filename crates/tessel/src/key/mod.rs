@@ -173,7 +173,7 @@ impl Place {
 }
 
 /// Whether all the forms of a marked key are the same, as they are for text, integers and tuples of those.
-fn has_one_form(key: &Dynamic) -> bool {
+pub(crate) fn has_one_form(key: &Dynamic) -> bool {
     match key {
         Dynamic::Array(items) => {
             items.first().and_then(Mark::of).is_none() && items.iter().all(has_one_form)

@@ -1,24 +1,21 @@
 //! A map and an array that are spread over several hosts.
 //!
 //! Each is a variable that lists its *parts*, which are ordinary maps or arrays. Here that list is
-//! called its *directory*, which has nothing to do with the cluster's directory host. It never
-//! changes, so a connection reads it once and remembers it. From then on an operation involves only
-//! the host of the part that it uses.
+//! called its *directory*, which has nothing to do with the cluster's directory host. It changes only
+//! when the collection is [spread anew](super::respread), so a connection reads it once and remembers it.
+//! From then on an operation involves only the host of the part that it uses.
 
 use std::borrow::Borrow;
-use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
-use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Shape, VarId};
+use tessel_wire::{Content, HostId, Shape, Value};
 
 use super::counter::starting_at;
 use super::map::{AsKey, Cursor, Page};
-use super::record_map::layout::RecordLayout;
 use crate::handle::typed_handle;
 use crate::key::Places;
 use crate::{
@@ -26,43 +23,10 @@ use crate::{
     TVar, Tessel, Tx, value,
 };
 
-/// A connection that has read more directories than this forgets them all, and reads them again.
-const MAX_DIRECTORIES: usize = 4096;
-
-/// The directories, and the layouts of record maps, that a connection has read.
-#[derive(Default)]
-pub(crate) struct Directories {
-    parts: Remembered<[Id]>,
-    pub(super) layouts: Remembered<RecordLayout>,
-}
-
-/// The contents of some variables that never change.
-pub(super) struct Remembered<T: ?Sized>(Mutex<HashMap<VarId, Arc<T>>>);
-
-impl<T: ?Sized> Default for Remembered<T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<T: ?Sized> Remembered<T> {
-    pub fn get(&self, var: VarId) -> Option<Arc<T>> {
-        self.0.lock().get(&var).cloned()
-    }
-
-    pub fn keep(&self, var: VarId, content: Arc<T>) -> Arc<T> {
-        let mut known = self.0.lock();
-        if known.len() >= MAX_DIRECTORIES {
-            known.clear();
-        }
-        known.entry(var).or_insert(content).clone()
-    }
-}
-
 /// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.
 ///
 /// It can hold as much, and commit as fast, as those hosts together. A transaction that uses one key
-/// involves one host. The hosts are fixed when the map is created.
+/// involves one host. Its hosts move to the nodes that are added later.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]
@@ -227,7 +191,7 @@ pub(super) fn first_index(place: usize, parts: usize) -> Option<u64> {
 /// A [`TArray`] whose elements are spread round-robin over several hosts, so that neighbours are on
 /// different hosts.
 ///
-/// The hosts are fixed when the array is created.
+/// Its hosts move to the nodes that are added later.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]
@@ -333,38 +297,38 @@ impl Tx {
     /// The parts that a directory lists, of which there is at least one.
     pub(crate) async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
         let id = self.admit(directory)?;
-        if let Some(parts) = self.directories.parts.get(id.var) {
-            return Ok(parts);
-        }
-        let parts: Vec<AnyHandle> = self.decode(&self.core.read(id.var.head()).await?, id)?;
-        if parts.is_empty() {
-            return Err(Error::Mislabelled(id.var.head()).into());
-        }
-        Ok(self.directories.parts.keep(id.var, parts.iter().map(AnyHandle::id).collect()))
+        let decode = |stored: &Value| {
+            let parts: Vec<AnyHandle> = self.decode(stored, id)?;
+            if parts.is_empty() {
+                return Err(Error::Mislabelled(id.var.head()));
+            }
+            Ok(parts.iter().map(AnyHandle::id).collect())
+        };
+        self.directories.parts.get(self, id.var, decode).await
     }
 }
 
 impl Tessel {
-    /// Creates an empty map with a part on every host, in a transaction of its own.
+    /// Creates an empty map with a part on [every host](Self::spread_hosts), in a transaction of its own.
     pub async fn spread_map<K, V>(&self) -> Result<TSpreadMap<K, V>> {
-        let hosts = self.hosts().await?;
+        let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_map(&hosts)).await
     }
 
-    /// Creates `len` variables that each hold `fill`, with a part on every host, in a transaction of
+    /// Creates `len` variables that each hold `fill`, with a part on [every host](Self::spread_hosts), in a transaction of
     /// their own.
     pub async fn spread_array<T>(&self, len: u64, fill: T) -> Result<TSpreadArray<TVar<T>>>
     where
         T: Serialize + DeserializeOwned,
     {
         let fill = Content::Value(value::encode(&fill, self.cluster())?);
-        let hosts = self.hosts().await?;
+        let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_filled(&hosts, len, &fill)).await
     }
 
     /// As [`spread_array`](Self::spread_array), but of counters.
     pub async fn spread_counters(&self, len: u64, fill: i64) -> Result<TSpreadArray<TCounter>> {
-        let hosts = self.hosts().await?;
+        let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_counters(&hosts, len, fill)).await
     }
 }

@@ -77,7 +77,7 @@ async fn a_spread_map_is_one_map_to_every_connection() {
     while let Some(cursor) = next {
         let page;
         (page, next) = there.atomically(async |tx| found.page(tx, cursor).await).await.unwrap();
-        assert!((70..130).contains(&page.len()), "each host has about a third");
+        assert!((15..55).contains(&page.len()), "each host has about a ninth");
         paged.extend(page);
     }
     let all = async |tx: &Tx| Ok((found.len(tx).await?, found.entries(tx).await?));
@@ -91,7 +91,8 @@ async fn a_spread_array_deals_its_elements_to_the_hosts() {
     let cluster = Cluster::start();
     cluster.settle().await;
     let tessel = cluster.worker(0).await;
-    let array = tessel.spread_array(7, 0_u64).await.unwrap();
+    let hosts = tessel.hosts().await.unwrap();
+    let array = tessel.atomically(async |tx| tx.spread_array(&hosts, 7, 0_u64)).await.unwrap();
     let fill = async |tx: &Tx| {
         let mut elements = Vec::new();
         for index in 0..7 {

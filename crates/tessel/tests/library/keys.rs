@@ -125,4 +125,13 @@ async fn an_entry_that_an_earlier_version_stored_is_found_in_any_part_of_a_sprea
         assert_eq!(tessel.atomically(replace).await.unwrap(), [Some(7); 2]);
         assert_eq!(tessel.atomically(replace).await.unwrap(), [Some(8); 2]);
     }
+    let hosts = [3, 1].map(tessel::HostId);
+    tessel::binding::respread(&tessel, &spread.clone().erase(), &hosts).await.unwrap();
+    for number in 0..12_u8 {
+        let key: Key = (["aa".into(), "b".into()].into(), number.into());
+        assert_eq!(
+            tessel.atomically(async |tx| spread.get(tx, &key).await).await.unwrap(),
+            Some(8)
+        );
+    }
 }

@@ -15,6 +15,7 @@ mod models;
 mod names;
 mod nodes;
 mod record_maps;
+mod respreading;
 mod semantics;
 mod snapshots;
 mod support;

@@ -176,6 +176,9 @@ impl Participant {
         self.clock.raise(cell.version, step);
         step.speculative.mutation(Mutation::Cell(key, cell));
         besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));
+        if key == tessel_wire::Freeze::key(self.host) {
+            self.on_freeze_written(step);
+        }
         Some(key)
     }
 

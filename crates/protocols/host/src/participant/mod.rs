@@ -24,6 +24,7 @@ mod enrolment;
 mod escrow;
 mod evaluate;
 mod firing;
+mod freezing;
 mod growth;
 mod intents;
 mod old_spans;
@@ -57,6 +58,7 @@ use self::decider::Decisions;
 use self::enrolment::Enrolments;
 pub use self::evaluate::evaluate;
 pub use self::firing::Unfired;
+pub use self::freezing::Frozen;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
@@ -89,6 +91,7 @@ pub struct Participant {
     pub timer_clocks: TimerClocks,
     /// How many transactions have committed here in this term.
     pub commits: u64,
+    frozen: Frozen,
     intents: Intents,
     members: BatchMembers,
     decisions: Decisions,
@@ -128,6 +131,7 @@ impl Participant {
             clock: HostClock::new(step),
             timer_clocks: TimerClocks::new(term, step.state()),
             commits: 0,
+            frozen: Frozen::of(host, step.state(), step.now),
             intents: Intents::default(),
             members: BatchMembers::default(),
             decisions: Decisions::default(),
@@ -281,6 +285,6 @@ impl Participant {
 
     pub fn next_timer(&self) -> Time {
         let chores = self.purger.next_timer().min(self.timer_clocks.next_timer());
-        self.recover_at.min(self.sweep_at).min(chores)
+        self.recover_at.min(self.sweep_at).min(chores).min(self.frozen.next_timer())
     }
 }

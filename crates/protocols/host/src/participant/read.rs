@@ -73,6 +73,7 @@ impl Participant {
             self.outbox.now(asker, Reply::Busy);
             return Ok(());
         }
+        self.await_thaw(query)?;
         let answer = self.answer(query, policy, step)?;
         let is_conflict = matches!(answer, Answer::Conflict);
         let is_settled = self.clock.is_under_bound() && !self.decisions.may_show_in(query, &answer);
@@ -247,6 +248,7 @@ impl Participant {
                 (found, self.unchanged_since(ask.key, cell.version, view))
             }
         };
+        let since = if since == Timestamp::NEVER { since } else { since.max(self.frozen.version) };
         let durable = self.clock.is_durable(cell.version);
         Ok(Seen { found, version: cell.version, since, durable })
     }

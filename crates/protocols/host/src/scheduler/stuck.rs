@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use tessel_base::Time;
 use tessel_wire::host::Reply;
-use tessel_wire::{Access, Priority};
+use tessel_wire::{Access, Freeze, Priority};
 
 use super::Scheduler;
 use crate::participant::View;
@@ -63,6 +63,8 @@ impl Scheduler {
         let WaitingQuery { priority, wait, arrived, .. } = query;
         let access = match wait {
             Wait::Queued(key, access) => access | self.locks.queued_ahead(key, access, priority),
+            // A freeze may last for seconds.
+            Wait::Blocked(key) if key == Freeze::key(key.host()) => return true,
             Wait::Blocked(_) => Access::READ,
         };
         let since = view.intents.oldest_conflict(wait.key(), access);

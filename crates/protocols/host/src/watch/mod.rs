@@ -17,7 +17,7 @@ mod inheritance;
 mod offers;
 mod recent;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -26,14 +26,14 @@ use tessel_base::detector::Detector;
 use tessel_state::{Items, Position};
 use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Format, Key, NodeId, RequestId, Timestamp, limits};
+use tessel_wire::{Format, Freeze, HostId, Key, NodeId, RequestId, Timestamp, limits};
 
 use self::inheritance::Inheritance;
 pub use self::inheritance::drop_outdated as drop_outdated_inheritance;
 use self::offers::Offers;
 use self::recent::RecentChanges;
 use super::Step;
-use super::participant::{Intents, Outbox, Participant, Prepared, last_emptied};
+use super::participant::{Frozen, Intents, Outbox, Participant, Prepared, last_emptied};
 use super::request::Asker;
 use crate::rules;
 use crate::timing;
@@ -246,6 +246,9 @@ impl Watches {
     pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
         self.inheritance.on_change(key, step.state());
         self.end_watches(key, began, step);
+        if key == Freeze::key(key.host()) {
+            self.end_watches_on_deleted(key.host(), began, step);
+        }
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
             *self.changed.entry(key).or_default() += new;
         }
@@ -525,6 +528,14 @@ impl Watches {
         }
     }
 
+    fn end_watches_on_deleted(&mut self, host: HostId, began: Option<Time>, step: &Step) {
+        let frozen = Frozen::of(host, step.state(), step.now);
+        let deleted = self.watchers.keys().filter(|key| frozen.deletion_of(key.var).is_some());
+        for key in BTreeSet::from_iter(deleted.copied()) {
+            self.end_watches(key, began, step);
+        }
+    }
+
     fn offer(&mut self, key: Key, items: usize, step: &Step) {
         let is_responsive = |node| !self.subscribers[&node].unresponsive;
         for (asker, offer) in self.offers.distribute(key, items, is_responsive, step.now) {
@@ -553,7 +564,12 @@ impl Watches {
 
     fn current(&self, key: Key, asker: Asker, step: &Step) -> Change {
         let purged = last_emptied(key, step.state());
-        let version = purged.unwrap_or_else(|| step.state().version(key));
+        let mut version = purged.unwrap_or_else(|| step.state().version(key));
+        if version == Timestamp::NEVER {
+            // A call that is parked on a part which has been replaced must look in the new one.
+            let frozen = Frozen::of(key.host(), step.state(), step.now);
+            version = frozen.deletion_of(key.var).unwrap_or(version);
+        }
         Change {
             key,
             watch: asker.id,

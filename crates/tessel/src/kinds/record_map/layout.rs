@@ -15,7 +15,7 @@ use crate::{Dynamic, Error, Id, Result, binding};
 /// The MessagePack extension type of a pointer: `C`.
 const POINTER: i8 = 67;
 
-/// What a record map's own variable holds. It never changes.
+/// What a record map's own variable holds.
 #[derive(Debug, PartialEq)]
 pub struct RecordLayout {
     /// The tables, of which there is at least one.
@@ -44,7 +44,7 @@ impl RecordLayout {
     }
 
     /// The least hash of the records at `index`.
-    pub(super) fn first_hash_at(index: u64) -> u64 {
+    pub(crate) fn first_hash_at(index: u64) -> u64 {
         index << 1
     }
 

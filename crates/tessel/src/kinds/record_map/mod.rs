@@ -295,12 +295,10 @@ impl Tx {
 
     pub(crate) async fn layout_of(&self, map: &AnyHandle) -> Attempt<Arc<RecordLayout>> {
         let var = self.admit(map)?.var;
-        if let Some(layout) = self.directories.layouts.get(var) {
-            return Ok(layout);
-        }
-        let layout = RecordLayout::stored_in(&Box::pin(self.core.read(var.head())).await?);
-        let layout = layout.ok_or(Error::Mislabelled(var.head()))?;
-        Ok(self.directories.layouts.keep(var, layout.into()))
+        let decode = |stored: &Value| {
+            RecordLayout::stored_in(stored).map(Arc::new).ok_or(Error::Mislabelled(var.head()))
+        };
+        self.directories.layouts.get(self, var, decode).await
     }
 }
 
@@ -310,9 +308,9 @@ impl Tessel {
         self.atomically(async |tx| tx.record_map(counters)).await
     }
 
-    /// As [`record_map`](Self::record_map), with a part on every host.
+    /// As [`record_map`](Self::record_map), with a part on [every host](Self::spread_hosts).
     pub async fn spread_record_map<K, V>(&self, counters: &[&str]) -> Result<TRecordMap<K, V>> {
-        let hosts = self.hosts().await?;
+        let hosts = self.spread_hosts().await?;
         self.atomically(async |tx| tx.spread_record_map(&hosts, counters)).await
     }
 }

@@ -202,7 +202,10 @@ public final class Tx {
     return create(TypeOf.generic(TMap.class, keys, values), "map");
   }
 
-  /** As {@link #map}, but its entries are spread evenly over {@code hosts}. */
+  /**
+   * As {@link #map}, but its entries are spread evenly over {@code hosts}. If that is null, a
+   * spread collection of any kind lies on every host, and follows the cluster as that grows.
+   */
   public <K, V> TMap<K, V> spreadMap(List<Integer> hosts, Class<K> keys, Class<V> values) {
     return create(TypeOf.generic(TMap.class, keys, values), "spread_map", hosts);
   }

@@ -1,0 +1,124 @@
+//! Freezing the old parts of a collection while they are copied, and then deleting them.
+//!
+//! Workers remember a collection's parts, and their commits do not check that list. So the old parts must
+//! themselves turn those workers away. The mover writes each host's [`Freeze`] three times: to freeze the
+//! parts, to learn that they are still, and to delete them in the commit that changes the list.
+//!
+//! - No commit that uses a frozen variable is accepted.
+//! - A write of the record waits for every undecided transaction that uses a frozen variable.
+//! - A frozen variable can be read, except while a write of the record is undecided. That may have deleted it.
+//! - No answer's validity interval starts before the record's last write. A copy is thus never taken to
+//!   have been true before it replaced its original.
+//! - A freeze that lapses does so by a change of the record, so its mover can no longer commit.
+
+use tessel_base::Time;
+use tessel_state::State;
+use tessel_wire::log::Mutation;
+use tessel_wire::*;
+
+use super::{Obstacle, Participant};
+use crate::request::Wait;
+use crate::{Step, rules, timing};
+
+/// What a leader keeps of its host's [`Freeze`].
+#[derive(Clone, Debug, Default)]
+pub struct Frozen {
+    record: Freeze,
+    pub version: Timestamp,
+    lapses: Option<Time>,
+}
+
+impl Frozen {
+    pub fn of(host: HostId, state: &State, now: Time) -> Self {
+        let Some(Cell { version, content: Content::Value(value) }) = state.cell(Freeze::key(host))
+        else {
+            return Self::default();
+        };
+        let Some(record) = Freeze::stored_in(value) else { return Self::default() };
+        let lapses = (!record.frozen.is_empty()).then(|| now + timing::FREEZE_LIFE);
+        Self { record, version: *version, lapses }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.lapses.unwrap_or(Time::NEVER)
+    }
+
+    /// A timestamp after every change to `var`, if it has been deleted in this way.
+    pub fn deletion_of(&self, var: VarId) -> Option<Timestamp> {
+        self.record.deleted.contains(&var).then_some(self.version)
+    }
+
+    fn has_any(&self, vars: impl IntoIterator<Item = VarId>) -> bool {
+        self.lapses.is_some() && vars.into_iter().any(|var| self.record.frozen.contains(&var))
+    }
+}
+
+impl Participant {
+    pub(super) fn check_freeze(&self, part: &Part) -> Result<(), Obstacle> {
+        if self.frozen.lapses.is_none() {
+            return Ok(());
+        }
+        // A prepare that waited here would keep its intents on the other hosts' frozen variables.
+        if self.frozen.has_any(part.touched()) && rules::FrozenVariablesRefuse.kept() {
+            return Err(Refusal::Conflict.into());
+        }
+        let mut intents = self.intents.transactions().flat_map(|prepared| &prepared.accesses);
+        if part.writes.iter().any(|write| write.cell() == Freeze::key(self.host))
+            && rules::FreezesAwaitIntents.kept()
+            && let Some(intent) = intents.find(|it| self.frozen.has_any([it.key.var]))
+        {
+            return Err(Obstacle::Wait(Wait::Blocked(intent.key)));
+        }
+        Ok(())
+    }
+
+    /// A query that takes locks is a rerun's, which could not commit yet. So it waits for the whole freeze.
+    pub(super) fn await_thaw(&self, query: &Query) -> Result<(), Wait> {
+        if self.frozen.lapses.is_none() {
+            return Ok(());
+        }
+        let record = Freeze::key(self.host);
+        let may_be_deleted = self.intents.any_on(record) && rules::ReadsAwaitDeletion.kept();
+        let waits = match query {
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                may_be_deleted && self.frozen.has_any(conditions.iter().map(|it| it.key().var))
+            }
+            _ => {
+                let locks = |it: &Ask| it.lock != Lock::None || matches!(it.want, Want::Lock(_));
+                let asks = query.asks().iter().filter(|ask| may_be_deleted || locks(ask));
+                self.frozen.has_any(asks.map(|ask| ask.key.var))
+            }
+        };
+        if waits { Err(Wait::Blocked(record)) } else { Ok(()) }
+    }
+
+    /// Follows a change of the record.
+    pub(super) fn on_freeze_written(&mut self, step: &mut Step) {
+        let new = Frozen::of(self.host, step.state(), step.now);
+        let mut deleted = std::mem::replace(&mut self.frozen, new).record.frozen;
+        deleted.retain(|&var| self.frozen.deletion_of(var).is_some() && !var.is_inborn());
+        if !deleted.is_empty() {
+            step.speculative.mutation(Mutation::Free(deleted));
+        }
+    }
+
+    /// Ends a freeze whose mover has fallen silent. Returns the record's key if it did.
+    pub fn thaw_if_lapsed(&mut self, step: &mut Step) -> Option<Key> {
+        let (key, lapses) = (Freeze::key(self.host), self.frozen.lapses.as_mut()?);
+        if step.now < *lapses {
+            return None;
+        }
+        *lapses = step.now + timing::SWEEP_INTERVAL;
+        if self.intents.any_on(key) {
+            return None;
+        }
+        let thawed = Freeze { frozen: Vec::new(), ..self.frozen.record.clone() }.to_value();
+        let version = self.clock.next(Timestamp::NEVER, step.now);
+        self.clock.raise(version, step);
+        let cell = Cell { version, content: Content::Value(thawed) };
+        step.speculative.mutation(Mutation::Cell(key, cell));
+        self.clock.note_unflushed(version, step);
+        self.on_freeze_written(step);
+        Some(key)
+    }
+}

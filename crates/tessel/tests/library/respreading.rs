@@ -1,0 +1,121 @@
+//! Collections that are spread anew while other connections use them.
+
+use std::cell::Cell;
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tessel::binding::{parts_of_spread, respread};
+use tessel::{AnyHandle, Error, HostId, TVar, Tessel, Tx};
+use tokio::join;
+
+use crate::support::{Cluster, eventually, in_time, parked};
+
+const FIRST: &[HostId] = &[HostId(1), HostId(2)];
+
+#[derive(Serialize, Deserialize)]
+struct Bin {
+    count: i64,
+}
+
+/// A mover that is starved of CPU loses its freeze, and is told to try again.
+async fn spread(tessel: &Tessel, collection: &AnyHandle, hosts: &[HostId]) {
+    while let Err(error) = respread(tessel, collection, hosts).await {
+        assert!(error.to_string().contains("try again"), "{error}");
+    }
+    let parts = parts_of_spread(tessel, collection).await.unwrap();
+    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.variable().host)), hosts);
+}
+
+#[tokio::test]
+async fn no_write_is_lost_and_no_attempt_sees_half_of_one() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
+    let create = async |tx: &Tx| {
+        let bins = tx.spread_record_map::<u64, Bin>(FIRST, &["count"])?;
+        for task in 0..8 {
+            bins.insert(tx, task, Bin { count: 0 }).await?;
+        }
+        let arrays = (tx.spread_counters(FIRST, 5000, 1 << 30)?, tx.spread_array(FIRST, 99, 0)?);
+        Ok((bins, arrays, tx.spread_map::<(u64, i64), TVar<i64>>(FIRST)?))
+    };
+    let (bins, (left, done), latest) = tessel.atomically(create).await.unwrap();
+    let (is_over, commits) = (Cell::new(false), Cell::new(0));
+    let check = async |tx: &Tx, task: u64, count: i64| {
+        assert_eq!(done.at(tx, task).await?.read(tx).await?, count);
+        assert_eq!(left.at(tx, task).await?.get(tx).await?, (1 << 30) - count);
+        assert_eq!(bins.wait_for(tx, task).await?.count, count);
+        if count > 0 {
+            assert_eq!(latest.get(tx, (task, count)).await?.unwrap().read(tx).await?, count);
+        }
+        Ok(())
+    };
+    let work = async |task: u64| {
+        let mut count = 0;
+        while !is_over.get() || count == 0 {
+            let step = async |tx: &Tx| {
+                left.at(tx, task).await?.deduct(tx, 1).await?;
+                bins.add(tx, task, "count", 1).await?;
+                done.at(tx, task).await?.write(tx, count + 1)?;
+                latest.remove(tx, (task, count)).await?;
+                latest.insert(tx, (task, count + 1), tx.var(count + 1)?).await?;
+                if task < 4 { check(tx, task, count + 1).await } else { Ok(()) }
+            };
+            tessel.atomically(step).await.unwrap();
+            count += 1;
+            commits.update(|it| it + 1);
+        }
+        count
+    };
+    let moves = async {
+        let hosts = mover.spread_hosts().await.unwrap();
+        let all = [bins.clone().erase(), left.clone().erase(), done.clone().erase()];
+        for hosts in [&hosts[..], &hosts[1..3]] {
+            for collection in all.iter().chain([&latest.clone().erase()]) {
+                commits.set(0);
+                eventually(async || commits.get() > 20).await;
+                spread(&mover, collection, hosts).await;
+            }
+        }
+        is_over.set(true);
+    };
+    let (counts, ()) = in_time(async { join!(join_all((0..8).map(work)), Box::pin(moves)) }).await;
+    // The connection still remembers the parts that this deletes.
+    spread(&mover, &latest.clone().erase(), FIRST).await;
+    for (task, count) in (0..).zip(counts) {
+        tessel.snapshot(async |tx| check(tx, task, count).await).await.unwrap();
+    }
+    assert_eq!(tessel.atomically(async |tx| latest.len(tx).await).await.unwrap(), 8);
+}
+
+#[tokio::test]
+async fn a_call_that_is_parked_on_an_old_part_is_woken_by_a_write_to_a_new_one() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (here, there) = (cluster.worker(0).await, cluster.worker(1).await);
+    let map = here.atomically(async |tx| tx.spread_map::<u8, u8>(FIRST)).await.unwrap();
+    let answer = async {
+        parked(&there, 1).await;
+        spread(&here, &map.clone().erase(), &here.hosts().await.unwrap()).await;
+        here.atomically(async |tx| map.insert(tx, 1, 7).await).await.unwrap();
+    };
+    let waiting = there.atomically(async |tx| map.wait_for(tx, 1).await);
+    assert_eq!(in_time(async { join!(waiting, answer) }).await.0.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_blind_write_finds_the_new_part_and_a_kept_element_is_missing() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let tessel = cluster.worker(0).await;
+    let array = tessel.atomically(async |tx| tx.spread_counters(FIRST, 9, 5)).await.unwrap();
+    let kept = tessel.atomically(async |tx| array.at(tx, 3).await).await.unwrap();
+    spread(&tessel, &array.clone().erase(), &tessel.hosts().await.unwrap()).await;
+    tessel.atomically(async |tx| array.at(tx, 3).await?.add(tx, 1)).await.unwrap();
+    let both = async |tx: &Tx| array.at(tx, 3).await?.add(tx, 1).and(kept.add(tx, 1));
+    assert!(matches!(in_time(tessel.atomically(both)).await, Err(Error::Missing(_))));
+    assert_eq!(
+        tessel.atomically(async |tx| array.at(tx, 3).await?.get(tx).await).await.unwrap(),
+        6
+    );
+}
