@@ -27,6 +27,7 @@ from pathlib import Path
 import dead_nodes
 import depot
 import detours
+import elastic
 import faults
 import filling
 import joins
@@ -47,10 +48,10 @@ RECLAIM_LIMIT, RECOVERY_LIMIT, CALL_LIMIT, UNTIMED_LIMIT = 300, 90, 90, 900
 
 SCENARIOS = faults.SCENARIOS | twins.SCENARIOS | joins.SCENARIOS
 SCENARIOS |= detours.SCENARIOS | restarts.SCENARIOS | stops.SCENARIOS
-SCENARIOS |= filling.SCENARIOS | dead_nodes.SCENARIOS
+SCENARIOS |= filling.SCENARIOS | dead_nodes.SCENARIOS | elastic.SCENARIOS
 FAULTS = {fault.__name__: fault for deck in SCENARIOS.values() for fault in deck}
 SPECIAL = SCENARIOS["absence"] + SCENARIOS["stops"] + SCENARIOS["growth"]
-SPECIAL += SCENARIOS["pairs"] + SCENARIOS["five"]
+SPECIAL += SCENARIOS["pairs"] + SCENARIOS["five"] + SCENARIOS["elastic"]
 SCENARIOS["all"] = [fault for fault in FAULTS.values() if fault not in SPECIAL]
 DECKS = SCENARIOS | {name: [fault] for name, fault in FAULTS.items()}
 
@@ -78,6 +79,7 @@ class Run:
             options.tls,
             options.clocks and random.Random(options.seed),
             options.grown,
+            options.hosts,
         )
         os.environ.update(
             self.cluster.identity("worker"),
@@ -183,7 +185,7 @@ class Run:
                 "G2",
                 mark.exists(),
                 f"worker {worker.number} ({worker.role}) had not reached `{event}` after "
-                f"{self.call_limit} s",
+                f"{self.call_limit} s, or had exited (its code is {worker.process.poll()})",
             )
         return all((self.folder / f"worker{worker.number}.{event}").exists() for worker in workers)
 
@@ -585,6 +587,9 @@ def parse_options():
         default=5,
         choices=range(1, 13),
         help="with fewer than 3, use only power_twice, power_several, kill_several and twin_wakes",
+    )
+    parser.add_argument(
+        "--hosts", type=int, help="found the cluster with spare hosts, to this many"
     )
     parser.add_argument(
         "--grown", action="store_true", help="found one node alone, and have the others join"

@@ -104,7 +104,7 @@ class Cluster:
     #: A name that a grown cluster's founder stored while it was alone.
     FIRST_VARIABLE = "elder"
 
-    def __init__(self, folder, scratch, count, flags, tls, clocks=None, is_grown=False):
+    def __init__(self, folder, scratch, count, flags, tls, clocks=None, is_grown=False, hosts=None):
         self.folder, self.scratch, self.flags, self.tls, self.clocks = (
             folder,
             scratch,
@@ -119,6 +119,7 @@ class Cluster:
         )
         self.redirected = set()
         self.visitors = []  # Replacements at new addresses, which stay only during one fault.
+        self.guest_machines = []
         create_switch()
         if tls:
             sh(f"{TESSEL} certs {folder}/certs")
@@ -129,7 +130,7 @@ class Cluster:
         self.nodes, joiners = (self.nodes[:1], self.nodes[1:]) if is_grown else (self.nodes, [])
         for node in self.nodes:
             self.start(node)
-        self.must("init", "--timeout", 100, *self.addresses())
+        self.must("init", "--timeout", 100, *["--hosts", hosts] * bool(hosts), *self.addresses())
         if is_grown:
             self.grow(joiners)
 
@@ -164,6 +165,17 @@ class Cluster:
         founder.process.wait()
         self.start(founder)  # Now with `--peers`.
         until(self.is_settled, "growing")
+
+    def guest_nodes(self, count):
+        """New nodes that are ready to join, each on a machine and a disk that no member has."""
+        for n in range(50 + len(self.guest_machines), 50 + count):
+            machine = Machine(self.scratch, n, f"guest{n}")
+            self.guest_machines.append((machine, Disk(self.scratch / f"disk{n}")))
+        seats = self.guest_machines[:count]
+        nodes = [Node(next(self.numbers), *seat, next(self.ports)) for seat in seats]
+        for node in nodes:
+            node.has_joined = True
+        return nodes
 
     def shown_addresses(self):
         return [node["address"] for node in self.ask("status").get("nodes", [])]

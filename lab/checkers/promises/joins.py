@@ -67,6 +67,13 @@ def newcomer(f):
     return node
 
 
+def pin_vacant_hosts(f):
+    """Makes the next joiner found a new host, and not take over a departed node's."""
+    for host in f.cluster.ask("status").get("hosts", []):
+        if host["host"] and host["owner"] is None and not host["pinned"]:
+            f.order("pin", host["host"])
+
+
 def number_of(f, node, limit):
     """The number that the map gives to a node's address, or None if it has none within `limit`."""
     deadline = time.monotonic() + limit
@@ -98,17 +105,19 @@ def unsaved_join(f):
     """
     f.severe, new, name = True, newcomer(f), f"probe{f.rng.getrandbits(32)}"
     loses_folder, confirmed, sent = f.rng.random() < 0.3, None, 0
+    pin_vacant_hosts(f)
     with tessel.connect(f.cluster.addresses()) as t:
+        last = max(t.hosts())
         with slow_map_saves(f, f.nodes):
             f.say("join", [new])
             f.cluster.start(new)
-            host = number_of(f, new, 10)
+            number_of(f, new, 10)
             # A cluster is right to confirm nothing there until the maps have been saved.
             with suppress(tessel.Error, tessel.InDoubt):
                 deadline = time.monotonic() + 5
-                while host not in t.hosts() and time.monotonic() < deadline:
+                while (host := max(t.hosts())) == last and time.monotonic() < deadline:
                     time.sleep(0.1)
-                if host in t.hosts():
+                if host > last:
                     t.atomically(lambda tx: tx.register(name, tx.var(0, host=host)), timeout=8)
                     confirmed = 0
             with delayed([] if loses_folder else [new], "pwrite64", 600):
@@ -150,10 +159,12 @@ def unsaved_move(f):
     f.order("undrain", drained.number)
 
 
-def interrupted_join(f):
+def interrupted_join(f, may_take_over=False):
     """A joining node is killed at one of its first writes. It keeps or loses its folder, and is
     started again or given up.
     """
+    if not may_take_over:
+        pin_vacant_hosts(f)
     f.severe, new = True, newcomer(f)
     calls = f.rng.choice(["mkdir,mkdirat", "rename,renameat,renameat2", "fsync", "fdatasync"])
     injection = f"inject={calls}:signal=KILL:when={f.rng.randint(1, 4)}"
