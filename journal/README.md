@@ -90,6 +90,6 @@ figures are of the commit and the machine that it names. Older entries use older
 | [first-figures](first-figures.md) | every run behind the first full performance page | history |
 | [figures-of-0.2](figures-of-0.2.md) | the runs made while 0.2 was built, against their targets, and the claims that did not last | history |
 | [placement](placement.md) | planning among 1,000 nodes, replacing dead ones, and moving hosts by load | current |
-| [spreading-anew](spreading-anew.md) | giving a collection new parts while programs use it |
+| [spreading-anew](spreading-anew.md) | giving a collection new parts while programs use it | current |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |
 | [short-path-in-the-node](short-path-in-the-node.md) | fewer cache misses, allocations and turns in the event loop, and what each gained | current |
