@@ -298,12 +298,31 @@ fn images_cast_votes() {
     });
 }
 
+/// Host 1 has its image, and host 2 has not. A write to host 2 follows one to host 1, if that returns.
 #[test]
-fn seeds_need_cuts_that_are_fresh_and_pause_commits() {
-    for rule in [rules::ReadersAwaitFreshCut, rules::BackupHoldsCommits] {
-        let options = Options { snapshots: true, broken: Some(rule), ..Options::default() };
-        let fails =
-            |seed| run(seed, options).verdict.is_err_and(|it| it.promise == Promise::InOrder);
-        assert!((0..3000).into_par_iter().any(fails), "no seed needs {rule:?}");
-    }
+fn cut_holds_commits() {
+    needs(rules::BackupHoldsCommits, |world| {
+        world.hold(|packet| {
+            packet.to == TWO && matches!(message(packet), Some(Message::Order(_, Order::Hold)))
+        });
+        let snapshot = world.snapshot(0, [Read(A), Read(B)]);
+        while world.held().is_empty() {
+            world.run_for(ms(1));
+        }
+        let first = world.call(0, [Set(A)]);
+        world.run_for(ms(10));
+        if world.history().calls[first].end.is_some() {
+            world.complete(1, [Set(B)])?;
+        }
+        world.release();
+        end_of(world, snapshot).map(drop)
+    });
+}
+
+#[test]
+fn seeds_need_cuts_that_are_fresh() {
+    let broken = Some(rules::ReadersAwaitFreshCut);
+    let options = Options { snapshots: true, broken, ..Options::default() };
+    let fails = |seed| run(seed, options).verdict.is_err_and(|it| it.promise == Promise::InOrder);
+    assert!((0..3000).into_par_iter().any(fails), "no seed needs the rule");
 }
