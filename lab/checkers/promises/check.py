@@ -523,15 +523,16 @@ class Run:
                     try:
                         limit = None if self.options.untimed else 20
                         answer = self.attempt(t.resolve, call.end["doubt"], timeout=limit)
+                        self.record("resolved", call=call.id, answer=answer, by_owner=False)
+                        if answer is True and any(op[0] == "later" for op in call.ops):
+                            told = self.attempt(
+                                t.resolve_with_results, call.end["doubt"], timeout=limit
+                            )
+                            got = [depot.plain(later.get()) for later in told]
+                            self.record("results", call=call.id, got=got, by_owner=False)
                     except tessel.Forgotten as error:
-                        answer = repr(error)
-                    self.record("resolved", call=call.id, answer=answer, by_owner=False)
-                    if answer is True and any(op[0] == "later" for op in call.ops):
-                        told = self.attempt(
-                            t.resolve_with_results, call.end["doubt"], timeout=limit
-                        )
-                        got = [depot.plain(later.get()) for later in told]
-                        self.record("results", call=call.id, got=got, by_owner=False)
+                        # A killed worker's outcome may be dropped between the two questions too.
+                        self.record("resolved", call=call.id, answer=repr(error), by_owner=False)
         except tessel.Error as error:
             self.expect("E3", False, f"a healed cluster could not resolve a doubt: {error!r}")
         receipts, backups = (
