@@ -1,6 +1,8 @@
 //! Bringing a collection's new parts level with its old ones.
 //!
 //! The copier remembers all that it has written, so each pass writes only what has changed since the last.
+//! But a host may itself remove an entry that expires. So an entry is always written together with its
+//! counts, and a cell that has been written before is read first.
 
 use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
@@ -39,6 +41,7 @@ pub(super) struct Copier<'a> {
 /// A cell of a new part, and what its original holds.
 type Found = (Key, Content);
 
+#[derive(Clone)]
 struct Change {
     key: Key,
     before: Content,
@@ -188,11 +191,16 @@ impl<'a> Copier<'a> {
                 Entry::Vacant(_) if self.fill.as_ref() == Some(&after) => continue,
                 Entry::Vacant(entry) => self.blank(&entry.insert((after.clone(), pass)).0),
             };
-            if before != after {
-                changes.push(Change { key, before, after });
-            }
+            changes.push(Change { key, before, after });
         }
-        Ok(changes)
+        let wholes = changes.chunk_by(|_, next| self.is_field(next));
+        let changed = wholes.filter(|whole| whole.iter().any(|it| it.before != it.after));
+        Ok(changed.flatten().cloned().collect())
+    }
+
+    /// Whether this is a count of the record before it.
+    fn is_field(&self, change: &Change) -> bool {
+        self.fill.is_none() && matches!(change.after, Content::Count(1..))
     }
 
     /// What a new part holds at first, in a cell that is of the same kind as `content`.
@@ -209,7 +217,7 @@ impl<'a> Copier<'a> {
             let fits = |change: &&Change| {
                 let had_room = bytes < limits::VALUE_BYTES / 8;
                 bytes += size_of::<Change>() + change.after.weight();
-                had_room
+                had_room || self.is_field(change)
             };
             let batch;
             (batch, changes) = changes.split_at(changes.iter().take_while(fits).count());
@@ -222,21 +230,34 @@ impl<'a> Copier<'a> {
     }
 
     async fn apply(&self, tx: &Tx, changes: &[Change]) -> Attempt<()> {
-        for Change { key, before, after } in changes {
-            match (before, after) {
-                (Content::Count(before), Content::Count(after)) if after < before => {
-                    tx.core.deduct(*key, before - after).await?
-                }
-                (Content::Count(before), Content::Count(after)) => {
-                    tx.core.add(*key, after - before)?
-                }
-                (Content::Value(before), Content::Value(after)) => {
-                    tx.core.write(*key, after.clone())?;
-                    if self.fill.is_none() {
-                        let [before, after] = [before, after].map(count_entries);
-                        (0..before.abs_diff(after))
-                            .try_for_each(|_| note_turnover(tx, key.var, after < before))?;
+        let is_rewrite = |change: &Change| change.before != self.blank(&change.before);
+        let keys = |of_counts| {
+            let suits = |it: &&Change| matches!(it.before, Content::Count(_)) == of_counts;
+            Vec::from_iter(
+                changes.iter().filter(|it| is_rewrite(it)).filter(suits).map(|it| it.key),
+            )
+        };
+        // This fetches them all in one round.
+        tx.core.read_records(&keys(false), &keys(true)).await?;
+        for change @ &Change { key, .. } in changes {
+            match (&change.before, &change.after) {
+                (&Content::Count(blank), &Content::Count(after)) => {
+                    let before = if is_rewrite(change) { tx.core.count(key).await? } else { blank };
+                    match after - before {
+                        more @ 0.. => tx.core.add(key, more)?,
+                        less => tx.core.deduct(key, -less).await?,
                     }
+                }
+                (_, Content::Value(after)) if self.fill.is_some() => {
+                    tx.core.write(key, after.clone())?
+                }
+                (_, Content::Value(after)) => {
+                    let had =
+                        if is_rewrite(change) { count_entries(&tx.core.reread(key)?) } else { 0 };
+                    let has = count_entries(after);
+                    (0..had.abs_diff(has))
+                        .try_for_each(|_| note_turnover(tx, key.var, has < had))?;
+                    tx.core.write(key, after.clone())?;
                 }
                 _ => return Err(Error::Mislabelled(self.whole.var.head()).into()),
             }
