@@ -75,6 +75,8 @@ pub struct History {
     pub clocks_misled: Option<Time>,
     /// What stands behind each copied variable.
     pub(crate) copied: CopiedVariables,
+    /// The tables that have trees. Their own checker judges the calls on them, so only those calls' commits are noted here.
+    pub(crate) trees: Vec<VarId>,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.
@@ -250,6 +252,11 @@ impl History {
         })
     }
 
+    /// The latest attempt that has had this priority.
+    pub(crate) fn attempt_with(&self, priority: Priority) -> Option<AttemptId> {
+        self.priorities.get(&priority).copied()
+    }
+
     pub(crate) fn attempt_mut(&mut self, (call, attempt): AttemptId) -> &mut Attempt {
         &mut self.calls[call].attempts[attempt]
     }
@@ -336,7 +343,9 @@ impl History {
     pub(crate) fn sent(&mut self, worker: usize, message: &FromWorker) {
         match &message.request {
             Request::Commit { id, priority, parts } => {
-                if parts.iter().any(|(_, part)| self.copied.note_extension(part)) {
+                if parts.iter().any(|(_, part)| self.copied.note_extension(part))
+                    || !self.trees.is_empty()
+                {
                     self.note_own_call(worker, *priority);
                 }
                 let hosts = parts.iter().map(|(host, _)| *host).collect();
@@ -365,7 +374,7 @@ impl History {
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Query { priority, queries, .. } => {
-                if !self.copied.is_empty()
+                if !(self.copied.is_empty() && self.trees.is_empty())
                     && matches!(
                         queries.first(),
                         Some((_, Query::Confirm { .. } | Query::ConfirmedRead(_)))

@@ -22,6 +22,7 @@ mod restore;
 pub mod rules;
 mod timer_events;
 mod timer_load;
+mod tree_load;
 mod verdict;
 mod work;
 mod world;
@@ -88,6 +89,8 @@ pub struct Options {
     pub snapshots: bool,
     /// Whether there are spare hosts, and hosts are made and moved as nodes come and go.
     pub grows: bool,
+    /// Whether programs on the trees of ordered maps run too. It cannot be combined with `restores`.
+    pub trees: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -100,6 +103,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let mut plan =
         Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
     (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
+    plan.has_trees = options.trees;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

@@ -84,6 +84,9 @@ struct Arguments {
     /// Start with spare hosts, and make and move hosts as nodes come and go
     #[arg(long, conflicts_with_all = ["hours", "restore"])]
     grow: bool,
+    /// Add programs on the trees that ordered maps are made of
+    #[arg(long, conflicts_with_all = ["restore", "hours"])]
+    trees: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         pairs: arguments.pairs,
         snapshots: arguments.snapshots,
         grows: arguments.grow,
+        trees: arguments.trees,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

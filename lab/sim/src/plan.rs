@@ -45,6 +45,7 @@ pub(crate) struct Plan {
     /// Whether programs on timers and leases run too.
     pub has_timers: bool,
     pub has_snapshots: bool,
+    pub has_trees: bool,
 }
 
 impl Plan {
@@ -100,6 +101,7 @@ impl Plan {
             is_large: false,
             has_timers: false,
             has_snapshots: false,
+            has_trees: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

@@ -10,6 +10,7 @@ use crate::mix::Mix;
 use crate::nemesis::Nemesis;
 use crate::plan::{Plan, Theme};
 use crate::timer_load::TimerLoad;
+use crate::tree_load::TreeLoad;
 use crate::verdict::Verdict;
 use crate::world::World;
 
@@ -23,6 +24,7 @@ pub fn play(
 ) -> Verdict {
     let defers = plan.themes.contains(&Theme::Deferred);
     let timer_load = plan.has_timers.then(|| TimerLoad::create(world, defers, dice)).transpose()?;
+    let tree_load = plan.has_trees.then(|| TreeLoad::create(world, dice)).transpose()?;
     let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
@@ -31,6 +33,10 @@ pub fn play(
         }
         if plan.has_snapshots {
             world.spawn(worker, |context| mix.clone().report(context, dice.fork(), end));
+        }
+        for tree_load in [&tree_load; 2].into_iter().flatten() {
+            world.spawn(worker, |context| tree_load.clone().task(context, dice.fork(), end));
+            world.spawn(worker, |context| tree_load.clone().append(context, dice.fork(), end));
         }
         for timer_load in [&timer_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
@@ -68,6 +74,9 @@ pub fn play(
 
     world.settle()?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
+    if let Some(tree_load) = tree_load {
+        tree_load.conclude(world)?;
+    }
     if let Some(timer_load) = timer_load {
         let auditor = world.conclude()?;
         timer_load.drain(world, auditor)?;

@@ -635,6 +635,20 @@ fn every_rule_is_switched_off_by_a_test() {
 }
 
 #[test]
+fn trees_need_their_rules() {
+    use rules::*;
+    for rule in [
+        PagesShowTheirSpans,
+        RangesRelyOnLeaves,
+        PostsRelyOnLabels,
+        InboxesAreWeighed,
+        RangesAreReadAgain,
+    ] {
+        seeds_with_options_need(rule, Options { trees: true, ..Options::default() });
+    }
+}
+
+#[test]
 fn commits_wait_for_second_machine() {
     let options = Options { machines: true, ..Options::default() };
     seeds_with_options_need(rules::CommitsWaitForSecondMachine, options);

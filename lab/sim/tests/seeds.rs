@@ -86,6 +86,14 @@ fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
 }
 
 #[test]
+fn trees_agree_with_a_sorted_set() {
+    check_seeds(
+        Options { trees: true, ..Options::default() },
+        &["tree: woken", "tree: parked to the end"],
+    );
+}
+
+#[test]
 fn so_do_they_beside_snapshots_and_slow_readers() {
     let paths = ["snapshot: taken", "snapshot: lost", "attempt: on a cut", "reclaim: went dormant"];
     check_seeds(Options { snapshots: true, ..Options::default() }, &paths);

@@ -72,9 +72,9 @@ impl Asks {
 
 /// The result of a round of asks. Some may have gone unanswered.
 #[derive(Default)]
-struct Fetched {
-    sightings: Vec<Sighting>,
-    conflict: bool,
+pub struct Fetched {
+    pub sightings: Vec<Sighting>,
+    pub conflict: bool,
 }
 
 fn is_speculative(answer: &Answer) -> bool {
@@ -198,7 +198,7 @@ impl Tx {
         if asks.is_empty() { Ok(()) } else { Box::pin(self.fetch(asks)).await.map(drop) }
     }
 
-    async fn fetch(&self, asks: Vec<Ask>) -> Result<Fetched, Stop> {
+    pub(super) async fn fetch(&self, asks: Vec<Ask>) -> Result<Fetched, Stop> {
         if asks.is_empty() {
             return Ok(Fetched::default());
         }

@@ -41,6 +41,7 @@ mod taken;
 mod tests;
 mod timers;
 mod timing;
+pub mod tree;
 mod tx;
 mod view;
 mod work_queue;
@@ -48,7 +49,7 @@ mod work_queue;
 use std::sync::{Arc, PoisonError};
 use std::task::Waker;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tessel_base::Time;
 use tessel_wire::VarId;
 use tessel_wire::reclaim::Process;
@@ -136,6 +137,7 @@ struct Shared {
     session: Mutex<Session>,
     copied: Mutex<copied::Cache>,
     layouts: layouts::Layouts,
+    pages: RwLock<tree::Cache>,
     driver: Arc<dyn Driver>,
 }
 
@@ -149,6 +151,7 @@ impl Worker {
             session,
             copied: Mutex::default(),
             layouts: Default::default(),
+            pages: RwLock::default(),
             driver,
         }))
     }

@@ -112,6 +112,11 @@ impl Locks {
         self.changed.iter().copied()
     }
 
+    /// Whether an earlier attempt changed `key`.
+    pub fn has_changed(&self, key: Key) -> bool {
+        self.changed.contains(&key)
+    }
+
     /// How many reads have been noted in this attempt.
     pub fn read_count(&self) -> usize {
         self.reads.len()

@@ -27,6 +27,19 @@ tessel_base::rules! {
     /// A body that sees a speculative value sees only the answers that came with that value.
     SpeculativeValuesComeAlone,
 
+    // Trees.
+
+    /// A search checks that each page which it reaches has the entry in its span.
+    PagesShowTheirSpans,
+    /// A range read relies on every leaf that overlaps the span which it reports.
+    RangesRelyOnLeaves,
+    /// An insertion into an inbox relies on that inbox's label.
+    PostsRelyOnLabels,
+    /// A reader of an inbox checks that the entries which it has found account for all the room that is gone.
+    InboxesAreWeighed,
+    /// A call that is parked on a range reruns only if reading the range again gives other entries.
+    RangesAreReadAgain,
+
     // Copied variables and counter fields.
     /// An attempt that was shown a cached value checks its stamp at some copy.
     AssumptionsAreChecked,

@@ -14,6 +14,7 @@ pub mod residue;
 pub mod saved;
 mod serial;
 pub mod timers;
+pub(crate) mod trees;
 pub mod woken;
 
 pub use self::serial::Serial;

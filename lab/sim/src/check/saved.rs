@@ -110,6 +110,7 @@ pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
     keys.dedup();
     let reachable = reclaimed::reachable(history, serial, Time::NEVER, Timestamp::LIMIT);
     keys.retain(|key| reachable.contains(&key.var) || key.var == VarId::root(key.host()));
+    keys.retain(|key| !history.trees.contains(&key.var));
     let (mut values, mut steps) = (Vec::new(), Vec::new());
     for key in keys {
         let drain = |items, len| [vec![Step::Len(items)], vec![Step::Pop(items); len]].concat();

@@ -19,7 +19,7 @@ pub struct Context {
     pub worker: Worker,
     pub(crate) history: Rc<RefCell<History>>,
     pub(super) kept_handles: Rc<RefCell<KeptHandles>>,
-    pub(super) number: usize,
+    pub(crate) number: usize,
     alarms: Rc<RefCell<Alarms>>,
     pub(super) cancelled: Rc<Cell<bool>>,
 }

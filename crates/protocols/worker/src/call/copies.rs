@@ -2,7 +2,7 @@
 
 use futures_util::future::BoxFuture;
 
-use crate::{Copied, Error, Kind, Stop, Tx, Worker};
+use crate::{Copied, Error, Stop, Tx, Worker};
 use tessel_wire::HostId;
 
 impl Tx {
@@ -25,8 +25,7 @@ impl Worker {
     /// Makes one attempt at a transaction of its own. Only speed rests on it, so a failure is ignored.
     fn add_copy(&self, var: Copied, host: HostId) -> BoxFuture<'_, ()> {
         Box::pin(async move {
-            let mut call = self.call(Kind::of(&var));
-            call.has_credit = true;
+            let mut call = self.errand();
             // If the root cannot be reached, the session goes on using the copies that it knows.
             if let Ok(tx) = call.begin().await
                 && var.extend_to(&tx, host).await.is_ok()

@@ -11,6 +11,7 @@ mod copies;
 mod deferring;
 mod park;
 mod protect;
+mod ranges;
 mod slow;
 
 use std::cell::Cell;
@@ -194,7 +195,9 @@ impl Call {
     /// Begins an attempt.
     pub async fn begin(&mut self) -> Result<Tx, Error> {
         assert!(self.tx.is_none() && self.commit.is_none(), "the last attempt has not finished");
-        refuse_nesting()?;
+        if self.kind != ranges::ERRAND {
+            refuse_nesting()?;
+        }
         let home = self.worker.ready().await?.home;
         if !self.has_credit {
             self.worker.await_credit(self.kind).await;
@@ -255,7 +258,7 @@ impl Call {
         {
             return Ok(finish);
         }
-        let State { attempt, locks, noted, asked, first_pop, source, stopwatch, .. } =
+        let State { mut attempt, locks, noted, asked, first_pop, source, stopwatch, .. } =
             self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         if let Source::Rerun(reader) = &source {
@@ -273,6 +276,9 @@ impl Call {
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 self.cuts = Cuts::Possible;
+                if let Some(notes) = attempt.trees.take() {
+                    return Box::pin(self.park_with_ranges(&mut attempt, &notes)).await;
+                }
                 return boxed(|| self.park(&attempt)).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,

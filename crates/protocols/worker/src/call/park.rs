@@ -98,12 +98,12 @@ impl Call {
     }
 
     /// The gateway may have woken a park just as it was cancelled, so the call goes on as if it had.
-    fn end_cancelled_park(&mut self) {
+    pub(super) fn end_cancelled_park(&mut self) {
         self.locks = self.next.take().or(self.locks.take());
     }
 
     /// Sends one park and waits for its wake. The call then goes on with the locks in `self.next`.
-    async fn sleep(
+    pub(super) async fn sleep(
         &mut self,
         reads: Vec<Parked>,
         asks: Option<&Asks>,

@@ -1,0 +1,237 @@
+//! Inserting and removing entries.
+
+use std::sync::Arc;
+
+use tessel_wire::{Key, VarId};
+
+use super::access::{Pass, Pause, unless_waiting};
+use super::inbox::{Inbox, Mail, rotates};
+use super::page::{ENTRY_BYTES, Entry, Page};
+use crate::attempt::Halt;
+use crate::error::check_size;
+use crate::{Stop, Tx};
+
+/// An attempt that has made more edits than this writes to the leaves themselves, which costs less for each.
+const MAX_POSTS: usize = 256;
+/// A leaf opens an inbox once this many insertions in a row were beside the one before, if the last had to rerun.
+const HOT_STREAK: usize = 2;
+/// A leaf that has this many inboxes opens one only by rotating another.
+const MAX_INBOXES: usize = 2;
+
+/// One change to one tree.
+///
+/// The caller knows from a cell of its own whether an entry is there. It inserts only entries that are absent,
+/// and removes only entries that are present.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Edit {
+    /// The record table that the tree is in.
+    pub tree: VarId,
+    /// What is inserted or removed.
+    pub entry: Entry,
+    /// Which of those it is.
+    pub is_removal: bool,
+}
+
+/// The writes that make some edits.
+#[must_use = "nothing changes until the plan is applied"]
+pub struct Plan {
+    edits: Vec<Edit>,
+    pages: Vec<(Key, Option<Arc<Page>>)>,
+    mail: Mail,
+    drawn: u64,
+}
+
+/// A rotation that is best made by a transaction of its own, so that the attempt need not rely on the leaf.
+struct Rotation {
+    leaf: Key,
+    inbox: Inbox,
+    entry: Entry,
+}
+
+impl Tx {
+    /// Fetches in one round some cells that the attempt is about to read, and the pages that it will need if it
+    /// then makes these edits. The attempt relies on none of them yet.
+    pub async fn look_ahead(&self, cells: &[Key], edits: &[Edit]) -> Result<(), Stop> {
+        let unread = self.with(|state| {
+            let is_unread = |cell: &Key| {
+                state.attempt.view.known(*cell).is_none()
+                    && state.attempt.changes.created(cell.var).is_none()
+                    && !state.prefetched.contains_key(cell)
+            };
+            let cells = if state.locks.attempt == 1 { cells } else { &[] };
+            Ok(Vec::from_iter(cells.iter().copied().filter(is_unread)))
+        })?;
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let find_leaves = |pass: &mut Pass| {
+            edits
+                .iter()
+                .try_for_each(|it| unless_waiting(pass.find(it.tree, &it.entry, 0)).map(drop))
+        };
+        match self.pass(false, find_leaves)? {
+            Err(needs) if !needs.glimpses.is_empty() => {
+                self.glimpse(needs.glimpses, &unread).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads all that these edits need, and changes nothing.
+    pub async fn plan_edits(&self, mut edits: Vec<Edit>) -> Result<Plan, Stop> {
+        edits.iter().try_for_each(|edit| check_size(edit.entry.len(), ENTRY_BYTES))?;
+        edits.sort_unstable();
+        let trees = Vec::from_iter(edits.chunk_by(|a, b| a.tree == b.tree).map(|it| it[0].tree));
+        loop {
+            match self.in_passes(&trees, |pass| pass.edit_all(&edits)).await? {
+                Ok(plan) => return Ok(Plan { edits, ..plan }),
+                Err(rotation) => Box::pin(self.rotate_apart(rotation)).await?,
+            }
+        }
+    }
+
+    /// Makes a plan's writes. The attempt must not have edited its trees since the plan was made.
+    pub fn apply_plan(&self, Plan { edits, pages, mail, drawn }: Plan) -> Result<(), Stop> {
+        self.with(|state| {
+            let attempt = &mut state.attempt;
+            let notes = attempt.trees.get_or_insert_default();
+            notes.edited.extend(edits.into_iter().map(|edit| edit.entry));
+            notes.drawn = drawn;
+            let encode = |(cell, page): (Key, Option<Arc<Page>>)| {
+                let value = page.as_deref().map(Page::encode).unwrap_or_default();
+                page.into_iter().for_each(|page| notes.note_decoded(cell, &value, page));
+                (cell, value)
+            };
+            let pages = Vec::from_iter(pages.into_iter().map(encode));
+            let written = pages.into_iter().try_for_each(|(cell, page)| attempt.write(cell, page));
+            let stop = match written.map_err(Halt::from).and_then(|()| mail.apply(attempt)) {
+                Ok(()) => return Ok(()),
+                Err(Halt::Stop(Stop::Error(error))) => error.into(),
+                Err(_) => Stop::Conflict,
+            };
+            // Half a plan must never commit, even if the body swallows the error.
+            state.note(Stop::clone(&stop));
+            Err(stop)
+        })
+    }
+
+    /// Tries a rotation once. If it fails, another has probably been made, and otherwise a later insertion will try.
+    async fn rotate_apart(&self, Rotation { leaf, inbox, entry }: Rotation) -> Result<(), Stop> {
+        let rotate = |pass: &mut Pass| {
+            let (leaf, _) = pass.find(leaf.var, &entry, 0)?;
+            if pass.firm_page(leaf)?.inboxes.contains(&inbox) {
+                pass.rotate(leaf, &inbox, &entry)?;
+            }
+            pass.finish()
+        };
+        let mut errand = self.worker().errand();
+        if let Ok(tx) = errand.begin().await
+            && let Ok(plan) = tx.in_passes(&[leaf.var], rotate).await
+            && !plan.pages.is_empty()
+            && tx.apply_plan(plan).is_ok()
+        {
+            _ = errand.finish(true).await;
+        }
+        self.with(|state| {
+            state.attempt.trees.get_or_insert_default().has_run_errand = true;
+            self.forget_page(state, leaf);
+            Ok(())
+        })
+    }
+}
+
+impl Pass<'_> {
+    fn edit_all(&mut self, edits: &[Edit]) -> Result<Result<Plan, Rotation>, Pause> {
+        let may_post = self.notes.edited.len() + edits.len() <= MAX_POSTS;
+        for Edit { tree, entry, is_removal } in edits {
+            let step = match is_removal {
+                true => self.remove(*tree, entry).map(|()| None),
+                false => self.insert(*tree, entry, may_post),
+            };
+            if let Some(rotation) = unless_waiting(step)?.flatten() {
+                return Ok(Err(rotation));
+            }
+        }
+        self.finish().map(Ok)
+    }
+
+    fn finish(&mut self) -> Result<Plan, Pause> {
+        self.require_all()?;
+        self.rebalance()?;
+        let pages = self.changed.iter().map(|&cell| (cell, self.pages[&cell].clone())).collect();
+        Ok(Plan {
+            edits: Vec::new(),
+            pages,
+            mail: std::mem::take(&mut self.mail),
+            drawn: self.drawn,
+        })
+    }
+
+    fn insert(
+        &mut self,
+        tree: VarId,
+        entry: &Entry,
+        may_post: bool,
+    ) -> Result<Option<Rotation>, Pause> {
+        let (leaf, page) = self.find(tree, entry, 0)?;
+        let inbox =
+            page.inboxes.iter().find(|it| may_post && it.is_open && it.span.has(entry)).cloned();
+        drop(page);
+        let Some(inbox) = inbox else {
+            return self.insert_in_leaf(leaf, entry, may_post).map(|()| None);
+        };
+        let has_leaf = self.is_relied_on(leaf);
+        // An errand could wait for a rerun's own locks.
+        if rotates(entry)
+            && !has_leaf
+            && self.state.locks.attempt == 1
+            && !self.notes.has_run_errand
+        {
+            return Ok(Some(Rotation { leaf, inbox, entry: entry.clone() }));
+        }
+        if !self.post(tree, &inbox, entry)? {
+            self.insert_in_leaf(leaf, entry, may_post)?;
+        } else if rotates(entry) && has_leaf {
+            self.rotate(leaf, &inbox, entry)?;
+        }
+        Ok(None)
+    }
+
+    fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
+        // A leaf cannot split within an inbox's span, so no more entries may gather there.
+        self.drain(leaf, |inbox| inbox.span.has(entry))?;
+        let has_lost = self.state.locks.has_changed(leaf);
+        let is_first_edit =
+            !self.changed.contains(&leaf) && !self.state.attempt.changes.touches(leaf);
+        let page = self.page_mut(leaf);
+        let Err(at) = page.entries.binary_search(entry) else { return Ok(()) };
+        page.entries.insert(at, entry.clone());
+        let before = std::mem::replace(&mut page.latest, at);
+        if !is_first_edit {
+            return Ok(());
+        }
+        page.streak =
+            if at == before || at == before + 1 { HOT_STREAK.min(page.streak + 1) } else { 0 };
+        if may_open && has_lost && page.streak == HOT_STREAK && page.inboxes.len() < MAX_INBOXES {
+            let gap = page.gap(if at == before { at } else { at + 1 });
+            if !gap.is_empty() && !page.inboxes.iter().any(|inbox| inbox.span.overlaps(&gap)) {
+                self.open_inbox(leaf, gap)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, tree: VarId, entry: &Entry) -> Result<(), Pause> {
+        let (leaf, _) = self.find(tree, entry, 0)?;
+        if self.firm_page(leaf)?.entries.binary_search(entry).is_err() {
+            self.drain(leaf, |inbox| inbox.span.has(entry))?;
+        }
+        self.shrunk.insert(leaf);
+        let page = self.page_mut(leaf);
+        if let Ok(at) = page.entries.binary_search(entry) {
+            page.entries.remove(at);
+            page.latest -= usize::from(at < page.latest);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! The pages of a tree, and how they are stored.
+
+use smallvec::{SmallVec, smallvec};
+use tessel_wire::{Shape, Value};
+
+use super::inbox::Inbox;
+
+/// A member of a tree. It is at most [`ENTRY_BYTES`] long, and does not start with 255.
+pub type Entry = SmallVec<[u8; 32]>;
+
+/// The most bytes in an [`Entry`].
+pub const ENTRY_BYTES: usize = 2048;
+
+/// The index of a tree's root in its table. The other pages have the 2⁶² indexes from there on.
+pub(super) const ROOT: u64 = Shape::FIELD_COUNTS.end;
+
+/// The entries from `start` up to but not including `end`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// No entry in the span is less than this.
+    pub start: Entry,
+    /// Every entry in the span is less than this.
+    pub end: Entry,
+}
+
+impl Span {
+    /// The span of all entries.
+    pub fn all() -> Self {
+        Self::of_prefix(&[])
+    }
+
+    /// The span of the entries that start with `prefix`.
+    pub fn of_prefix(prefix: &[u8]) -> Self {
+        let end = match prefix.iter().rposition(|&byte| byte != u8::MAX) {
+            Some(last) => prefix[..last].iter().copied().chain([prefix[last] + 1]).collect(),
+            None => smallvec![u8::MAX],
+        };
+        Self { start: prefix.into(), end }
+    }
+
+    /// Whether it can have no entry.
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    /// Whether `entry` is within it.
+    pub fn has(&self, entry: &[u8]) -> bool {
+        *self.start <= *entry && *entry < *self.end
+    }
+
+    /// Leaves out `entry`, and all that a reader going in this direction meets before it.
+    pub fn skip_through(&mut self, entry: &[u8], is_reverse: bool) {
+        if is_reverse {
+            self.end = self.end.clone().min(entry.into());
+        } else {
+            self.start = self.start.clone().max(successor(entry));
+        }
+    }
+
+    pub(super) fn overlaps(&self, other: &Self) -> bool {
+        (&self.start).max(&other.start) < (&self.end).min(&other.end)
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        write_entry(out, &[], &self.start);
+        write_entry(out, &self.start, &self.end);
+    }
+}
+
+/// The least string that is greater than `entry`.
+pub(super) fn successor(entry: &[u8]) -> Entry {
+    entry.iter().copied().chain([0]).collect()
+}
+
+/// A leaf, or an inner page.
+#[derive(Debug, PartialEq)]
+pub(super) struct Page {
+    /// A leaf's is zero.
+    pub level: usize,
+    pub span: Span,
+    /// In ascending order. An inner page has the start of each child's span.
+    pub entries: Vec<Entry>,
+    /// The indexes of an inner page's children.
+    pub children: Vec<u64>,
+    /// A leaf's inboxes, whose spans are within its own.
+    pub inboxes: Vec<Inbox>,
+    /// Where a leaf's latest insertion went, and how many in a row have gone beside the one before.
+    pub latest: usize,
+    pub streak: usize,
+}
+
+impl Clone for Page {
+    /// An entry's own `clone` copies it byte by byte.
+    fn clone(&self) -> Self {
+        let mut entries = Vec::with_capacity(self.entries.len() + 1);
+        entries.extend(self.entries.iter().map(|entry| Entry::from_slice(entry)));
+        let (children, inboxes) = (self.children.clone(), self.inboxes.clone());
+        Self { span: self.span.clone(), entries, children, inboxes, ..*self }
+    }
+}
+
+impl Page {
+    pub fn empty(level: usize, span: Span) -> Self {
+        let (entries, children, inboxes, latest, streak) = Default::default();
+        Self { level, span, entries, children, inboxes, latest, streak }
+    }
+
+    /// From the entry before position `at` up to the one at it. In an inner page, that is a child's span.
+    pub fn gap(&self, at: usize) -> Span {
+        let start = at.checked_sub(1).map_or(&self.span.start, |before| &self.entries[before]);
+        Span { start: start.clone(), end: self.entries.get(at).unwrap_or(&self.span.end).clone() }
+    }
+
+    pub fn entries_in(&self, span: &Span) -> &[Entry] {
+        let rest = &self.entries[self.entries.partition_point(|it| *it < span.start)..];
+        &rest[..rest.partition_point(|it| *it < span.end)]
+    }
+
+    pub fn encode(&self) -> Value {
+        let mut out = Vec::with_capacity(1024);
+        for number in [self.level, self.latest, self.streak, self.inboxes.len(), self.entries.len()]
+        {
+            write_number(&mut out, number);
+        }
+        self.span.write(&mut out);
+        for inbox in &self.inboxes {
+            write_number(&mut out, inbox.number as usize * 2 + usize::from(inbox.is_open));
+            inbox.span.write(&mut out);
+        }
+        let mut before = &self.span.start[..];
+        for entry in &self.entries {
+            write_entry(&mut out, std::mem::replace(&mut before, entry), entry);
+        }
+        out.extend(self.children.iter().flat_map(|child| child.to_be_bytes()));
+        out[..].into()
+    }
+
+    /// The page that `value` holds, unless it is damaged.
+    pub fn decode(value: &Value) -> Option<Self> {
+        let (mut rest, entry) = (Reader(value.bytes()), &mut Vec::with_capacity(64));
+        let [level, latest, streak, inboxes, entries] = [(); 5].map(|()| rest.number());
+        let mut page =
+            Self { latest: latest?, streak: streak?, ..Self::empty(level?, rest.span(entry)?) };
+        for _ in 0..inboxes? {
+            let (number, span) = (rest.number()?, rest.span(entry)?);
+            page.inboxes.push(Inbox { number: number as u64 / 2, is_open: number % 2 == 1, span });
+        }
+        page.entries.reserve(entries?.min(rest.0.len()) + 1);
+        page.span.start[..].clone_into(entry);
+        for _ in 0..entries? {
+            page.entries.push(rest.entry(entry)?);
+        }
+        let (children, []) = rest.0.as_chunks() else { return None };
+        page.children = children.iter().copied().map(u64::from_be_bytes).collect();
+        page.is_sound().then_some(page)
+    }
+
+    fn is_sound(&self) -> bool {
+        let is_linked = match self.level {
+            0 => self.children.is_empty(),
+            _ => {
+                self.children.len() == self.entries.len()
+                    && self.entries.first() == Some(&self.span.start)
+            }
+        };
+        is_linked
+            && self.entries.is_sorted_by(|a, b| a < b)
+            && self.entries_in(&self.span).len() == self.entries.len()
+    }
+}
+
+/// Writes seven bits to a byte, lowest first.
+fn write_number(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// Writes how many bytes `entry` shares with the one `before` it, and then the others.
+fn write_entry(out: &mut Vec<u8>, before: &[u8], entry: &[u8]) {
+    let shared = before.iter().zip(entry).take_while(|(a, b)| a == b).count();
+    write_number(out, shared);
+    write_number(out, entry.len() - shared);
+    out.extend_from_slice(&entry[shared..]);
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl Reader<'_> {
+    fn number(&mut self) -> Option<usize> {
+        let mut number = 0;
+        for shift in [0, 7, 14, 21, 28] {
+            let byte = *self.0.split_off_first()?;
+            number |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    /// Turns `latest` into the entry that follows it, and returns that.
+    fn entry(&mut self, latest: &mut Vec<u8>) -> Option<Entry> {
+        let (shared, more) = (self.number()?, self.number()?);
+        (shared <= latest.len() && shared + more <= ENTRY_BYTES).then_some(())?;
+        latest.truncate(shared);
+        latest.extend_from_slice(self.0.split_off(..more)?);
+        Some(Entry::from_slice(latest))
+    }
+
+    fn span(&mut self, latest: &mut Vec<u8>) -> Option<Span> {
+        Some(Span { start: self.entry(latest)?, end: self.entry(latest)? })
+    }
+}
+
+#[test]
+fn a_page_reads_back_and_no_damage_makes_decoding_panic() {
+    let mut page = Page::empty(0, Span::of_prefix(b"a"));
+    page.entries = [&b"a"[..], b"aa", b"ab\0", &[b'a', 200, 1]].map(Entry::from).into();
+    page.inboxes.push(Inbox { number: (1 << 30) - 1, is_open: true, span: page.gap(4) });
+    let stored = page.encode();
+    assert_eq!(Page::decode(&stored), Some(page));
+    for at in 0..stored.bytes().len() {
+        assert_eq!(Page::decode(&stored.bytes()[..at].into()), None);
+        for byte in [0, 1, 0x7f, 0xff] {
+            let mut damaged = stored.bytes().to_vec();
+            damaged[at] = byte;
+            _ = Page::decode(&damaged[..].into());
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Judges the calls of the [tree load](crate::tree_load) against a plain sorted set.
+//!
+//! - The commits are replayed in the order of their timestamps, and each must have seen the set as it then was.
+//! - A call that changed nothing must have seen one of those states, and missed no commit that had returned.
+//! - A call that is still parked at the end must have seen the final state.
+//! - A call is woken only if some commit has changed a key that it read, or one in a range that it read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use tessel_base::Time;
+use tessel_wire::Priority;
+use tessel_wire::worker::Reason;
+use tessel_worker::Error;
+
+use crate::history::{Commit, History};
+use crate::verdict::{Promise, Verdict};
+
+/// The most attempts that a call may need before it commits or parks.
+const MAX_ATTEMPTS: usize = 60;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Query {
+    pub keys: Range<u64>,
+    pub is_reverse: bool,
+    pub limit: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Deed {
+    Found(Query, Vec<u64>),
+    Set { key: u64, was_there: bool, is_there: bool },
+}
+
+#[derive(Debug)]
+pub(crate) struct TreeAttempt {
+    pub priority: Priority,
+    pub reason: Reason,
+    pub began: Time,
+    pub deeds: Vec<Deed>,
+    pub retried: bool,
+}
+
+pub(crate) struct TreeCall {
+    worker: usize,
+    began: Time,
+    pub ended: Time,
+    pub is_done: bool,
+    /// An error that no fault explains.
+    pub error: Option<Error>,
+    pub attempts: Vec<TreeAttempt>,
+    /// What a call that waits for a change found at first.
+    pub first_found: Option<Vec<u64>>,
+}
+
+impl TreeCall {
+    pub fn new(worker: usize, began: Time) -> Self {
+        let (error, attempts, first_found) = Default::default();
+        Self { worker, began, ended: Time::NEVER, is_done: false, error, attempts, first_found }
+    }
+}
+
+impl TreeAttempt {
+    fn changed_keys(&self) -> impl Iterator<Item = u64> {
+        self.deeds.iter().filter_map(|deed| match *deed {
+            Deed::Set { key, was_there, is_there } if was_there != is_there => Some(key),
+            _ => None,
+        })
+    }
+
+    /// Whether what it saw depends on `key`.
+    fn has_read(&self, key: u64) -> bool {
+        self.deeds.iter().any(|deed| match deed {
+            Deed::Set { key: read, .. } => *read == key,
+            Deed::Found(query, found) => {
+                let is_reached =
+                    |&last: &u64| if query.is_reverse { key >= last } else { key <= last };
+                query.keys.contains(&key) && found.get(query.limit - 1).is_none_or(is_reached)
+            }
+        })
+    }
+
+    /// Whether it would have seen what it saw, had it run on `set`.
+    fn fits(&self, set: &mut BTreeSet<u64>) -> bool {
+        let mut flipped = Vec::new();
+        let fits = self.deeds.iter().all(|deed| match deed {
+            Deed::Found(Query { keys, is_reverse: true, limit }, found) => {
+                set.range(keys.clone()).rev().take(*limit).eq(found)
+            }
+            Deed::Found(Query { keys, limit, .. }, found) => {
+                set.range(keys.clone()).take(*limit).eq(found)
+            }
+            &Deed::Set { key, was_there, is_there } => {
+                let fits = set.contains(&key) == was_there;
+                flipped.extend((was_there != is_there).then(|| flip(set, key)));
+                fits
+            }
+        });
+        flipped.into_iter().for_each(|key| _ = flip(set, key));
+        fits
+    }
+}
+
+fn flip(set: &mut BTreeSet<u64>, key: u64) -> u64 {
+    _ = set.remove(&key) || set.insert(key);
+    key
+}
+
+/// The cluster had been calm for seconds at the time `calm`, and `workers` were running. Returns the rare paths taken.
+pub(crate) fn judge(
+    calls: &[TreeCall],
+    history: &History,
+    (calm, workers): (Time, &[usize]),
+) -> Verdict<Vec<&'static str>> {
+    if let Some(error) = calls.iter().find_map(|call| call.error.as_ref()) {
+        return Promise::Consistent.broken(format!("a call on the trees failed: {error}"));
+    }
+    let (mut commits, mut readers, mut parked) = (Vec::new(), Vec::new(), Vec::new());
+    let applied = BTreeMap::from_iter(
+        history.commits.values().filter(|it| it.timestamp().is_some()).map(|it| (it.attempt, it)),
+    );
+    for (call, last) in calls.iter().filter_map(|call| Some((call, call.attempts.last()?))) {
+        match history.attempt_with(last.priority).and_then(|it| applied.get(&it)) {
+            Some(&commit) => commits.push((commit, call, last)),
+            None if call.is_done && last.changed_keys().next().is_some() => {
+                return Promise::Saved.broken(format!("a call succeeded with no commit: {last:?}"));
+            }
+            None if call.is_done => readers.push((call, last, false)),
+            None if call.ended >= calm && workers.contains(&call.worker) && last.retried => {
+                parked.push(last)
+            }
+            None => {}
+        }
+    }
+    commits.sort_by_key(|(commit, ..)| commit.timestamp());
+    let mut set = BTreeSet::new();
+    for (_, writer, attempt) in &commits {
+        if !attempt.fits(&mut set) {
+            return Promise::InOrder
+                .broken(format!("a commit saw other keys than there were: {attempt:?}"));
+        }
+        attempt.changed_keys().for_each(|key| _ = flip(&mut set, key));
+        for (call, read, has_fitted) in &mut readers {
+            let is_owed = *has_fitted && writer.is_done && writer.ended < call.began;
+            *has_fitted &= !(is_owed && attempt.changed_keys().any(|key| read.has_read(key)));
+            *has_fitted = *has_fitted || read.fits(&mut set);
+        }
+    }
+    if let Some((_, read, _)) = readers.iter().find(|(.., has_fitted)| !has_fitted) {
+        return Promise::InOrder
+            .broken(format!("a call saw keys that were stale, or never all there: {read:?}"));
+    }
+    if let Some(attempt) = parked.iter().find(|it| !it.fits(&mut set)) {
+        return Promise::Woken
+            .broken(format!("a call is still parked, though its keys have changed: {attempt:?}"));
+    }
+    let mut paths = vec!["tree: parked to the end"; parked.len()];
+    for call in calls {
+        paths.extend(judge_reruns(call, &commits)?);
+    }
+    Ok(paths)
+}
+
+fn judge_reruns(
+    call: &TreeCall,
+    commits: &[(&Commit, &TreeCall, &TreeAttempt)],
+) -> Verdict<Option<&'static str>> {
+    if call.attempts.split(|it| it.retried).any(|reruns| reruns.len() > MAX_ATTEMPTS) {
+        return Promise::Progress
+            .broken(format!("a call on the trees took {} attempts", call.attempts.len()));
+    }
+    let mut path = None;
+    for [before, woken] in call.attempts.array_windows().filter(|it| it[1].reason == Reason::Woken)
+    {
+        let is_cause = |(commit, writer, attempt): &(&Commit, &TreeCall, &TreeAttempt)| {
+            let is_timely =
+                commit.sent <= woken.began && (writer.ended >= call.began || !writer.is_done);
+            is_timely && attempt.changed_keys().any(|key| before.has_read(key))
+        };
+        if !commits.iter().any(is_cause) {
+            return Promise::Woken.broken(format!(
+                "nothing that this attempt read has changed, but it was woken: {before:?}"
+            ));
+        }
+        path = Some("tree: woken");
+    }
+    Ok(path)
+}
