@@ -194,6 +194,7 @@ impl Page {
             Kind::WorkQueue
             | Kind::Copied
             | Kind::RecordMap
+            | Kind::OrderedMap
             | Kind::SpreadMap
             | Kind::SpreadVarArray
             | Kind::SpreadCounterArray => (head, true),
@@ -243,6 +244,13 @@ impl Page {
             Kind::RecordMap => {
                 let parts = RecordLayout::stored_in(value).into_iter().flat_map(|it| it.parts);
                 found.extend(parts.map(|part| of.part(part)));
+            }
+            Kind::OrderedMap => {
+                if let Some(layout) = binding::OrderedLayout::stored_in(value) {
+                    found.push(of.part(layout.records));
+                    let trees = layout.orders.iter().flat_map(|order| &order.trees);
+                    found.extend(trees.map(|&tree| of.part(id(Kind::Var, tree, 0))));
+                }
             }
             Kind::Copied => {
                 for copy in Copies::listed_in(value).iter().flat_map(Copies::all) {

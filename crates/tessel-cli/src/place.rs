@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, TArray, TBag, TBoundedBag,
-    TCounter, TMap, TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
-    Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, Range, TArray, TBag, TBoundedBag,
+    TCounter, TMap, TOrderedMap, TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar,
+    TWorkQueue, Tessel, Tx, binding,
 };
 use tessel_wire::{ClusterMap, Shape, frame};
 
@@ -21,6 +21,7 @@ const SHOWN_ELEMENTS: usize = 10;
 const SHOWN_ITEMS: usize = 100;
 
 type AnyMap = TMap<Dynamic, Dynamic>;
+type AnyOrderedMap = TOrderedMap<Dynamic, Dynamic>;
 type AnyRecordMap = TRecordMap<Dynamic, Dynamic>;
 type AnySpreadMap = TSpreadMap<Dynamic, Dynamic>;
 
@@ -56,6 +57,9 @@ impl Place {
                 }
                 (Kind::RecordMap, Step::Key(key)) => {
                     handle.cast::<AnyRecordMap>()?.get(tx, from_json(tessel, key)?).await?
+                }
+                (Kind::OrderedMap, Step::Key(key)) => {
+                    handle.cast::<AnyOrderedMap>()?.get(tx, from_json(tessel, key)?).await?
                 }
                 (Kind::SpreadMap, Step::Key(key)) => {
                     handle.cast::<AnySpreadMap>()?.get(tx, from_json(tessel, key)?).await?
@@ -95,6 +99,9 @@ impl Place {
             limit.unwrap_or(if is_array(handle.kind()) { SHOWN_ELEMENTS } else { SHOWN_ITEMS });
         if handle.kind() == Kind::WorkQueue {
             return work_queue(tessel, tx, handle, most).await;
+        }
+        if handle.kind() == Kind::OrderedMap {
+            return ordered_map(tx, handle.cast()?, most).await;
         }
         let Some(length) = length(tx, handle).await? else { return single(tx, handle).await };
         let first = match handle.kind() {
@@ -149,6 +156,20 @@ async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) 
         DEAD_LETTERS: dead.len(tx).await?,
         "dead_letters_id": dead.id().to_string(),
     }))
+}
+
+/// A map's first entries in the order of its keys, and the keys that come first in each index.
+async fn ordered_map(tx: &Tx, map: AnyOrderedMap, limit: usize) -> Attempt<Value> {
+    let first = map.range(tx, Range::all().limit(limit)).await?;
+    let first = Value::from_iter(first.iter().map(|(key, it)| json!([to_json(key), to_json(it)])));
+    let mut shown = json!({ "length": map.len(tx).await?, "first": first });
+    let layout = binding::OrderedLayout::stored_in(&binding::read(tx, map.id().key()).await?);
+    for index in layout.iter().flat_map(|it| &it.orders[1..]) {
+        let first = map.range(tx, Range::by(&index.name).limit(limit)).await?;
+        let keys = Value::from_iter(first.iter().map(|(key, _)| to_json(key)));
+        shown["indexes"][&index.name] = json!({ "fields": index.fields, "first_keys": keys });
+    }
+    Ok(shown)
 }
 
 /// What a variable that is no collection holds.

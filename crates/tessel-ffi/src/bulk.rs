@@ -3,7 +3,9 @@
 //! A request has the keys in one list and the values in another, since only keys are encoded with marks.
 
 use tessel::binding::{Loader, next_chunk_len};
-use tessel::{AnyHandle, AnyMap, Dynamic, Error, Kind, TMap, TRecordMap, TSpreadMap, Tessel};
+use tessel::{
+    AnyHandle, AnyMap, Dynamic, Error, Kind, TMap, TOrderedMap, TRecordMap, TSpreadMap, Tessel,
+};
 
 use crate::Arguments;
 
@@ -40,6 +42,7 @@ pub async fn load(tessel: Tessel, mut args: Arguments) -> Result<Dynamic, Error>
     match map.kind() {
         Kind::SpreadMap => store::<TSpreadMap<_, _>>(&tessel, &map, chunk).await?,
         Kind::RecordMap => store::<TRecordMap<_, _>>(&tessel, &map, chunk).await?,
+        Kind::OrderedMap => store::<TOrderedMap<_, _>>(&tessel, &map, chunk).await?,
         _ => store::<TMap<_, _>>(&tessel, &map, chunk).await?,
     }
     Ok(next_len.into())

@@ -24,6 +24,7 @@ pub mod holds;
 pub mod later;
 mod limit;
 pub mod operations;
+mod ordered;
 pub mod reply;
 mod scan;
 

@@ -9,13 +9,13 @@ use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
     AnyHandle, AnyMap, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome,
-    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem,
-    TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
+    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue,
+    TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
 use crate::bulk::found;
 use crate::later::{self, Results};
-use crate::{Arguments, ErrorKind, Fault, reply};
+use crate::{Arguments, ErrorKind, Fault, ordered, reply};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
@@ -45,6 +45,8 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
         "copied" => tx.copied(&args.hosts()?, args.value())?.erase(),
         "record_map" => new_record_map(tx, &[tx.home()], args)?,
         "spread_record_map" => new_record_map(tx, &hosts_or_all(tx, &mut args)?, args)?,
+        "ordered_map" => ordered::create(tx, &[tx.home()], args)?,
+        "spread_ordered_map" => ordered::create(tx, &hosts_or_all(tx, &mut args)?, args)?,
         _ => return unknown(kind),
     })
 }
@@ -79,7 +81,7 @@ pub const NEVER_WAIT: [&str; 12] = [
 /// The word that the requests on this kind start with. Kinds that have the same verbs share one.
 pub fn prefix(kind: Kind) -> &'static str {
     match kind {
-        Kind::SpreadMap | Kind::RecordMap => Kind::Map.word(),
+        Kind::SpreadMap | Kind::RecordMap | Kind::OrderedMap => Kind::Map.word(),
         Kind::SpreadVarArray | Kind::SpreadCounterArray => "spread-array",
         other => other.word(),
     }
@@ -111,6 +113,10 @@ pub async fn apply(
         }
         Kind::Copied => Box::pin(copied(tx, target.cast()?, verb, args)).await,
         Kind::RecordMap => Box::pin(record_map(tx, target.cast()?, verb, args)).await,
+        Kind::OrderedMap if ordered::VERBS.contains(&verb) => {
+            Box::pin(ordered::read(tx, target.cast()?, verb, args)).await
+        }
+        Kind::OrderedMap => Box::pin(ordered_map(tx, target.cast()?, verb, args)).await,
         Kind::BoundedBag => Box::pin(bounded_bag(tx, target.cast()?, verb, args)).await,
         Kind::Timer => Box::pin(timer(tx, target.cast()?, verb, args)).await,
         Kind::WorkQueue => Box::pin(work_queue(tx, target.cast()?, verb, args)).await,
@@ -312,30 +318,41 @@ macro_rules! map_verbs {
 map_verbs!(map, TMap);
 map_verbs!(spread_map, TSpreadMap);
 map_verbs!(whole_records, TRecordMap);
+map_verbs!(whole_ordered, TOrderedMap);
 
-async fn record_map(
-    tx: &Tx,
-    map: TRecordMap<Dynamic, Dynamic>,
-    verb: &str,
-    mut args: Arguments,
-) -> Attempt<Dynamic> {
-    match verb {
-        "add" => map.add(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
-        "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
-        "deduct" => map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
-        "check_field" => {
-            let (key, field) = (args.value(), args.text()?);
-            let least = args.optional(Arguments::number)?.unwrap_or(i64::MIN);
-            let most = args.optional(Arguments::number)?.unwrap_or(i64::MAX);
-            map.check_field(tx, key, &field, least..=most).await.map(nil)
+/// Defines the verbs of a kind of map that may have counter fields.
+macro_rules! field_verbs {
+    ($name:ident, $kind:ident, $whole:ident) => {
+        async fn $name(
+            tx: &Tx,
+            map: $kind<Dynamic, Dynamic>,
+            verb: &str,
+            mut args: Arguments,
+        ) -> Attempt<Dynamic> {
+            match verb {
+                "add" => map.add(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+                "take" => map.take(tx, args.value(), &args.text()?, args.number()?).await.map(nil),
+                "deduct" => {
+                    map.deduct(tx, args.value(), &args.text()?, args.number()?).await.map(nil)
+                }
+                "check_field" => {
+                    let (key, field) = (args.value(), args.text()?);
+                    let least = args.optional(Arguments::number)?.unwrap_or(i64::MIN);
+                    let most = args.optional(Arguments::number)?.unwrap_or(i64::MAX);
+                    map.check_field(tx, key, &field, least..=most).await.map(nil)
+                }
+                "field" => map.field(tx, args.value(), &args.text()?).await,
+                "field_many" => {
+                    map.field_many(tx, &args.values()?, &args.text()?).await.map(Dynamic::Array)
+                }
+                _ => $whole(tx, map, verb, args).await,
+            }
         }
-        "field" => map.field(tx, args.value(), &args.text()?).await,
-        "field_many" => {
-            map.field_many(tx, &args.values()?, &args.text()?).await.map(Dynamic::Array)
-        }
-        _ => whole_records(tx, map, verb, args).await,
-    }
+    };
 }
+
+field_verbs!(record_map, TRecordMap, whole_records);
+field_verbs!(ordered_map, TOrderedMap, whole_ordered);
 
 async fn spread_array(
     tx: &Tx,

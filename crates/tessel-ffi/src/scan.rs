@@ -3,7 +3,7 @@
 use rmpv::ext::{from_value, to_value};
 use tessel::{
     AnyHandle, Attempt, Collection, Dynamic, Error, Kind, TArray, TBag, TBoundedBag, TCounter,
-    TMap, TQueue, TRecordMap, TSpreadArray, TSpreadMap, TVar, Tx,
+    TMap, TOrderedMap, TQueue, TRecordMap, TSpreadArray, TSpreadMap, TVar, Tx,
 };
 
 use crate::Arguments;
@@ -19,6 +19,7 @@ pub async fn scan(tx: &Tx, target: &AnyHandle, mut args: Arguments) -> Attempt<D
         Kind::Map => page::<TMap<_, _>>(from, entries).await,
         Kind::SpreadMap => page::<TSpreadMap<_, _>>(from, entries).await,
         Kind::RecordMap => page::<TRecordMap<_, _>>(from, entries).await,
+        Kind::OrderedMap => page::<TOrderedMap<_, _>>(from, entries).await,
         Kind::VarArray => page::<TArray<Var>>(from, elements).await,
         Kind::CounterArray => page::<TArray<TCounter>>(from, elements).await,
         Kind::SpreadVarArray => page::<TSpreadArray<Var>>(from, elements).await,

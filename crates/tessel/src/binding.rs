@@ -14,6 +14,7 @@ pub use crate::handle::holding::Opaque;
 use crate::key::index_of;
 pub use crate::key::orders::may_lose_key;
 pub use crate::key::{Mark, Placing};
+pub use crate::kinds::ordered_map::layout::{Order, OrderedLayout};
 pub use crate::kinds::record_map::layout::RecordLayout;
 pub use crate::kinds::respread::{Respread, parts_of_spread, respread};
 pub use crate::kinds::spread::place_of as part_of_spread_map;

@@ -39,9 +39,9 @@ use tokio::sync::Notify;
 use crate::NodeOptions;
 use crate::link::Link;
 use crate::{
-    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, TArray,
-    TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TQueue, TRecordMap, TSem,
-    TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
+    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, Outcome, Result, Schema,
+    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue,
+    TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue,
 };
 
 thread_local! {
@@ -185,6 +185,8 @@ impl Tessel {
         fn timer() -> Result<TTimer>;
         fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
         fn copied<T: Serialize>(value: T) -> Result<TCopied<T>>;
+        fn ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
+        fn spread_ordered_map<K, V>(schema: &Schema) -> Result<TOrderedMap<K, V>>;
         fn record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_record_map<K, V>(counters: &[&str]) -> Result<TRecordMap<K, V>>;
         fn spread_map<K, V>() -> Result<TSpreadMap<K, V>>;

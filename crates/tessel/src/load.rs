@@ -36,6 +36,9 @@ pub trait AnyMap: Handle {
     type Key;
     /// The type of its values.
     type Value;
+    /// Whether large inserts of different keys into one part may conflict.
+    #[doc(hidden)]
+    const INSERTS_CONFLICT: bool = false;
 
     /// Inserts these in order, and returns the value that each replaces. If it fails, it changes nothing.
     #[doc(hidden)]
@@ -45,9 +48,9 @@ pub trait AnyMap: Handle {
         entries: &[(impl Serialize, impl Borrow<Self::Value>)],
     ) -> impl Future<Output = Attempt<Vec<Option<Self::Value>>>>;
 
-    /// How many parts divide the keys' hashes evenly, or `None` if inserts of different keys may conflict.
+    /// How many parts divide the keys' hashes evenly.
     #[doc(hidden)]
-    fn part_count(&self, tx: &Tx) -> impl Future<Output = Attempt<Option<usize>>>;
+    fn part_count(&self, tx: &Tx) -> impl Future<Output = Attempt<usize>>;
 }
 
 impl Tx {
@@ -130,7 +133,7 @@ fn how_many_fit(entries: &[impl Serialize], (most, bytes): (usize, usize)) -> us
 pub struct Loader<M> {
     tessel: Tessel,
     map: M,
-    parts: Option<usize>,
+    parts: usize,
 }
 
 impl<M> Loader<M>
@@ -164,7 +167,8 @@ where
     fn store_chunk(&self, chunk: &[(M::Key, M::Value)], stop: &watch::Receiver<()>) -> Result<()> {
         let batch_len = how_many_fit(chunk, TRANSACTION);
         let threads = chunk.len().div_ceil(batch_len).clamp(1, THREADS);
-        let count = self.parts.map_or(1, |parts| threads.next_multiple_of(parts));
+        let count =
+            if M::INSERTS_CONFLICT { self.parts } else { threads.next_multiple_of(self.parts) };
         let mut ranges = vec![Vec::new(); count];
         for (key, value) in chunk {
             let hash = Canonical::in_cluster(self.tessel.cluster(), key)?.place.index;

@@ -82,6 +82,10 @@ impl Tx {
                 self.parts_of(collection).await?.to_vec()
             }
             Kind::RecordMap => self.layout_of(collection).await?.parts.clone(),
+            Kind::OrderedMap => {
+                let records = collection.part(self.orders_of(collection).await?.records);
+                self.layout_of(&records).await?.parts.clone()
+            }
             _ => vec![self.admit(collection)?],
         })
     }

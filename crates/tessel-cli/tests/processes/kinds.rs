@@ -1,9 +1,9 @@
-//! Copied variables and record maps in an operator's commands.
+//! Copied variables, record maps and ordered maps in an operator's commands.
 
 use std::fs;
 
 use serde_json::{Value, json};
-use tessel::{TCopied, TRecordMap, Tessel};
+use tessel::{Range, Schema, TCopied, TOrderedMap, TRecordMap, Tessel};
 
 use crate::rig::{Rig, Up, in_time, text};
 
@@ -47,5 +47,49 @@ async fn copied_variables_and_counter_fields_are_shown_and_restored() {
         }
         let rest = new.atomically(async |tx| Ok((bins.len(tx).await?, lone.read(tx).await?)));
         assert_eq!(in_time(rest).await.unwrap(), (19, 9));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_ordered_map_is_shown_and_restored_with_its_index() {
+    let rig = Rig::new(3);
+    let old = rig.worker(0).await;
+    let schema = Schema::new().index("expiry", &["day"]).counter("count");
+    let lots = old.spread_ordered_map::<i64, Value>(&schema).await.unwrap();
+    old.register("lots", &lots).await.unwrap();
+    // Keys that ascend from many calls at once leave some entries in inboxes.
+    for first in (0..900).step_by(30) {
+        let insert = async |n: i64| {
+            old.atomically(async |tx| lots.insert(tx, n, json!({ "count": 1, "day": -n })).await)
+                .await
+                .unwrap()
+        };
+        in_time(futures_util::future::join_all((first..first + 30).map(insert))).await;
+    }
+    let shown = rig.tessel(&["get", "lots"]).json();
+    assert_eq!(
+        [&shown["length"], &shown["first"][10][0], &shown["indexes"]["expiry"]["first_keys"][0]],
+        [900, 10, 899]
+    );
+    assert_eq!(rig.tessel(&["get", "lots[7]"]).json(), json!({ "count": 1, "day": -7 }));
+
+    let [backup, dump] = ["backup", "dump"].map(|name| rig.dir.path().join(name));
+    rig.tessel(&["backup", text(&backup)]).ok();
+    fs::write(&dump, rig.tessel(&["dump"]).ok().replace(r#""day":-899}"#, r#""day":1}"#)).unwrap();
+    for (file, nodes, edits) in [(backup, 2, 0), (dump, 4, 1)] {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), nodes, &["--restore", text(&file)]);
+        let new = Tessel::connect(up.addresses()).await.unwrap();
+        let lots: TOrderedMap<i64, Value> = new.lookup("lots").await.unwrap();
+        in_time(new.atomically(async |tx| lots.remove(tx, 0).await)).await.unwrap();
+        let keys = async |range: Range| {
+            let found =
+                in_time(new.atomically(async |tx| lots.range(tx, range.clone()).await)).await;
+            Vec::from_iter(found.unwrap().into_iter().map(|(key, _)| key))
+        };
+        let mut by_day = Vec::from_iter((1..900).rev());
+        by_day.rotate_left(edits);
+        assert_eq!(keys(Range::all()).await, Vec::from_iter(1..900));
+        assert_eq!(keys(Range::by("expiry")).await, by_day);
     }
 }

@@ -50,10 +50,12 @@ pub enum Kind {
     Copied = 17,
     /// A [`TRecordMap`](crate::TRecordMap).
     RecordMap = 18,
+    /// A [`TOrderedMap`](crate::TOrderedMap).
+    OrderedMap = 19,
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 19] = [
+    pub(super) const ALL: [Self; 20] = [
         Self::Var,
         Self::Counter,
         Self::Bag,
@@ -73,6 +75,7 @@ impl Kind {
         Self::SpreadCounterArray,
         Self::Copied,
         Self::RecordMap,
+        Self::OrderedMap,
     ];
 
     /// Its name in ids, such as `var` or `counter-array`.
@@ -97,6 +100,7 @@ impl Kind {
             Self::SpreadCounterArray => "spread-counter-array",
             Self::Copied => "copied",
             Self::RecordMap => "record-map",
+            Self::OrderedMap => "ordered-map",
         }
     }
 }

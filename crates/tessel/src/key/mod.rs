@@ -6,6 +6,7 @@
 
 pub(crate) mod marking;
 pub(crate) mod orders;
+pub(crate) mod sorting;
 mod text;
 
 use serde::Serialize;

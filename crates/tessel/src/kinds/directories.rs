@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tessel_wire::{Value, VarId};
 
+use super::ordered_map::layout::OrderedLayout;
 use super::record_map::layout::RecordLayout;
 use crate::{Attempt, Id, Result, Tx};
 
@@ -17,6 +18,7 @@ const MAX_DIRECTORIES: usize = 4096;
 pub(crate) struct Directories {
     pub(super) parts: Remembered<[Id]>,
     pub(super) layouts: Remembered<RecordLayout>,
+    pub(super) orders: Remembered<OrderedLayout>,
 }
 
 /// The contents of some variables that change only when their collections are spread anew.

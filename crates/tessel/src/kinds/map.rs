@@ -126,8 +126,8 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TMap<K, V> {
         })
     }
 
-    async fn part_count(&self, _: &Tx) -> Attempt<Option<usize>> {
-        Ok(Some(1))
+    async fn part_count(&self, _: &Tx) -> Attempt<usize> {
+        Ok(1)
     }
 }
 

@@ -173,8 +173,8 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TSpreadMap<K, V> {
         })
     }
 
-    async fn part_count(&self, tx: &Tx) -> Attempt<Option<usize>> {
-        Ok(Some(tx.parts_of(&self.any).await?.len()))
+    async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
+        Ok(tx.parts_of(&self.any).await?.len())
     }
 }
 

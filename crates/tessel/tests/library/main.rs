@@ -14,6 +14,7 @@ mod mistakes;
 mod models;
 mod names;
 mod nodes;
+mod ordered_maps;
 mod record_maps;
 mod respreading;
 mod semantics;

@@ -1,5 +1,5 @@
 //! Laying out the maps of a dump. Only keys and values are taken from its lines. An entry's index,
-//! its part of a spread map, and each map's counts are derived from those.
+//! its part of a spread map, each map's counts and an ordered map's trees are derived from those.
 //!
 //! An entry stays at an index that an earlier version chose for it, since the program that wrote
 //! it may know that its key holds a set or a time, and so would not look for it anywhere else.
@@ -11,7 +11,7 @@ use tessel::binding::{self, Placing, RecordLayout};
 use tessel::{Dynamic, Kind};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Key, Shape, Value, VarId};
-use tessel_worker::stored_field;
+use tessel_worker::{stored_field, tree};
 
 use super::FIRST;
 use super::outline::{Outline, Room};
@@ -26,6 +26,10 @@ pub struct Maps {
     vacated: BTreeSet<Key>,
     /// The cells of the entries whose lines had no index for them, or a wrong one.
     added: BTreeSet<Key>,
+    /// The entries of each tree that has yet to be built.
+    trees: BTreeMap<VarId, Vec<tree::Entry>>,
+    /// The pages of the latest tree that have yet to be given.
+    pages: Vec<(Key, Value)>,
 }
 
 #[derive(Default)]
@@ -36,7 +40,8 @@ struct Map {
 
 impl Maps {
     pub fn new(values: Values) -> Self {
-        Self { values, maps: BTreeMap::new(), vacated: BTreeSet::new(), added: BTreeSet::new() }
+        let (maps, vacated, added, trees, pages) = Default::default();
+        Self { values, maps, vacated, added, trees, pages }
     }
 
     /// Creates a map, unless that has been done for an entry which came before the map's own line.
@@ -108,6 +113,15 @@ impl Maps {
         {
             let placing = Placing::of(self.values.0, &given)?;
             let table = layout.table_for(placing.index);
+            if let Some(orders) = outline.orders_of(var) {
+                for (tree, entry) in orders.entries_for(&placing.key, placing.index, &record)? {
+                    ensure!(
+                        matches!(outline.get(tree), Some((_, Room::Tree))),
+                        "its index {tree} is not created"
+                    );
+                    self.trees.entry(tree).or_default().push(entry);
+                }
+            }
             let mut cells = Vec::new();
             for (index, count) in layout.split(placing.hashed().bytes(), &mut record)? {
                 cells.push((index, Content::Count(stored_field(table.at(index), Some(count))?)));
@@ -136,6 +150,16 @@ impl Maps {
         ensure!(is_map, "the entry belongs in {var}, which is not created as a map");
         self.create(var, shape, part);
         Ok(self.maps.get_mut(&var).expect("it is created"))
+    }
+
+    /// One more page of a tree, once every entry has been added.
+    pub fn next_page(&mut self) -> Option<(Key, Value)> {
+        if self.pages.is_empty() {
+            let (var, entries) = self.trees.pop_first()?;
+            self.pages
+                .extend(tree::build(entries).into_iter().map(|(at, page)| (var.at(at), page)));
+        }
+        self.pages.pop()
     }
 
     /// The length of one more map, once every entry has been added.

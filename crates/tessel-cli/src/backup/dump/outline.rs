@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use tessel::binding::RecordLayout;
+use tessel::binding::{OrderedLayout, RecordLayout};
 use tessel::{Id, Kind, binding};
 use tessel_wire::{Content, Shape, Value, VarId};
 use tessel_worker::{Copies, HostCopy, WorkQueue};
@@ -27,6 +27,8 @@ pub struct Outline {
     spread_maps: HashMap<VarId, Arc<[Id]>>,
     /// The layout of the record map that a table is a part of.
     record_maps: HashMap<VarId, Arc<RecordLayout>>,
+    /// The layout of the ordered map whose records a table has.
+    ordered_maps: HashMap<VarId, Arc<OrderedLayout>>,
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
@@ -43,9 +45,13 @@ pub enum Room {
     WorkQueue,
     /// A value that lists the parts and the counter fields of a record map.
     Layout(Arc<RecordLayout>),
+    /// A value that lists the record map and the trees of an ordered map.
+    Orders(Arc<OrderedLayout>),
     /// A value that has no bytes, and refers to the copies of a copied variable.
     Copies(Copies),
     Records,
+    /// A table that has a tree of an ordered map. Its cells are derived from the records.
+    Tree,
     Array {
         len: u64,
         of_counts: bool,
@@ -65,6 +71,7 @@ impl Outline {
             handles.extend(found.into_iter().flatten());
         }
         outline.tell_copies_from_work_queues();
+        outline.find_ordered_maps();
         for id in handles.iter().filter(|id| id.kind() == Kind::SpreadMap) {
             if let Some((_, Room::Parts(parts))) = outline.variables.get(&id.variable()) {
                 outline.spread_maps.extend(parts.iter().map(|it| (it.variable(), parts.clone())));
@@ -87,6 +94,26 @@ impl Outline {
         };
         let roots = Vec::from_iter(self.variables.iter().filter_map(as_copies));
         self.variables.extend(roots);
+    }
+
+    /// Tells the tables that have an ordered map's records from those that have its trees.
+    fn find_ordered_maps(&mut self) {
+        let mut trees = Vec::new();
+        for (_, room) in self.variables.values() {
+            if let Room::Orders(layout) = room
+                && let Some((_, Room::Layout(records))) =
+                    self.variables.get(&layout.records.variable())
+            {
+                self.ordered_maps
+                    .extend(records.parts.iter().map(|it| (it.variable(), layout.clone())));
+                trees.extend(layout.orders.iter().flat_map(|order| order.trees.clone()));
+            }
+        }
+        for tree in trees {
+            if let Some((_, room @ Room::Records)) = self.variables.get_mut(&tree) {
+                *room = Room::Tree;
+            }
+        }
     }
 
     /// Returns the handles in the line.
@@ -131,6 +158,11 @@ impl Outline {
         self.record_maps.get(&table).map(Arc::as_ref)
     }
 
+    /// The layout of the ordered map whose records `table` has.
+    pub fn orders_of(&self, table: VarId) -> Option<&OrderedLayout> {
+        self.ordered_maps.get(&table).map(Arc::as_ref)
+    }
+
     /// Whether some handle in the dump fits the whole of this variable. If so, the variable is as
     /// it was meant to be, and a handle that does not fit may have been stored so, from text.
     pub fn is_vouched_for(&self, var: VarId) -> bool {
@@ -158,6 +190,12 @@ impl Outline {
                     first.stamp.var,
                     first.value.var
                 );
+            }
+        }
+        if let (Kind::OrderedMap, Room::Orders(layout)) = (id.kind(), room) {
+            for &tree in layout.orders.iter().flat_map(|order| &order.trees) {
+                let is_tree = matches!(self.get(tree), Some((_, Room::Tree)));
+                ensure!(is_tree, "{id} needs {tree} to be created with the kind `records`");
             }
         }
         if id.kind() == Kind::WorkQueue {
@@ -189,6 +227,9 @@ impl Room {
                 _ if let Some(layout) = RecordLayout::stored_in(value) => {
                     Self::Layout(layout.into())
                 }
+                _ if let Some(layout) = OrderedLayout::stored_in(value) => {
+                    Self::Orders(layout.into())
+                }
                 _ => Self::Value,
             },
             Shape::Array { len, fill } => {
@@ -209,7 +250,12 @@ impl Room {
         match (id.kind(), self) {
             (
                 Kind::Var | Kind::MVar,
-                Self::Value | Self::Parts(_) | Self::WorkQueue | Self::Layout(_) | Self::Copies(_),
+                Self::Value
+                | Self::Parts(_)
+                | Self::WorkQueue
+                | Self::Layout(_)
+                | Self::Orders(_)
+                | Self::Copies(_),
             )
             | (Kind::Counter | Kind::Sem, Self::Count) => extent == 0,
             (Kind::Var | Kind::MVar, Self::Array { len, of_counts: false })
@@ -220,7 +266,8 @@ impl Room {
             (Kind::Bag | Kind::BoundedBag, Self::Bag(most)) | (Kind::Queue, Self::Queue(most)) => {
                 *most == capacity
             }
-            (Kind::Map, Self::Map | Self::Records)
+            (Kind::Map, Self::Map | Self::Records | Self::Tree)
+            | (Kind::OrderedMap, Self::Orders(_))
             | (Kind::RecordMap, Self::Layout(_))
             | (Kind::Copied, Self::Copies(_))
             | (Kind::Timer | Kind::Lease, Self::Timer)
@@ -249,7 +296,8 @@ impl fmt::Display for Room {
             Self::Count => write!(f, "a cell with a `count`"),
             Self::Copies(_) => write!(f, "a copied variable"),
             Self::Records => write!(f, "a part of a record map"),
-            Self::Value | Self::Parts(_) | Self::Layout(_) => {
+            Self::Tree => write!(f, "an index, which a restore fills"),
+            Self::Value | Self::Parts(_) | Self::Layout(_) | Self::Orders(_) => {
                 write!(f, "a cell with a `value` and no `count`")
             }
             Self::WorkQueue => write!(f, "a work queue"),

@@ -92,6 +92,12 @@ impl Reader {
         }
         part.extend(std::iter::from_fn(|| self.maps.next_length()).take(LENGTHS_PER_PART));
         while bytes < PART_BYTES
+            && let Some((key, page)) = self.maps.next_page()
+        {
+            bytes += page.weight();
+            part.push(Mutation::Cell(key, Cell { version: FIRST, content: Content::Value(page) }));
+        }
+        while bytes < PART_BYTES
             && let Some((index, names)) = self.names.pop_first()
         {
             let pair = |(name, id): (_, Id)| json!([name, { "$ref": id.to_string() }]);

@@ -119,7 +119,10 @@ impl<W: Write> Writer<W> {
                 self.counts.note(var.at(index), stored);
                 return Ok(());
             }
-            (Some(Shape::RecordTable), Content::Value(cell)) if !is_empty => {
+            // The cells of an ordered map's trees are left out. None of them is an array.
+            (Some(Shape::RecordTable), Content::Value(cell))
+                if cell.bytes().first() >= Some(&0x80) =>
+            {
                 let records = Content::Value(self.counts.join(var, cell)?);
                 return self.line(json!({ "in": var.to_string() }), Some(records));
             }

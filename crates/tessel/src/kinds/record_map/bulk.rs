@@ -62,7 +62,7 @@ impl<K, V: Serialize + DeserializeOwned> AnyMap for TRecordMap<K, V> {
         })
     }
 
-    async fn part_count(&self, tx: &Tx) -> Attempt<Option<usize>> {
-        Ok(Some(tx.layout_of(&self.any).await?.parts.len()))
+    async fn part_count(&self, tx: &Tx) -> Attempt<usize> {
+        Ok(tx.layout_of(&self.any).await?.parts.len())
     }
 }

@@ -2,7 +2,7 @@
 
 mod bulk;
 pub(crate) mod layout;
-mod slot;
+pub(super) mod slot;
 
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Shape, Value, VarId};
+use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
@@ -201,7 +201,7 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
         loaded.record()?.map(|record| self.typed(tx, &record)).transpose()
     }
 
-    fn exchange(
+    pub(super) fn exchange(
         &self,
         tx: &Tx,
         slot: &Slot,
@@ -210,10 +210,13 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     ) -> Attempt<Option<V>> {
         // The old record is decoded first, so that a write which would drop its fields is refused.
         let old = self.record_of(tx, &loaded)?;
-        let dynamic =
-            |new: &V| value::decode(&tx.encode_over(new, Some(self.id().var))?.0, self.id());
-        slot.replace(loaded, new.map(|new| dynamic(new.borrow())).transpose()?)?;
+        slot.replace(loaded, new.map(|new| self.untyped(tx, new.borrow())).transpose()?)?;
         Ok(old)
+    }
+
+    /// A record that is about to be stored.
+    pub(super) fn untyped(&self, tx: &Tx, record: &V) -> Result<Dynamic> {
+        value::decode(&tx.encode_over(record, Some(self.id().var))?.0, self.id())
     }
 
     /// See [`TMap::len`](crate::TMap::len). It involves every host of the map.
@@ -241,20 +244,31 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TRecordMa
             let table = parts[place].var;
             let listing = tx.core.list(table, RecordLayout::record_index(from.0)).await?;
             let cells = Vec::from_iter(listing.indexes.iter().map(|&index| table.at(index)));
-            let entries = self.whole_entries(tx, table, &tx.core.read_many(&cells).await?).await?;
+            let entries = self.entries_at(tx, &cells).await?;
             let next = listing.next.map(RecordLayout::first_hash_at);
             let next = next.or_else(|| first_index(place + 1, parts.len()));
             Ok((entries, next.map(Cursor)))
         })
     }
 
-    /// The entries in these cells of `table`, with their counts.
-    async fn whole_entries(&self, tx: &Tx, table: VarId, cells: &[Value]) -> Attempt<Vec<(K, V)>> {
-        let mut entries = Vec::with_capacity(cells.len());
-        for stored in cells {
+    /// Reads the entries in these cells, with their counts.
+    pub(super) async fn entries_at(&self, tx: &Tx, cells: &[Key]) -> Attempt<Vec<(K, V)>> {
+        self.whole_entries(tx, |nth| cells[nth].var, &tx.core.read_many(cells).await?).await
+    }
+
+    /// The entries in the cells that hold these values, with their counts. `table` gives each cell's table.
+    async fn whole_entries(
+        &self,
+        tx: &Tx,
+        table: impl Fn(usize) -> VarId,
+        cells: &[Value],
+    ) -> Attempt<Vec<(K, V)>> {
+        let (mut entries, mut tables) = (Vec::with_capacity(cells.len()), Vec::new());
+        for (nth, stored) in cells.iter().enumerate() {
             entries.append(&mut entries_in(stored, self.id())?);
+            tables.resize(entries.len(), table(nth));
         }
-        fill_counts(tx, table, &mut entries).await?;
+        fill_counts(tx, &tables, &mut entries).await?;
         let typed = |(key, record): &_| Ok((self.typed(tx, key)?, self.typed(tx, record)?));
         entries.iter().map(typed).collect()
     }
@@ -266,7 +280,7 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        self.whole_entries(tx, page.part.var, page.values()?).await
+        self.whole_entries(tx, |_| page.part.var, page.values()?).await
     }
 }
 
@@ -287,10 +301,21 @@ impl Tx {
             let why = "a record map needs at least one host, and at least one counter field";
             return Err(Error::Invalid(why.into()).into());
         }
-        let part = |&host: &HostId| self.on(host).create(Kind::Map, 0, Shape::RecordTable);
-        let parts = hosts.iter().map(part).collect::<Attempt<Vec<AnyHandle>>>()?;
-        let layout = self.encode(&(parts, BTreeSet::from_iter(counters)))?;
+        self.record_map_on(hosts, counters)
+    }
+
+    pub(super) fn record_map_on<K, V>(
+        &self,
+        hosts: &[HostId],
+        counters: &[&str],
+    ) -> Attempt<TRecordMap<K, V>> {
+        let layout = self.encode(&(self.record_tables(hosts)?, BTreeSet::from_iter(counters)))?;
         self.create(Kind::RecordMap, 0, Shape::One(Content::Value(layout)))
+    }
+
+    /// Creates a record table on each of `hosts`.
+    pub(super) fn record_tables(&self, hosts: &[HostId]) -> Attempt<Vec<AnyHandle>> {
+        hosts.iter().map(|&host| self.on(host).create(Kind::Map, 0, Shape::RecordTable)).collect()
     }
 
     pub(crate) async fn layout_of(&self, map: &AnyHandle) -> Attempt<Arc<RecordLayout>> {

@@ -19,7 +19,7 @@ const ONE_ENTRY: &[u8] = &[0x91, 0x92];
 pub(super) type Entries = Vec<(Dynamic, Dynamic)>;
 
 /// Where the record for one key is, or would be.
-pub(super) struct Slot<'a> {
+pub(crate) struct Slot<'a> {
     tx: &'a Tx,
     map: Id,
     layout: Arc<RecordLayout>,
@@ -28,7 +28,7 @@ pub(super) struct Slot<'a> {
 }
 
 /// What a slot holds.
-pub(super) struct Loaded {
+pub(crate) struct Loaded {
     entry: Option<(Dynamic, Dynamic)>,
     others: Entries,
     counts: Vec<(Key, Option<i64>)>,
@@ -62,6 +62,16 @@ impl<'a> Slot<'a> {
         let table = layout.table_for(key.place.index);
         let cell = table.at(RecordLayout::record_index(key.place.index));
         Ok(Self { tx, map, layout, key, cell })
+    }
+
+    /// The hash of the key.
+    pub fn hash(&self) -> u64 {
+        self.key.place.index
+    }
+
+    /// The cells that [`Self::load`] reads.
+    pub fn cells(&self) -> Result<Vec<Key>> {
+        Ok(self.counters()?.into_iter().chain([self.cell]).collect())
     }
 
     /// The cell of a counter field.
@@ -228,16 +238,18 @@ pub(super) fn entries_in(stored: &Value, map: Id) -> Result<Entries> {
     if stored.bytes().is_empty() { Ok(Vec::new()) } else { value::decode(stored, map) }
 }
 
-/// Replaces the pointers in these records of `table` with their counts, in one round.
+/// Replaces the pointers in these records with their counts, in one round. `tables` has each record's table.
 pub(super) async fn fill_counts(
     tx: &Tx,
-    table: VarId,
+    tables: &[VarId],
     entries: &mut [(Dynamic, Dynamic)],
 ) -> Attempt<()> {
     let (mut cells, mut fields) = (Vec::new(), Vec::new());
-    for (index, field) in entries.iter_mut().flat_map(|it| RecordLayout::pointers(&mut it.1)) {
-        cells.push(table.at(index));
-        fields.push(field);
+    for ((_, record), table) in entries.iter_mut().zip(tables) {
+        for (index, field) in RecordLayout::pointers(record) {
+            cells.push(table.at(index));
+            fields.push(field);
+        }
     }
     let counts = tx.core.count_many(&cells).await?;
     for ((field, stored), cell) in fields.into_iter().zip(counts).zip(cells) {

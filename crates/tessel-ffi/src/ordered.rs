@@ -1,0 +1,83 @@
+//! Making ordered maps, and reading their ranges.
+
+use rmpv::ext::{from_value, to_value};
+use tessel::{AnyHandle, Attempt, Dynamic, Error, HostId, Range, Schema, TOrderedMap, Tx};
+
+use crate::Arguments;
+
+/// The verbs that [`read`] takes.
+pub const VERBS: [&str; 4] = ["range", "range_page", "first", "last"];
+
+/// Makes a map from its indexes, each a name with a list of fields, and the names of its counter fields.
+pub fn create(tx: &Tx, hosts: &[HostId], mut args: Arguments) -> Attempt<AnyHandle> {
+    let mut schema = Schema::new();
+    for (name, mut fields) in named(args.value())? {
+        let fields = fields.list()?.rest(Arguments::text)?;
+        schema = schema.index(&name, &Vec::from_iter(fields.iter().map(String::as_str)));
+    }
+    for field in args.optional(|it| it.list()?.rest(Arguments::text))?.unwrap_or_default() {
+        schema = schema.counter(&field);
+    }
+    Ok(tx.spread_ordered_map::<Dynamic, Dynamic>(hosts, &schema)?.erase())
+}
+
+/// Gives a list of `[key, value]`. For a page it gives that list and a bookmark.
+pub async fn read(
+    tx: &Tx,
+    map: TOrderedMap<Dynamic, Dynamic>,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    let range = range(args.value())?;
+    Ok(match verb {
+        "range" => pairs(map.range(tx, range).await?),
+        "first" => pairs(map.first(tx, range).await?),
+        "last" => pairs(map.last(tx, range).await?),
+        _ => {
+            let (entries, bookmark) = map.range_page(tx, range).await?;
+            Dynamic::Array(vec![pairs(entries), to_value(bookmark)?])
+        }
+    })
+}
+
+fn range(options: Dynamic) -> Result<Range, Error> {
+    let mut options = named(options)?;
+    let index = options.extract_if(.., |(name, _)| name == "index").last();
+    let mut range =
+        index.map_or(Ok(Range::all()), |(_, mut name)| name.text().map(|it| Range::by(&it)))?;
+    for (name, mut given) in options {
+        let wrong = |_| Error::Invalid(format!("a range cannot have that value for `{name}`"));
+        range = match name.as_str() {
+            "start" => range.start(given.value()),
+            "after" => range.after(given.value()),
+            "before" => range.before(given.value()),
+            "through" => range.through(given.value()),
+            "equal" => range.equal(given.value()),
+            "prefix" => range.prefix(given.value()),
+            "limit" => range.limit(given.number()?),
+            "resume" => range.resume(from_value(given.value()).map_err(wrong)?),
+            "reverse" if from_value(given.value()).map_err(wrong)? => range.reverse(),
+            "reverse" => range,
+            _ => return Err(Error::Invalid(format!("a range has no `{name}`"))),
+        };
+    }
+    Ok(range)
+}
+
+/// The entries of a map whose keys are text. Nil has none.
+fn named(map: Dynamic) -> Result<Vec<(String, Arguments)>, Error> {
+    let entries = match map {
+        Dynamic::Map(entries) => entries,
+        Dynamic::Nil => Vec::new(),
+        other => return Err(Error::Invalid(format!("{other} is not a map from names"))),
+    };
+    let entry = |(name, value)| {
+        let mut both = Arguments::from(vec![name, value]);
+        Ok((both.text()?, both))
+    };
+    entries.into_iter().map(entry).collect()
+}
+
+fn pairs(entries: impl IntoIterator<Item = (Dynamic, Dynamic)>) -> Dynamic {
+    entries.into_iter().map(|(key, value)| Dynamic::Array(vec![key, value])).collect()
+}

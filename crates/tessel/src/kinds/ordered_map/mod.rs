@@ -1,0 +1,293 @@
+//! Maps that are sorted by their keys, and by any indexes on their records' fields.
+
+pub(crate) mod layout;
+mod range;
+mod writing;
+
+use std::borrow::Borrow;
+use std::collections::BTreeSet;
+use std::marker::PhantomData;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::{Content, HostId, Shape, Value};
+
+use self::layout::{OrderedLayout, hash_in};
+pub use self::range::{Bookmark, Range};
+use super::map::{Cursor, Page};
+use super::record_map::layout::RecordLayout;
+use crate::handle::typed_handle;
+use crate::{
+    AnyHandle, AsKey, Attempt, Collection, Error, Integer, Kind, Result, TRecordMap, Tessel, Tx,
+};
+
+/// The most indexes on one map.
+const MAX_INDEXES: usize = 16;
+/// The entries in a page of a range that has no limit.
+const PAGE_ENTRIES: usize = 1000;
+
+/// Some of a range's entries, and where they end if there may be more.
+type RangePage<K, V> = (Vec<(K, V)>, Option<Bookmark>);
+
+/// A map that can be read in the order of its keys, or of an index, on one host or spread over several.
+///
+/// A key is text, bytes, a number, a time or a tuple of those. Reading a [`Range`] is serializable like any other
+/// read: it conflicts with a key that is added to the range, and a transaction can [retry](Tx::retry) until one is.
+///
+/// Indexes are declared when the map is created, and every change to an entry updates them in the same commit. A map
+/// may also have counter fields, as a [`TRecordMap`] does.
+///
+/// ```
+/// use tessel::{Range, Schema};
+///
+/// #[derive(serde::Serialize, serde::Deserialize)]
+/// struct Lot {
+///     expires: String,
+/// }
+///
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let schema = Schema::new().index("expiry", &["expires"]);
+/// let lots = tessel.ordered_map::<(u32, u32), Lot>(&schema).await?;
+/// for (bin, expires) in [((12, 1), "2031-05-01"), ((12, 2), "2031-03-01"), ((13, 1), "2031-04-01")] {
+///     let lot = Lot { expires: expires.into() };
+///     tessel.atomically(async |tx| lots.insert(tx, bin, &lot).await).await?;
+/// }
+/// let aisle = tessel.atomically(async |tx| lots.range(tx, Range::all().prefix((12,))).await).await?;
+/// let oldest = tessel.atomically(async |tx| lots.first(tx, Range::by("expiry")).await).await?;
+/// assert_eq!((aisle.len(), oldest.map(|(bin, _)| bin)), (2, Some((12, 2))));
+/// # Ok(()) }
+/// ```
+pub struct TOrderedMap<K, V> {
+    any: AnyHandle,
+    holds: PhantomData<fn(&mut (K, V))>,
+}
+
+typed_handle!([K, V] TOrderedMap<K, V>, Kind::OrderedMap);
+
+/// The indexes and the counter fields of a [`TOrderedMap`]. They are fixed when the map is created.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Schema {
+    indexes: Vec<(String, Vec<String>)>,
+    counters: Vec<String>,
+}
+
+impl Schema {
+    /// No indexes and no counter fields. The map's values may then be of any type.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds an index, which sorts the records by these fields. A record that lacks one sorts first.
+    pub fn index(mut self, name: &str, fields: &[&str]) -> Self {
+        self.indexes.push((name.into(), fields.iter().map(|&field| field.into()).collect()));
+        self
+    }
+
+    /// Makes a field a counter. No index may have it.
+    pub fn counter(mut self, field: &str) -> Self {
+        self.counters.push(field.into());
+        self
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.indexes.len() > MAX_INDEXES {
+            return Err(format!("a map has at most {MAX_INDEXES} indexes"));
+        }
+        let mut names = BTreeSet::from([""]);
+        for (name, fields) in &self.indexes {
+            if !names.insert(name) || fields.is_empty() {
+                return Err(format!(
+                    "the index `{name}` needs a name of its own, and at least one field"
+                ));
+            }
+            if let Some(field) = fields.iter().find(|field| self.counters.contains(field)) {
+                return Err(format!(
+                    "the counter field `{field}` cannot be in an index, since it changes without being read"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Defines the methods that only read, or only change a counter field, and so are those of the record map.
+macro_rules! as_in_a_record_map {
+    ($($name:ident $(<$T:ident: $bound:ident $(+ $more:ident)?>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
+        #[doc = concat!("See [`TRecordMap::", stringify!($name), "`].")]
+        pub fn $name$(<$T: $bound $(+ $more)?>)?(
+            &self, tx: &Tx, $($arg: $type),*
+        ) -> impl Future<Output = Attempt<$result>> {
+            tx.operation(concat!("`TOrderedMap::", stringify!($name), "`"), async move {
+                self.open(tx).await?.1.$name(tx, $($arg),*).await
+            })
+        }
+    )*};
+}
+
+impl<K, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
+    as_in_a_record_map! {
+        get(key: impl AsKey<K>) -> Option<V>;
+        wait_for(key: impl AsKey<K>) -> V;
+        get_many(keys: &[impl AsKey<K>]) -> Vec<Option<V>>;
+        len() -> u64;
+        add(key: impl AsKey<K>, field: &str, amount: i64) -> ();
+        take(key: impl AsKey<K>, field: &str, amount: i64) -> ();
+        deduct(key: impl AsKey<K>, field: &str, amount: i64) -> ();
+        check_field<N: Integer>(key: impl AsKey<K>, field: &str, range: impl RangeBounds<N>) -> ();
+        field<T: Serialize + DeserializeOwned>(key: impl AsKey<K>, field: &str) -> T;
+        field_many<T: Serialize + DeserializeOwned>(keys: &[impl AsKey<K>], field: &str) -> Vec<T>;
+    }
+
+    /// Sets the value for `key`, and returns the one that it replaces.
+    pub fn insert(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        value: impl Borrow<V>,
+    ) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TOrderedMap::insert`", async move {
+            Ok(Box::pin(self.replace(tx, &[(&key, Some(value.borrow()))])).await?.pop().flatten())
+        })
+    }
+
+    /// See [`TMap::insert_many`](crate::TMap::insert_many).
+    pub fn insert_many(
+        &self,
+        tx: &Tx,
+        entries: &[(impl AsKey<K>, impl Borrow<V>)],
+    ) -> impl Future<Output = Attempt<usize>> {
+        tx.insert_many(self, entries)
+    }
+
+    /// Removes `key`, and returns the value that it had.
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TOrderedMap::remove`", async move {
+            Ok(Box::pin(self.replace(tx, &[(&key, None)])).await?.pop().flatten())
+        })
+    }
+
+    async fn open(&self, tx: &Tx) -> Attempt<(Arc<OrderedLayout>, TRecordMap<K, V>)> {
+        let layout = tx.orders_of(&self.any).await?;
+        let records = self.any.part(layout.records).cast()?;
+        Ok((layout, records))
+    }
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedMap<K, V> {
+    as_in_a_record_map! {
+        page(from: Cursor) -> Page<K, V>;
+    }
+
+    /// The entries in a range, in its order. It involves every host of the map.
+    pub fn range(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
+        tx.operation("`TOrderedMap::range`", async move { Ok(self.read(tx, &range).await?.0) })
+    }
+
+    /// The entry at which a range begins, unless it is empty.
+    pub fn first(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Option<(K, V)>>> {
+        tx.operation("`TOrderedMap::first`", async move {
+            Ok(self.read(tx, &range.limit(1)).await?.0.pop())
+        })
+    }
+
+    /// The entry at which a range ends, whatever its limit, unless it is empty.
+    pub fn last(&self, tx: &Tx, range: Range) -> impl Future<Output = Attempt<Option<(K, V)>>> {
+        self.first(tx, range.reverse())
+    }
+
+    /// Every entry, in the order of the keys.
+    pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>> {
+        self.range(tx, Range::all())
+    }
+
+    /// The entries in a range up to its limit, or else a thousand. If there may be more, it also says where to
+    /// [resume](Range::resume). Each page may be read in a transaction of its own, or all in one snapshot.
+    pub fn range_page(
+        &self,
+        tx: &Tx,
+        range: Range,
+    ) -> impl Future<Output = Attempt<RangePage<K, V>>> {
+        let most = range.limit.unwrap_or(PAGE_ENTRIES);
+        tx.operation(
+            "`TOrderedMap::range_page`",
+            async move { self.read(tx, &range.limit(most)).await },
+        )
+    }
+
+    async fn read(&self, tx: &Tx, range: &Range) -> Attempt<RangePage<K, V>> {
+        let (layout, records) = self.open(tx).await?;
+        let ((order, span), most) = (range.within(&layout)?, range.limit.unwrap_or(usize::MAX));
+        let tables = tx.layout_of(&records.erase()).await?;
+        let read = || async {
+            let found = tx.core.range(&order.trees, span.clone(), range.is_reverse, most).await?;
+            let cell = |hash| tables.table_for(hash).at(RecordLayout::record_index(hash));
+            let cells = Vec::from_iter(found.iter().map(hash_in).map(cell));
+            let last = found.last().filter(|_| found.len() == most);
+            Ok((records.entries_at(tx, &cells).await?, last.map(|it| Bookmark(it.to_vec().into()))))
+        };
+        Box::pin(tx.listing("`TOrderedMap::range`", read)).await
+    }
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collection
+    for TOrderedMap<K, V>
+{
+    type Item = (K, V);
+
+    async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
+        self.open(tx).await?.1.decode(tx, page).await
+    }
+}
+
+impl Tx {
+    /// Creates an empty ordered map on [`home`](Self::home). It comes to exist if the transaction commits.
+    pub fn ordered_map<K, V>(&self, schema: &Schema) -> Attempt<TOrderedMap<K, V>> {
+        self.spread_ordered_map(&[self.home], schema)
+    }
+
+    /// As [`ordered_map`](Self::ordered_map), with a part on each of `hosts`. The hash of a key chooses its part,
+    /// so using one key involves one host.
+    pub fn spread_ordered_map<K, V>(
+        &self,
+        hosts: &[HostId],
+        schema: &Schema,
+    ) -> Attempt<TOrderedMap<K, V>> {
+        if hosts.is_empty() {
+            return Err(Error::Invalid("an ordered map needs at least one host".into()).into());
+        }
+        schema.check().map_err(Error::Invalid)?;
+        let counters = Vec::from_iter(schema.counters.iter().map(String::as_str));
+        let records = self.record_map_on::<K, V>(hosts, &counters)?;
+        let orders = [Default::default()].into_iter().chain(schema.indexes.clone());
+        let orders = orders.map(|(name, fields)| Ok((name, fields, self.record_tables(hosts)?)));
+        let layout = self.encode(&(records, orders.collect::<Attempt<Vec<_>>>()?))?;
+        self.create(Kind::OrderedMap, 0, Shape::One(Content::Value(layout)))
+    }
+
+    pub(crate) async fn orders_of(&self, map: &AnyHandle) -> Attempt<Arc<OrderedLayout>> {
+        let var = self.admit(map)?.var;
+        let decode = |stored: &Value| {
+            OrderedLayout::stored_in(stored).map(Arc::new).ok_or(Error::Mislabelled(var.head()))
+        };
+        self.directories.orders.get(self, var, decode).await
+    }
+}
+
+impl Tessel {
+    /// As [`Tx::ordered_map`], in a transaction of its own.
+    pub async fn ordered_map<K, V>(&self, schema: &Schema) -> Result<TOrderedMap<K, V>> {
+        self.atomically(async |tx| tx.ordered_map(schema)).await
+    }
+
+    /// As [`ordered_map`](Self::ordered_map), with a part on [every host](Self::spread_hosts).
+    pub async fn spread_ordered_map<K, V>(&self, schema: &Schema) -> Result<TOrderedMap<K, V>> {
+        let hosts = self.spread_hosts().await?;
+        self.atomically(async |tx| tx.spread_ordered_map(&hosts, schema)).await
+    }
+}

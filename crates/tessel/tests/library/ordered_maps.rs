@@ -1,0 +1,250 @@
+//! Ordered maps and their indexes, beside a plain sorted map.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use fastrand::Rng;
+use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tessel::{Attempt, Dynamic, Error, Range, Schema, TOrderedMap, Tessel, Tx};
+
+use crate::support::*;
+
+type Place = (i32, String);
+type Model = BTreeMap<Place, Lot>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Lot {
+    sku: u8,
+    expires: Option<i64>,
+    count: u64,
+}
+
+fn schema() -> Schema {
+    Schema::new().index("expiry", &["expires"]).index("sku", &["sku", "expires"]).counter("count")
+}
+
+fn place(rng: &mut Rng) -> Place {
+    (
+        rng.i32(-300..300),
+        (0..rng.usize(..3)).map(|_| rng.choice(['\0', 'a', 'é', '😀']).unwrap()).collect(),
+    )
+}
+
+fn lot(rng: &mut Rng) -> Lot {
+    Lot {
+        sku: rng.u8(..20),
+        expires: (rng.u8(..9) > 0).then(|| rng.i64(-500..500)),
+        count: rng.u64(..9),
+    }
+}
+
+/// Reads a random range of each order.
+async fn compare(tx: &Tx, map: &TOrderedMap<Place, Lot>, model: &Model, seed: u64) -> Attempt<()> {
+    let rng = &mut Rng::with_seed(seed);
+    let (low, high, like) = (place(rng), place(rng), lot(rng));
+    for kind in 0..6 {
+        let mut entries = Vec::from_iter(model);
+        let mut keep = |range, is_in: &dyn Fn(&Place, &Lot) -> bool| {
+            entries.retain(|(key, lot)| is_in(key, lot));
+            range
+        };
+        let mut range = match kind {
+            0 => keep(Range::all().start(&low).before(&high), &|key, _| low <= *key && *key < high),
+            1 => {
+                keep(Range::all().after(&low).through(&high), &|key, _| low < *key && *key <= high)
+            }
+            2 => keep(Range::all().prefix((low.0,)), &|key, _| key.0 == low.0),
+            3 => keep(Range::by("expiry").start(like.expires), &|_, it| it.expires >= like.expires),
+            4 => keep(Range::by("expiry").equal(like.expires), &|_, it| it.expires == like.expires),
+            _ => keep(Range::by("sku").prefix(like.sku), &|_, it| it.sku == like.sku),
+        };
+        if kind >= 3 {
+            entries.sort_by_key(|(_, lot)| lot.expires);
+        }
+        if rng.bool() {
+            range = range.reverse();
+            entries.reverse();
+        }
+        let last = map.last(tx, range.clone()).await?;
+        assert_eq!(
+            last.as_ref().map(|(key, lot)| (key, lot)),
+            entries.last().copied(),
+            "{range:?}"
+        );
+        let limit = rng.choice([0, 1, 7, 100, 100, 100, 3000]).unwrap();
+        entries.truncate(limit);
+        let found = map.range(tx, range.clone().limit(limit)).await?;
+        assert!(found.iter().map(|(key, lot)| (key, lot)).eq(entries), "{range:?} to {limit}");
+    }
+    Ok(())
+}
+
+async fn change(
+    tx: &Tx,
+    map: &TOrderedMap<Place, Lot>,
+    changes: &BTreeMap<Place, Option<Lot>>,
+) -> Attempt<Vec<Option<Lot>>> {
+    let one = async |(key, lot): (&Place, &Option<Lot>)| match lot {
+        Some(lot) => map.insert(tx, key, lot).await,
+        None => map.remove(tx, key).await,
+    };
+    try_join_all(changes.iter().map(one)).await
+}
+
+#[tokio::test]
+async fn a_map_that_grows_and_empties_agrees_with_a_sorted_map() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let workers = [cluster.worker(0).await, cluster.worker(1).await];
+    let map = workers[0].spread_ordered_map::<Place, Lot>(&schema()).await.unwrap();
+    let (mut model, rng) = (Model::new(), &mut Rng::with_seed(1));
+    for round in 0.. {
+        let size = rng.choice([1, 1, 5, 300]).unwrap();
+        let changes: BTreeMap<_, _> = match round {
+            ..50 => (0..size).map(|_| (place(rng), (rng.u8(..8) > 0).then(|| lot(rng)))).collect(),
+            _ if model.is_empty() => break,
+            _ => model
+                .keys()
+                .skip(rng.usize(..model.len()).saturating_sub(size))
+                .take(size)
+                .map(|key| (key.clone(), None))
+                .collect(),
+        };
+        let undone = BTreeMap::from_iter((0..20).map(|_| (place(rng), Some(lot(rng)))));
+        let old = Vec::from_iter(changes.iter().map(|(key, lot)| match lot {
+            Some(lot) => model.insert(key.clone(), lot.clone()),
+            None => model.remove(key),
+        }));
+        let (seed, writer) = (rng.u64(..), rng.usize(..2));
+        let write = async |tx: &Tx| {
+            let abandoned =
+                async |tx: &Tx| change(tx, &map, &undone).await.and_then(|_| tx.retry());
+            assert_eq!(
+                tx.or_else(abandoned, async |tx| change(tx, &map, &changes).await).await?,
+                old
+            );
+            compare(tx, &map, &model, seed).await
+        };
+        in_time(workers[writer].atomically(write)).await.unwrap();
+        let (reader, read) =
+            (&workers[1 - writer], async |tx: &Tx| compare(tx, &map, &model, !seed).await);
+        match rng.bool() {
+            true => in_time(reader.atomically(read)).await.unwrap(),
+            false => in_time(reader.snapshot(read)).await.unwrap(),
+        }
+    }
+}
+
+/// Has 32 tasks insert the numbers below `count`, and returns how many of their calls were rerun.
+async fn append(tessel: &Tessel, log: &TOrderedMap<u32, u32>, count: u32) -> u32 {
+    let (next, reruns) = (AtomicU32::new(0), AtomicU32::new(0));
+    let task = async |_| {
+        while let key = next.fetch_add(1, Ordering::Relaxed)
+            && key < count
+        {
+            let insert = async |tx: &Tx| log.insert(tx, key, key).await.map(|_| tx.attempt() > 1);
+            reruns.fetch_add(tessel.atomically(insert).await.unwrap().into(), Ordering::Relaxed);
+        }
+    };
+    in_time(join_all((0..32).map(task))).await;
+    reruns.into_inner()
+}
+
+#[tokio::test]
+async fn keys_that_ascend_from_many_tasks_are_paged_in_order() {
+    let (tessel, _folder) = alone().await;
+    let log = tessel.ordered_map(&Schema::new()).await.unwrap();
+    println!("{} calls were rerun", append(&tessel, &log, 6000).await);
+    let read = async |tx: &Tx| {
+        let (mut keys, mut range) = (Vec::new(), Some(Range::all().reverse()));
+        while let Some(rest) = range {
+            let (page, bookmark) = log.range_page(tx, rest.clone()).await?;
+            keys.extend(page.into_iter().map(|(key, _)| key));
+            range = bookmark.map(|it| rest.resume(it));
+        }
+        Ok(keys)
+    };
+    assert!(tessel.atomically(read).await.unwrap().into_iter().eq((0..6000).rev()));
+    assert!(tessel.snapshot(read).await.unwrap().into_iter().eq((0..6000).rev()));
+}
+
+#[tokio::test]
+async fn a_range_has_no_phantoms() {
+    on_one_host_and_two(async |here, there| {
+        let seats = here.spread_ordered_map::<(u8, u32), ()>(&Schema::new()).await.unwrap();
+        let book = async |guest: u32| {
+            let body = async |tx: &Tx| {
+                let is_free = seats.range(tx, Range::all().prefix((7,))).await?.len() < 5;
+                Ok(is_free && seats.insert(tx, (7, guest), ()).await?.is_none())
+            };
+            [&here, &there][guest as usize % 2].atomically(body).await.unwrap()
+        };
+        assert_eq!(join_all((0..40).map(book)).await.into_iter().filter(|&it| it).count(), 5);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_that_waits_on_a_range_is_rerun_only_for_that_range() {
+    on_one_host_and_two(async |here, there| {
+        let map = here.spread_ordered_map::<u32, u32>(&Schema::new()).await.unwrap();
+        let insert = async |key, value| {
+            there.atomically(async |tx| map.insert(tx, key, value).await).await.unwrap()
+        };
+        let runs = AtomicU32::new(0);
+        let wait = here.atomically(async |tx| {
+            let found = map.range(tx, Range::all().start(100).before(110)).await?;
+            runs.fetch_add(1, Ordering::Relaxed);
+            tx.check(found == [(105, 2)])
+        });
+        let write = async {
+            for value in [1, 2] {
+                eventually(async || runs.load(Ordering::Relaxed) >= value).await;
+                // These split the leaves that the call has read.
+                for key in (0..100).chain(110..300).filter(|key| key % 2 == value % 2) {
+                    insert(key, 0).await;
+                }
+                assert_eq!(runs.load(Ordering::Relaxed), value);
+                insert(105, value).await;
+            }
+        };
+        tokio::join!(wait, write).0.unwrap();
+        assert_eq!(runs.into_inner(), 3);
+        parked(&here, 0).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_cannot_be_sorted_is_refused_and_changes_nothing() {
+    let (tessel, _folder) = alone().await;
+    let map = tessel.ordered_map::<Dynamic, Dynamic>(&schema()).await.unwrap();
+    let record = |sku: Dynamic, count: i64| {
+        Dynamic::Map(vec![("sku".into(), sku), ("count".into(), count.into())])
+    };
+    let good = record(1.into(), 1);
+    tessel.atomically(async |tx| map.insert(tx, Dynamic::from(1), &good).await).await.unwrap();
+    for (key, value, cause) in [
+        (good.clone(), good.clone(), "cannot sort by a record"),
+        (map.erase().to_dynamic(), good.clone(), "cannot sort by a handle"),
+        ("k".repeat(1000).into(), good.clone(), "at most 1000 bytes"),
+        (1.into(), record(good.clone(), 1), "the index `sku`"),
+        (1.into(), 7.into(), "no named fields"),
+        (1.into(), record(2.into(), -1), "negative"),
+    ] {
+        let swallow =
+            async |tx: &Tx| Ok(map.insert(tx, &key, &value).await.unwrap_err().to_string());
+        let error = tessel.atomically(swallow).await.unwrap();
+        assert!(error.contains(cause), "{error}");
+        let found = tessel.atomically(async |tx| map.range(tx, Range::by("sku").prefix(1)).await);
+        assert_eq!(found.await.unwrap(), [(1.into(), good.clone())]);
+    }
+    let unknown = tessel.atomically(async |tx| map.first(tx, Range::by("size")).await).await;
+    assert!(unknown.unwrap_err().to_string().contains(r#"["expiry", "sku"]"#));
+    for wrong in
+        [schema().index("sku", &["a"]), schema().index("none", &[]), schema().counter("sku")]
+    {
+        assert!(matches!(tessel.ordered_map::<u8, u8>(&wrong).await, Err(Error::Invalid(_))));
+    }
+}
