@@ -17,6 +17,8 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
+import lots
+
 import tessel
 
 BALANCE, ACCOUNTS, BANKS, BLOBS, SLOTS, BOUND, TRIES, TASKS = 100, 8, 3, 7, 6, 4, 3, 1 << 16
@@ -70,6 +72,7 @@ def create_world(t):
     t.atomically(lambda tx: [records.insert(tx, n, {"balance": BALANCE}) for n in range(ACCOUNTS)])
     world = dict(
         records=records,
+        lots=lots.create(t, hosts),
         tank=t.var({"units": 0}, host=at(4)),
         pours=t.var(0, host=at(4)),
         hands=[t.array(TASKS, None, host=host) for host in hosts],
@@ -132,6 +135,7 @@ class World:
         self.hosts = [array.host for array in self.receipts]
         self.cells |= {f"element{n}": self.arrays[n % 3][n // 3] for n in range(600)}
         self.cells |= {f"key{n}": Keyed(self.keyed, n) for n in range(8)}
+        self.cells |= {f"lot{n}": lots.Lot(self.lots, n) for n in range(lots.LOTS)}
         self.boxes |= {f"slot{n}": Slot(self.slots, n) for n in range(SLOTS)}
         for n in range(ACCOUNTS):
             self.counters[f"account{BANKS * ACCOUNTS + n}"] = Field(self.records, n)
@@ -350,6 +354,7 @@ def take_stock(a: Attempt, tasks: list[int]) -> None:
     audit(a)
     audit(a, [BANKS])
     measure(a)
+    lots.list_all(a)
     look(a, tasks)
 
 

@@ -24,6 +24,7 @@ import docks
 import handles
 import languages
 import load
+import lots
 from load import persist
 
 import tessel
@@ -37,7 +38,7 @@ role, number, seed, folder, addresses = (
     sys.argv[5].split(","),
 )
 journal = os.open(folder / f"worker{number}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-stopping, serials, TASKS_EACH = threading.Event(), itertools.count(), 32
+stopping, serials, TASKS_EACH = threading.Event(), itertools.count(), 40
 CROWD, LASTING_KEYS = 12_000, 3000
 is_timed = os.environ["TIMED"] == "1"
 
@@ -191,6 +192,8 @@ class Task:
             calls(load.produce): 10,
             calls(load.consume): 12,
             calls(load.measure): 1,
+            calls(lots.move): 3,
+            calls(lots.list_all): 0.3,
             calls(load.long): 0.2,
             self.timers: 3 * is_timed,
             self.jobs: 4 * is_timed,
@@ -309,6 +312,13 @@ class Task:
                 lambda tx: bins.take(tx, 0, "count"),
                 lambda tx: bins.add(tx, 0, "count"),
                 lambda tx: bins.add(tx, 0, "other"),
+            )
+        if kind == "range":
+            shelf = t.spread_ordered_map(self.world.hosts[:3])
+            return (
+                lambda tx: tx.check(shelf.first(tx, start=100, before=110)),
+                lambda tx: shelf.insert(tx, 105, 1),
+                lambda tx: [shelf.insert(tx, key, 1) for key in [*range(100), *range(110, 200)]],
             )
         if kind == "room":
             full = t.queue(1, **on)
@@ -499,9 +509,9 @@ def main():
     if role == "parker":
         other = persist(tessel.connect, addresses[::-1])
         kinds = "var element either key name room counter sem bag queue mvar chan".split()
-        kinds += ["later", "sum", "copied", "field"]
+        kinds += ["later", "sum", "copied", "field", "range"]
         jobs = [
-            (task.park_on, kind, Task(other, world, 16 + n))
+            (task.park_on, kind, Task(other, world, len(kinds) + n))
             for n, (kind, task) in enumerate(zip(kinds, new, strict=False))
         ]
     elif role == "flood":
