@@ -73,7 +73,7 @@ impl Reference {
     /// Wraps it in the Python class of its kind.
     pub fn into_handle(self, py: Python) -> PyResult<Bound<PyAny>> {
         static CLASSES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let classes = CLASSES.import(py, "tessel._kinds", "CLASSES")?;
+        let classes = CLASSES.import(py, "tessel._classes", "CLASSES")?;
         classes.get_item(self.handle.kind() as u8)?.call1((self,))
     }
 }

@@ -21,6 +21,7 @@ hand them to `tx.after_commit`. `tessel.aio` is the same for asyncio.
 
 from __future__ import annotations
 
+from . import _classes  # noqa: F401 (The native module finds each handle's class there.)
 from ._blocking import Snapshot, Tessel, Tx, connect, open, use_identity
 from ._client import transactional
 from ._errors import (
@@ -61,6 +62,7 @@ from ._kinds import (
     TVar,
 )
 from ._later import Later
+from ._ordered import TOrderedMap
 from ._tracing import use_tracer
 from ._values.codecs import register_codec
 
@@ -95,6 +97,7 @@ __all__ = [
     "TCounter",
     "TMVar",
     "TMap",
+    "TOrderedMap",
     "TQueue",
     "TRecordMap",
     "TSem",

@@ -9,7 +9,7 @@ from functools import partial
 from . import _native
 from ._errors import Misuse
 from ._handle import Handle
-from ._jobs import Claim, Lease, Target, TTimer, TWorkQueue
+from ._jobs import Claim, Target
 from ._later import Later, expect, number_of
 from ._maps import TMap as TMap
 from ._maps import TRecordMap as TRecordMap
@@ -453,27 +453,3 @@ class Delay:
     def wait(self, tx: Attempt) -> Any:
         """Retries until it has ended."""
         return tx.check(self.is_over(tx))
-
-
-#: By the number that a stored handle has for its kind.
-CLASSES = (
-    TVar,
-    TCounter,
-    TBag,
-    TQueue,
-    TArray,
-    TArray,
-    TMap,
-    TMVar,
-    TChan,
-    TSem,
-    TBoundedBag,
-    TTimer,
-    TWorkQueue,
-    Lease,
-    TMap,
-    TSpreadArray,
-    TSpreadArray,
-    TCopied,
-    TRecordMap,
-)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from ._handle import Handle
 from ._jobs import TTimer, TWorkQueue
@@ -22,6 +22,7 @@ from ._kinds import (
     TSpreadArray,
     TVar,
 )
+from ._ordered import TOrderedMap
 from ._typing import Any, TypeVar, overload
 from ._values import check_write, revive, type_of
 
@@ -224,6 +225,33 @@ class Variables(ABC):
     ) -> TRecordMap[Any, Any]:
         """As `record_map`, but spread over `hosts`, or over the cluster if that is `None`."""
         return self._create("spread_record_map", None, [_listed(hosts), counters], *of)
+
+    def ordered_map(
+        self,
+        *,
+        indexes: Mapping[str, Sequence[str]] | None = None,
+        counters: Sequence[str] = (),
+        of: tuple[Any, ...] = (),
+        host: int | None = None,
+    ) -> TOrderedMap[Any, Any]:
+        """Makes a map that is sorted by its keys.
+
+        `indexes` has the fields that each index sorts by, as in `{"expiry": ["expires"]}`.
+        `counters` is as for `record_map`. Neither can be changed later.
+        """
+        return self._create("ordered_map", host, [dict(indexes or {}), counters], *of)
+
+    def spread_ordered_map(
+        self,
+        hosts: Iterable[int] | None = None,
+        *,
+        indexes: Mapping[str, Sequence[str]] | None = None,
+        counters: Sequence[str] = (),
+        of: tuple[Any, ...] = (),
+    ) -> TOrderedMap[Any, Any]:
+        """As `ordered_map`, but spread over `hosts`, or over the cluster if that is `None`."""
+        arguments = [_listed(hosts), dict(indexes or {}), counters]
+        return self._create("spread_ordered_map", None, arguments, *of)
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""

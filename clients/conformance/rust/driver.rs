@@ -188,7 +188,7 @@ impl<'a> Place<'a> {
         let mut args = Arguments::from(values.clone());
         Ok(match name {
             "do" => values.last().cloned().unwrap_or(NIL),
-            "list" => values.into(),
+            "list" | "schema" => values.into(),
             "map" => {
                 Dynamic::Map(values.chunks(2).map(|it| (it[0].clone(), it[1].clone())).collect())
             }
@@ -243,7 +243,7 @@ impl<'a> Place<'a> {
                 let delay = Delay::new(args.seconds()?);
                 driver(|it| (it.delays.len().into(), it.delays.push(delay)).0)
             }
-            "seconds" => args.value(),
+            "seconds" | "range" => args.value(),
             "after" => Dynamic::Array(vec!["after".into(), args.value()]),
             "at_time" => Dynamic::Array(vec!["at".into(), args.value()]),
             "dead_letters" => operations::dead_letters(&args.handle()?)?.to_dynamic(),
@@ -370,6 +370,10 @@ impl<'a> Place<'a> {
             }
             _ => match name.split_once('.').expect("there is no such expression") {
                 ("new", kind) => {
+                    if kind.ends_with("ordered_map") {
+                        let (schema, hosts) = values.split_last().unwrap();
+                        args = [hosts, schema.as_array().unwrap()].concat().into();
+                    }
                     let handle = operations::create(self.tx(), kind, args)?;
                     self.created.borrow_mut().push(handle.clone());
                     handle.to_dynamic()

@@ -169,6 +169,10 @@ const functions: Table = {
     const progress = (loaded: number) => notes.push(loaded);
     await tessel.load(map, Array.from({ length: count }, entry), { signal, progress });
   },
+  schema: (_, indexes, counters) => ({ indexes, counters }),
+  range: (_, options) => options,
+  "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),
+  "ordered-map.last": ({ tx }, map, range) => found(map.last(tx, range)),
   "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
   "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
   "map.remove": ({ tx }, map, key) => found(map.remove(tx, key)),

@@ -55,8 +55,8 @@ export class FloatsRead {
     const entries = (all: [unknown, unknown][], found?: Floats) =>
       all.forEach(([key], i) => set([args[0], key], within(within(found, i), 1)));
     if (verb === "read_many") args.forEach((cell, i) => set([cell], within(floats, i)));
-    else if (verb === "map.entries") entries(reply, floats);
-    else if (verb === "map.page") entries(reply[0], within(floats, 0));
+    else if (/^map\.(entries|range|first|last)$/.test(verb)) entries(reply, floats);
+    else if (/^map\.(range_)?page$/.test(verb)) entries(reply[0], within(floats, 0));
     else if (LOOKS_UP_MANY.test(verb)) {
       const keys = args[1] as unknown[];
       entries(

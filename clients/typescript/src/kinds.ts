@@ -6,7 +6,7 @@ import { TesselError } from "./errors.js";
 import { type Guard, type Later, type Result, askLater, itemOf, numberOf } from "./later.js";
 import { keysAndValues } from "./load.js";
 import { packed } from "./msgpack.js";
-import { askProcess, decoding, readReply } from "./native.js";
+import { askProcess, readReply } from "./native.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 
@@ -350,7 +350,7 @@ export type Cursor = number | bigint;
 
 /** Millions of entries. Transactions conflict, and wake each other, only over the same key. */
 export class TMap<K, V> extends Handle {
-  readonly kind: "map" | "record-map" = "map";
+  readonly kind: "map" | "record-map" | "ordered-map" = "map";
 
   /** The value for `key`, if there is one. */
   get(tx: Tx, key: K): Promise<V | undefined> {
@@ -424,7 +424,7 @@ export type CounterOf<V> = string &
  * An operation that takes a field fails with `Misuse` if there is no such record or field.
  */
 export class TRecordMap<K, V> extends TMap<K, V> {
-  override readonly kind = "record-map";
+  override readonly kind: "record-map" | "ordered-map" = "record-map";
 
   /** Raises a counter field. A first attempt leaves it to the commit to find a missing record. */
   add(tx: Tx, key: K, field: CounterOf<V>, amount: number | bigint = 1): Promise<void> {
@@ -708,31 +708,6 @@ export class Lease extends Handle {
     return scopeOf(tx).ask("lease.expires", [this], firstDate);
   }
 }
-
-/** The class for each kind, indexed by the number that a stored handle starts with. */
-const CLASSES: (new (bytes: Uint8Array) => Handle)[] = [
-  TVar,
-  TCounter,
-  TBag,
-  TQueue,
-  TArray,
-  TArray,
-  TMap,
-  TMVar,
-  TChan,
-  TSem,
-  TBoundedBag,
-  TTimer,
-  TWorkQueue,
-  Lease,
-  TMap,
-  TSpreadArray,
-  TSpreadArray,
-  TCopied,
-  TRecordMap,
-];
-
-decoding.handle = (bytes) => new CLASSES[bytes[0]!]!(bytes);
 
 /** The class of a kind of handle, such as `TBag<Job>`. */
 export type Kind<H extends Handle> = abstract new (...args: never[]) => H;

@@ -5,6 +5,7 @@ import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } fro
 import type { TBoundedBag, TSpreadArray, TTimer, TVar, TWorkQueue } from "./kinds.js";
 import { type Later, askLater } from "./later.js";
 import { askProcess } from "./native.js";
+import type { Schema, TOrderedMap } from "./ordered.js";
 import { type Ending, Scope, scopeOf } from "./scope.js";
 
 /** The body of a transaction, or a branch of one. */
@@ -215,6 +216,16 @@ export class Tx {
   /** As `recordMap`, but its records are spread evenly over `hosts`. */
   spreadRecordMap<K, V>(hosts: number[] | null, counters: CounterOf<V>[]): TRecordMap<K, V> {
     return this.#create("spread_record_map", hosts, counters);
+  }
+
+  /** Makes a map that is sorted by its keys, and by the indexes in `schema`. */
+  orderedMap<K, V>({ indexes = {}, counters = [] }: Schema<V> = {}): TOrderedMap<K, V> {
+    return this.#create("ordered_map", indexes, counters);
+  }
+
+  /** As `orderedMap`, but its entries are spread evenly over `hosts`. */
+  spreadOrderedMap<K, V>(hosts: number[] | null, schema: Schema<V> = {}): TOrderedMap<K, V> {
+    return this.#create("spread_ordered_map", hosts, schema.indexes ?? {}, schema.counters ?? []);
   }
 
   /**

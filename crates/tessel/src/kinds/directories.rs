@@ -13,7 +13,7 @@ use crate::{Attempt, Id, Result, Tx};
 /// A connection that has read more directories than this forgets them all, and reads them again.
 const MAX_DIRECTORIES: usize = 4096;
 
-/// The directories of spread maps and arrays, and the layouts of record maps.
+/// The directories of spread maps and arrays, and the layouts of record maps and ordered maps.
 #[derive(Default)]
 pub(crate) struct Directories {
     pub(super) parts: Remembered<[Id]>,

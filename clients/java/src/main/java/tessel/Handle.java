@@ -55,7 +55,8 @@ public abstract sealed class Handle implements AutoCloseable
           TSpreadArray::new,
           TSpreadArray::new,
           TCopied::new,
-          TRecordMap::new);
+          TRecordMap::new,
+          TOrderedMap::new);
 
   private final Encoder.Packed packed;
   private final Type type;

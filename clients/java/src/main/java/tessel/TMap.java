@@ -100,7 +100,7 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
     return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, Integer.class, content(1)));
   }
 
-  private Type entryList() {
+  Type entryList() {
     return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, content(0), content(1)));
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  * <p>A field is named as it is stored. A method that takes a field fails with {@code MISUSE} if
  * there is no such record or field.
  */
-public final class TRecordMap<K, V> extends TMap<K, V> {
+public sealed class TRecordMap<K, V> extends TMap<K, V> permits TOrderedMap {
   TRecordMap(byte[] bytes, Type type) {
     super(bytes, type);
   }

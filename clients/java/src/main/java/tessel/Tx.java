@@ -222,6 +222,19 @@ public final class Tx {
     return create(type, "spread_record_map", hosts, counters);
   }
 
+  /** Makes a map that is sorted by its keys, and by the indexes in {@code schema}. */
+  public <K, V> TOrderedMap<K, V> orderedMap(Class<K> keys, Class<V> values, Schema schema) {
+    Type type = TypeOf.generic(TOrderedMap.class, keys, values);
+    return create(type, "ordered_map", schema.indexes(), schema.counters());
+  }
+
+  /** As {@link #orderedMap}, but its entries are spread evenly over {@code hosts}. */
+  public <K, V> TOrderedMap<K, V> spreadOrderedMap(
+      List<Integer> hosts, Class<K> keys, Class<V> values, Schema schema) {
+    Type type = TypeOf.generic(TOrderedMap.class, keys, values);
+    return create(type, "spread_ordered_map", hosts, schema.indexes(), schema.counters());
+  }
+
   /**
    * Makes a variable with a copy on each of {@code hosts}. Any other host gets its copy when a
    * transaction there first reads the variable, up to 1,000 copies in all.

@@ -42,13 +42,16 @@ import tessel.Guard;
 import tessel.Handle;
 import tessel.InDoubtException;
 import tessel.Later;
+import tessel.Range;
 import tessel.Result;
+import tessel.Schema;
 import tessel.TArray;
 import tessel.TBag;
 import tessel.TBoundedBag;
 import tessel.TCounter;
 import tessel.TMVar;
 import tessel.TMap;
+import tessel.TOrderedMap;
 import tessel.TQueue;
 import tessel.TRecordMap;
 import tessel.TSpreadArray;
@@ -252,6 +255,11 @@ public final class Driver {
                   tx,
                   ((List<List<?>>) args[1])
                       .stream().map(it -> new SimpleEntry<>(it.get(0), it.get(1))).toList());
+      case "schema" -> new Schema((Map) first, (List) args[1]);
+      case "range" -> range((Map) first);
+      case "new.ordered_map" -> tx.orderedMap(Object.class, Object.class, (Schema) first);
+      case "new.spread_ordered_map" ->
+          tx.spreadOrderedMap((List) first, Object.class, Object.class, (Schema) args[1]);
       case "record-map.field" ->
           ((TRecordMap) first).field(tx, args[1], (String) args[2], Object.class);
       case "record-map.field_many" ->
@@ -314,6 +322,27 @@ public final class Driver {
     return null;
   }
 
+  static Range range(Map<String, Object> options) {
+    Range range = options.get("index") instanceof String index ? Range.by(index) : Range.all();
+    for (String name : options.keySet()) {
+      Object given = options.get(name);
+      range =
+          switch (name) {
+            case "start" -> range.start(given);
+            case "after" -> range.after(given);
+            case "before" -> range.before(given);
+            case "through" -> range.through(given);
+            case "equal" -> range.equal(given);
+            case "prefix" -> range.prefix(given);
+            case "reverse" -> range.reverse();
+            case "limit" -> range.limit((Long) given);
+            case "resume" -> range.resume((byte[]) given);
+            default -> range;
+          };
+    }
+    return range;
+  }
+
   static List<Object> scan(Tx snapshot, Handle collection) {
     Iterable scan =
         switch (collection) {
@@ -374,6 +403,7 @@ public final class Driver {
       return switch (method.invoke(target, args)) {
         case Optional<?> found -> found.stream().toList();
         case TMap.Page<?, ?> page -> Arrays.asList(page.entries(), page.next());
+        case TOrderedMap.RangePage<?, ?> page -> Arrays.asList(page.entries(), page.bookmark());
         case Claim<?> claim -> plain(claim);
         case null -> null;
         case Object other -> other;

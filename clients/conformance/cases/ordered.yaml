@@ -1,0 +1,67 @@
+- case: ranges and prefixes of an ordered map, in both directions
+  steps:
+    - tx: [let, m, [new.spread_ordered_map, null, [schema, {}, [list]]]]
+    - { tx: [list, [ordered-map.first, $m, [range, {}]], [ordered-map.range, $m, [range, {}]]], gives: [[], []] }
+    - tx: [repeat, 200, [do, [ordered-map.insert, $m, [list, $i, b], 2], [ordered-map.insert, $m, [list, $i, a], 1]]]
+    - { tx: [ordered-map.range, $m, [range, { prefix: [list, 12] }]], gives: [[[12, a], 1], [[12, b], 2]] }
+    - { tx: [ordered-map.range, $m, [range, { start: [list, 9, b], before: [list, 10, b] }]], gives: [[[9, b], 2], [[10, a], 1]] }
+    - { tx: [ordered-map.range, $m, [range, { after: [list, 9, b], through: [list, 10, b], reverse: true }]], gives: [[[10, b], 2], [[10, a], 1]] }
+    - { tx: [ordered-map.range, $m, [range, { before: [list, 128], reverse: true, limit: 1 }]], gives: [[[127, b], 2]] }
+    - tx: [ordered-map.remove, $m, [list, 0, a]]
+    - { tx: [list, [ordered-map.first, $m, [range, {}]], [ordered-map.last, $m, [range, {}]], [ordered-map.len, $m]], gives: [[[[0, b], 2]], [[[199, b], 2]], 399] }
+    - { do: [snapshot, [do, [atomically, [ordered-map.remove, $m, [list, 0, b]]], [list, [ordered-map.first, $m, [range, {}]], [count, [scan, $m]]]]], gives: [[[[0, b], 2]], 399] }
+
+- case: every language sorts keys alike
+  steps:
+    - tx: [name.register, ~/m, [let, m, [new.ordered_map, [schema, {}, [list]]]]]
+    - tx: [do, [ordered-map.insert, $m, "😀", 0], [ordered-map.insert, $m, 10, 0], [ordered-map.insert, $m, -1.5, 0], [ordered-map.insert, $m, [list, 1], 0], [ordered-map.insert, $m, "2031-02-03T12:00:00.500Z", 0]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - { tx: [do, [ordered-map.insert, $m, "～", 1], [ordered-map.insert, $m, 9.5, 1], [ordered-map.insert, $m, -2, 1], [ordered-map.insert, $m, "2031-02-03T12:00:00Z", 1]], by: second }
+    - tx: [ordered-map.range, $m, [range, {}]]
+      gives: [[-2, 1], [-1.5, 0], [9.5, 1], [10, 0], ["2031-02-03T12:00:00Z", 1], ["2031-02-03T12:00:00.500Z", 0], ["～", 1], ["😀", 0], [[1], 0]]
+    - tx: [do, [ordered-map.insert, $m, [bytes, "80"], high], [ordered-map.insert, $m, [bytes, 7fff], low]]
+    - { tx: [item, [item, [ordered-map.last, $m, [range, { before: [list] }]], 0], 1], by: second, gives: high }
+    - { tx: [item, [item, [ordered-map.last, $m, [range, { prefix: [bytes, 7f] }]], 0], 1], by: second, gives: low }
+
+- case: times are sorted as instants, in keys and in indexes
+  except: { typescript: it has no times or decimals in its values }
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, { due: [list, due] }, [list]]]]
+    - tx: [ordered-map.insert, $m, [instant, "2031-02-03T13:00:00+02:00"], { due: "2031-02-03T09:00:00-05:00" }]
+    - tx: [ordered-map.insert, $m, [instant, "2031-02-03T12:00:00+00:00"], { due: "2031-02-03T13:00:00.000000+00:00" }]
+    - { tx: [item, [item, [ordered-map.last, $m, [range, { before: [instant, "2031-02-03T12:30:00+01:00"] }]], 0], 0], gives: "2031-02-03T11:00:00Z" }
+    - { tx: [item, [item, [ordered-map.first, $m, [range, { index: due }]], 0], 0], gives: "2031-02-03T12:00:00Z" }
+    - { tx: [count, [ordered-map.range, $m, [range, { index: due, equal: [instant, "2031-02-03T14:00:00+01:00"] }]]], gives: 1 }
+    - { tx: [ordered-map.insert, $m, [decimal, "1.5"], { due: 1 }], fails: Misuse }
+
+- case: another language keeps a map's indexes without declaring them
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [name.register, ~/m, [let, m, [new.spread_ordered_map, $hosts, [schema, { day: [list, day], sku: [list, sku, day] }, [list, count]]]]]
+    - tx: [do, [ordered-map.insert, $m, A, { sku: tea, day: 3, count: 5 }], [ordered-map.insert, $m, B, { sku: tea, day: 2, count: 5 }], [ordered-map.insert, $m, C, { sku: jam, day: 1, count: 5 }]]
+    - { tx: [let, m, [name.lookup, ~/m]], by: second }
+    - { tx: [do, [ordered-map.insert, $m, B, { sku: tea, day: 4, count: 1 }], [ordered-map.remove, $m, C], [ordered-map.take, $m, A, count, 2]], by: second }
+    - { tx: [ordered-map.range, $m, [range, { index: day }]], gives: [[A, { sku: tea, day: 3, count: 3 }], [B, { sku: tea, day: 4, count: 1 }]] }
+    - { tx: [list, [ordered-map.last, $m, [range, { index: sku, prefix: [list, tea] }]], [ordered-map.last, $m, [range, { index: sku, prefix: [list, jam] }]]], gives: [[[B, { sku: tea, day: 4, count: 1 }]], []] }
+    - { tx: [ordered-map.range, $m, [range, { index: colour }]], fails: Misuse }
+    - { tx: [ordered-map.range, $m, [range, { limit: -1 }]], fails: Misuse }
+    - { tx: [try, [ordered-map.insert, $m, A, { sku: { a: 1 }, day: 9, count: 1 }]], gives: Misuse }
+    - { tx: [ordered-map.first, $m, [range, { index: day, after: 4 }]], gives: [] }
+    - { tx: [new.ordered_map, [schema, { most: [list, count] }, [list, count]]], fails: Misuse }
+
+- case: a page of a range is resumed among entries that tie
+  steps:
+    - tx: [do, [let, m, [new.ordered_map, [schema, { sku: [list, sku] }, [list]]]], [repeat, 3, [ordered-map.insert, $m, $i, { sku: tea }]]]
+    - { tx: [item, [let, page, [ordered-map.range_page, $m, [range, { index: sku, limit: 2 }]]], 0], gives: [[0, { sku: tea }], [1, { sku: tea }]] }
+    - { tx: [item, [ordered-map.range_page, $m, [range, { index: sku, limit: 2, resume: [item, $page, 1] }]], 0], gives: [[2, { sku: tea }]] }
+
+- case: a wait on a range is not rerun for a key outside it
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, {}, [list]]]]
+    - { tx: [do, [let, found, [ordered-map.range, $m, [range, { prefix: b }]]], [note, ran], [check, [equal, [count, $found], 1]], $found], start: waiter }
+    - { until: [notes], gives: [ran] }
+    - tx: [do, [ordered-map.insert, $m, a, 1], [ordered-map.insert, $m, c, 1]]
+    - waiting: waiter
+    - tx: [ordered-map.insert, $m, bin, 2]
+    - { finish: waiter, gives: [[bin, 2]] }
+    - { do: [notes], gives: [ran, ran] }

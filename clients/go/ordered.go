@@ -1,0 +1,97 @@
+package tessel
+
+// An OrderedMap can be read in the order of its keys, or of an index on its records' fields. It may
+// have counter fields, as a [RecordMap] does.
+//
+// A key is a string, bytes, a number, a time, or an array or slice of those, such as [2]int or
+// []any. Reading a [Range] conflicts with a key that is added to it, and a transaction can retry until
+// one is.
+type OrderedMap[K, V any] struct{ RecordMap[K, V] }
+
+func (OrderedMap[K, V]) kind() string { return "ordered-map" }
+
+// A Schema has the indexes and the counter fields of an [OrderedMap], which never change. A field is
+// named as it is stored.
+type Schema struct {
+	// Indexes has the fields that each index sorts by, under its name.
+	Indexes map[string][]string
+	// Counters has the fields that are counters. No index may have one.
+	Counters []string
+}
+
+// NewOrderedMap makes an empty ordered map.
+func NewOrderedMap[K, V any](tx *Tx, schema Schema) (OrderedMap[K, V], error) {
+	return create[OrderedMap[K, V]](tx, "ordered_map", schema.Indexes, schema.Counters)
+}
+
+// NewSpreadOrderedMap is like [NewOrderedMap], but the entries are spread evenly over hosts.
+func NewSpreadOrderedMap[K, V any](tx *Tx, hosts []Host, schema Schema) (OrderedMap[K, V], error) {
+	return create[OrderedMap[K, V]](tx, "spread_ordered_map", hostsOrAll(hosts), schema.Indexes, schema.Counters)
+}
+
+// A Range is some of an [OrderedMap]'s entries, in some order. The zero Range is all of them, in the
+// order of their keys. Each bound that is not nil narrows it.
+type Range struct {
+	// Index names the index to sort by. A bound is then a value of its field, or a slice of its
+	// fields, and not a key. A nil pointer stands for a field that a record lacks.
+	Index string
+	// Start and Through are in the range. After and Before are not.
+	Start, Through, After, Before any
+	// Equal is both Start and Through.
+	Equal any
+	// Prefix keeps the strings or bytes that begin with it, or the arrays that begin with its items.
+	Prefix any
+	// Reverse goes through the same entries from the other end.
+	Reverse bool
+	// Limit is the most entries to read, unless it is zero.
+	Limit int
+	// Resume goes on from where a page of this range ended.
+	Resume Bookmark
+}
+
+// A Bookmark is where a page of a [Range] has ended.
+type Bookmark []byte
+
+func (r Range) options() mapKey {
+	options := map[string]any{"reverse": r.Reverse}
+	for name, bound := range map[string]any{
+		"start": r.Start, "through": r.Through, "after": r.After, "before": r.Before,
+		"equal": r.Equal, "prefix": r.Prefix,
+	} {
+		if bound != nil {
+			options[name] = bound
+		}
+	}
+	if r.Index != "" {
+		options["index"] = r.Index
+	}
+	if r.Limit != 0 {
+		options["limit"] = r.Limit
+	}
+	if len(r.Resume) > 0 {
+		options["resume"] = []byte(r.Resume)
+	}
+	return mapKey{options}
+}
+
+// Range returns the entries in r, in its order.
+func (m OrderedMap[K, V]) Range(tx *Tx, r Range) ([]Entry[K, V], error) {
+	return get[[]Entry[K, V]](tx, "map.range", m.Handle, r.options())
+}
+
+// First returns the entry at which r begins, and whether there is one.
+func (m OrderedMap[K, V]) First(tx *Tx, r Range) (Entry[K, V], bool, error) {
+	return optional(get[[]Entry[K, V]](tx, "map.first", m.Handle, r.options()))
+}
+
+// Last returns the entry at which r ends, and whether there is one.
+func (m OrderedMap[K, V]) Last(tx *Tx, r Range) (Entry[K, V], bool, error) {
+	return optional(get[[]Entry[K, V]](tx, "map.last", m.Handle, r.options()))
+}
+
+// RangePage returns the entries in r up to its limit, or else a thousand. Unless next is nil, set
+// r.Resume to it to go on. Each page may be read in a transaction of its own, or all in one snapshot.
+func (m OrderedMap[K, V]) RangePage(tx *Tx, r Range) (entries []Entry[K, V], next Bookmark, err error) {
+	err = tx.do(tuple{&entries, &next}, "map.range_page", m.Handle, r.options())
+	return entries, next, err
+}

@@ -1,0 +1,74 @@
+// Ordered maps. The native library sorts the keys and keeps the indexes.
+
+import { type CounterOf, TRecordMap } from "./kinds.js";
+import { scopeOf } from "./scope.js";
+import type { Tx } from "./tx.js";
+
+/** The indexes and the counter fields of an ordered map, which never change. */
+export interface Schema<V> {
+  /** The fields that each index sorts by, under its name. */
+  indexes?: Record<string, (string & keyof V)[]>;
+  /** The fields that are counters. No index may have one. */
+  counters?: CounterOf<V>[];
+}
+
+/** Some of an ordered map's entries, in some order. Each bound narrows it, unless it is undefined. */
+export interface Range {
+  /** The index to sort by. A bound is then a value of its field, or an array of its fields. */
+  index?: string;
+  /** The least key in the range. */
+  start?: unknown;
+  /** The greatest key in the range. */
+  through?: unknown;
+  /** Every key in the range is greater than this. */
+  after?: unknown;
+  /** Every key in the range is less than this. */
+  before?: unknown;
+  /** Both `start` and `through`. */
+  equal?: unknown;
+  /** Keeps the strings or bytes that begin with this, or the arrays that begin with its items. */
+  prefix?: unknown;
+  /** Goes through the same entries from the other end. */
+  reverse?: boolean;
+  /** The most entries to read. */
+  limit?: number;
+  /** Goes on from where a page of this range ended. */
+  resume?: Uint8Array;
+}
+
+/**
+ * A map that can be read in the order of its keys, or of an index on its records' fields.
+ *
+ * A key is a string, bytes, a number or an array of those. For a time, use its `toISOString()`.
+ * Reading a range conflicts with a key that is added to it, and a transaction can retry until one is.
+ */
+export class TOrderedMap<K, V> extends TRecordMap<K, V> {
+  override readonly kind = "ordered-map";
+
+  /** The entries in a range, in its order. */
+  range(tx: Tx, range: Range = {}): Promise<[K, V][]> {
+    return scopeOf(tx).ask("map.range", [this, given(range)]);
+  }
+
+  /** The entry at which a range begins, unless it is empty. */
+  first(tx: Tx, range: Range = {}): Promise<[K, V] | undefined> {
+    return scopeOf(tx).ask("map.first", [this, given(range)], (found: [K, V][]) => found[0]);
+  }
+
+  /** The entry at which a range ends, unless it is empty. */
+  last(tx: Tx, range: Range = {}): Promise<[K, V] | undefined> {
+    return scopeOf(tx).ask("map.last", [this, given(range)], (found: [K, V][]) => found[0]);
+  }
+
+  /**
+   * The entries in a range up to its limit, or else a thousand. Unless the bookmark is null, give it
+   * as `resume` to go on. Each page may be read in a transaction of its own, or all in one snapshot.
+   */
+  rangePage(tx: Tx, range: Range = {}): Promise<[entries: [K, V][], bookmark: Uint8Array | null]> {
+    return scopeOf(tx).ask("map.range_page", [this, given(range)]);
+  }
+}
+
+function given(range: Range): Range {
+  return Object.fromEntries(Object.entries(range).filter(([, value]) => value !== undefined));
+}

@@ -1,0 +1,103 @@
+"""Ordered maps. The Rust library sorts the keys and keeps the indexes."""
+
+from __future__ import annotations
+
+from ._maps import TRecordMap
+from ._native import Key
+from ._signatures import operation
+from ._typing import TYPE_CHECKING, Any, TypeVar, overload
+
+if TYPE_CHECKING:
+    from typing_extensions import TypedDict, Unpack
+
+    from ._attempt import Attempt
+
+    class Range(TypedDict, total=False):
+        index: str | None
+        start: Any
+        after: Any
+        before: Any
+        through: Any
+        equal: Any
+        prefix: Any
+        reverse: bool
+        limit: int | None
+        resume: bytes | None
+
+
+T = TypeVar("T")
+K = TypeVar("K")
+U = TypeVar("U")
+L = TypeVar("L")
+
+
+class TOrderedMap(TRecordMap[K, T]):
+    """A map that can be read in the order of its keys, or of an index on its records' fields.
+
+    A key is text, bytes, a number, a date, a time or a tuple of those. Reading a range conflicts
+    with a key that is added to it, and a transaction can retry until one is.
+    """
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, keys: type[L], values: type[U], /) -> TOrderedMap[L, U]: ...
+        @overload
+        def of(self, *types: Any) -> TOrderedMap[Any, Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation
+    def range(self, tx: Attempt, **range: Unpack[Range]) -> list[tuple[K, T]]:
+        """Each key in a range with its value, in order. With no options, that is the whole map.
+
+        - `index` names the index to sort by. A bound is then a value of its field, or a tuple of
+          its fields, and not a key.
+        - `start` and `through` are bounds that are in the range. `after` and `before` are not.
+        - `equal` is both `start` and `through`.
+        - `prefix` keeps the text or bytes that begin with it, or the tuples that begin with its
+          items.
+        - `reverse` goes through the same entries from the other end, and `limit` stops early.
+
+        An option that is None is left out, except for `equal` and `after`. None sorts first, so
+        those two find the records that lack an indexed field, and those that have it.
+        """
+        return tx._ask(self, "range", _given(range), then=lambda it: tx._revive_entries(self, it))
+
+    @operation
+    def first(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, T] | None:
+        """The key and value at which a range begins, or None if it is empty."""
+        return self._end(tx, "first", range)
+
+    @operation
+    def last(self, tx: Attempt, **range: Unpack[Range]) -> tuple[K, T] | None:
+        """The key and value at which a range ends, or None if it is empty."""
+        return self._end(tx, "last", range)
+
+    @operation
+    def range_page(
+        self, tx: Attempt, **range: Unpack[Range]
+    ) -> tuple[list[tuple[K, T]], bytes | None]:
+        """A range's items up to its `limit`, or else a thousand, and a bookmark.
+
+        Unless the bookmark is None, give it as `resume` to go on. Each page may be read in a
+        transaction of its own, or all in one snapshot.
+        """
+
+        def revived(page: list[Any]) -> tuple[list[tuple[K, T]], bytes | None]:
+            return tx._revive_entries(self, page[0]), page[1]
+
+        return tx._ask(self, "range_page", _given(range), then=revived)
+
+    def _end(self, tx: Attempt, verb: str, range: Range) -> Any:
+        def revived(found: list[Any]) -> tuple[K, T] | None:
+            return tx._revive_entries(self, found)[0] if found else None
+
+        return tx._ask(self, verb, _given(range), then=revived)
+
+
+def _given(range: Range) -> Key:
+    return Key(
+        {name: it for name, it in range.items() if it is not None or name in ("equal", "after")}
+    )

@@ -1,0 +1,38 @@
+"""Ordered maps with Python's own types. The conformance suite has the rest."""
+
+from dataclasses import dataclass
+from datetime import date, datetime, timedelta, timezone
+
+import pytest
+
+import tessel
+
+
+@dataclass
+class Lot:
+    sku: str
+    expires: datetime | None
+
+
+def test_ranges_give_typed_keys_and_records(t):
+    lots = t.ordered_map(indexes={"expiry": ["expires"]}, of=(tuple[date, int], Lot))
+    noon = datetime(2031, 2, 3, 12, tzinfo=timezone.utc)
+    earlier = (noon - timedelta(microseconds=1)).astimezone(timezone(timedelta(hours=5)))
+    times = [noon, None, earlier]
+    items = [((date(2031, 9 + n, 1), n), Lot("tea", it)) for n, it in enumerate(times)]
+    t.atomically(lambda tx: [lots.insert(tx, *it) for it in reversed(items)])
+
+    with t.snapshot() as s:
+        assert lots.items(s) == lots.range(s, start=None, limit=None, resume=None) == items
+        assert lots.range(s, prefix=(date(2031, 10, 1),)) == items[1:2]
+        assert lots.range(s, index="expiry", equal=None) == items[1:2]
+        assert lots.first(s, index="expiry", after=None) == items[2]
+        assert lots.last(s, index="expiry", through=noon) == items[0]
+        assert lots.first(s, index="expiry", after=noon) is None
+
+
+def test_mistakes_are_named(t):
+    with pytest.raises(tessel.Misuse, match="a range has no `stop`"):
+        t.atomically(lambda tx: tx.ordered_map().range(tx, stop=3))
+    with pytest.raises(tessel.Misuse, match='"expires" is not a list'):
+        t.ordered_map(indexes={"expiry": "expires"})
