@@ -169,6 +169,8 @@ const functions: Table = {
     const progress = (loaded: number) => notes.push(loaded);
     await tessel.load(map, Array.from({ length: count }, entry), { signal, progress });
   },
+  "record-map.check_field": ({ tx }, map, key, field, min, max) =>
+    map.checkField(tx, key, field, { min, max }),
   schema: (_, indexes, counters) => ({ indexes, counters }),
   range: (_, options) => options,
   "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),
