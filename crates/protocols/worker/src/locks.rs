@@ -128,13 +128,19 @@ impl Locks {
     /// another.
     pub fn give_up_branch(&mut self, earlier: usize) -> Vec<Key> {
         let mut keys = self.reads.split_off(earlier.min(self.reads.len()));
-        keys.retain(|key| {
-            self.attempt < ALONE_FROM
-                && self.held.get(key).is_some_and(|held| held.contains(Access::WRITE))
-                && self.held.remove(key).is_some()
-        });
-        keys.iter().for_each(|key| _ = self.changed.remove(key));
+        keys.retain(|&key| self.give_up(key));
         keys
+    }
+
+    /// Gives up an exclusive lock on a key that the call will not write after all. Returns whether it has.
+    pub fn give_up(&mut self, key: Key) -> bool {
+        let may = self.attempt < ALONE_FROM
+            && self.held.get(&key).is_some_and(|held| held.contains(Access::WRITE));
+        if may {
+            self.held.remove(&key);
+            self.changed.remove(&key);
+        }
+        may
     }
 
     /// Makes an ask that is about to be sent.

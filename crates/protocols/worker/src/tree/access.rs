@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::FxHashMap;
+use tessel_wire::worker::Request;
 use tessel_wire::{Ask, Found, Key, Lock, Value, VarId, Want, frame};
 use twox_hash::XxHash64;
 
@@ -318,8 +319,15 @@ impl Tx {
         })
     }
 
+    /// Lets the calls that are queued for a page go on, since this rerun turns out not to need it.
+    pub(super) fn unlock_page(&self, state: &mut State, cell: Key) {
+        if state.prefetched.remove(&cell).is_some() && state.locks.give_up(cell) {
+            self.worker().notify(Request::Return(state.locks.priority, cell));
+        }
+    }
+
     pub(super) fn forget_page(&self, state: &mut State, cell: Key) {
-        state.prefetched.remove(&cell);
+        self.unlock_page(state, cell);
         state.attempt.trees.get_or_insert_default().glimpsed.remove(&cell);
         self.worker().0.pages.write().0.remove(&cell);
     }

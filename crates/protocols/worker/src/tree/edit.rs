@@ -9,7 +9,7 @@ use super::inbox::{Inbox, Mail, rotates};
 use super::page::{ENTRY_BYTES, Entry, Page};
 use crate::attempt::Halt;
 use crate::error::check_size;
-use crate::{Stop, Tx};
+use crate::{Finish, Stop, Tx};
 
 /// An attempt that has made more edits than this writes to the leaves themselves, which costs less for each.
 const MAX_POSTS: usize = 256;
@@ -17,6 +17,8 @@ const MAX_POSTS: usize = 256;
 const HOT_STREAK: usize = 2;
 /// A leaf that has this many inboxes opens one only by rotating another.
 const MAX_INBOXES: usize = 2;
+/// An insertion into a leaf with more bytes of entries than this drains the inboxes that keep it from splitting.
+const MAX_LEAF_BYTES: usize = 128 << 10;
 
 /// One change to one tree.
 ///
@@ -93,6 +95,7 @@ impl Tx {
     /// Makes a plan's writes. The attempt must not have edited its trees since the plan was made.
     pub fn apply_plan(&self, Plan { edits, pages, mail, drawn }: Plan) -> Result<(), Stop> {
         self.with(|state| {
+            mail.bypassed.iter().for_each(|&leaf| self.unlock_page(state, leaf));
             let attempt = &mut state.attempt;
             let notes = attempt.trees.get_or_insert_default();
             notes.edited.extend(edits.into_iter().map(|edit| edit.entry));
@@ -115,22 +118,30 @@ impl Tx {
         })
     }
 
-    /// Tries a rotation once. If it fails, another has probably been made, and otherwise a later insertion will try.
+    /// Makes a rotation, unless another call has made it first. If it fails, a later insertion will try.
     async fn rotate_apart(&self, Rotation { leaf, inbox, entry }: Rotation) -> Result<(), Stop> {
+        let find_leaf = |pass: &mut Pass| {
+            let (leaf, page) = pass.find(leaf.var, &entry, 0)?;
+            Ok(page.inboxes.contains(&inbox).then_some(leaf))
+        };
         let rotate = |pass: &mut Pass| {
-            let (leaf, _) = pass.find(leaf.var, &entry, 0)?;
-            if pass.firm_page(leaf)?.inboxes.contains(&inbox) {
-                pass.rotate(leaf, &inbox, &entry)?;
-            }
-            pass.finish()
+            find_leaf(pass)?
+                .map(|leaf| pass.rotate(leaf, &inbox).and_then(|()| pass.finish()))
+                .transpose()
         };
         let mut errand = self.worker().errand();
-        if let Ok(tx) = errand.begin().await
-            && let Ok(plan) = tx.in_passes(&[leaf.var], rotate).await
-            && !plan.pages.is_empty()
-            && tx.apply_plan(plan).is_ok()
-        {
-            _ = errand.finish(true).await;
+        while let Ok(tx) = errand.begin().await {
+            let result = match tx.in_passes(&[leaf.var], rotate).await.transpose() {
+                Some(plan) => plan.and_then(|plan| tx.apply_plan(plan)),
+                None => break,
+            };
+            if errand.finish(result.is_ok()).await != Ok(Finish::Rerun) {
+                break;
+            }
+            // A rerun locks every cell that it drains, so a call with no locks first sees whether it is needed.
+            let mut look = self.worker().errand();
+            let Ok(tx) = look.begin().await else { break };
+            let Ok(Some(_)) = tx.in_passes(&[leaf.var], find_leaf).await else { break };
         }
         self.with(|state| {
             state.attempt.trees.get_or_insert_default().has_run_errand = true;
@@ -192,14 +203,19 @@ impl Pass<'_> {
         if !self.post(tree, &inbox, entry)? {
             self.insert_in_leaf(leaf, entry, may_post)?;
         } else if rotates(entry) && has_leaf {
-            self.rotate(leaf, &inbox, entry)?;
+            self.rotate(leaf, &inbox)?;
+        } else if !has_leaf && self.state.locks.has_changed(leaf) {
+            self.mail.bypassed.push(leaf);
         }
         Ok(None)
     }
 
     fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
-        // A leaf cannot split within an inbox's span, so no more entries may gather there.
-        self.drain(leaf, |inbox| inbox.span.has(entry))?;
+        // A leaf cannot split within an inbox's span. But draining is too slow for every late insertion to do.
+        let bytes: usize = self.firm_page(leaf)?.entries.iter().map(|entry| entry.len()).sum();
+        if !may_open || rotates(entry) || bytes > MAX_LEAF_BYTES {
+            self.drain(leaf, |inbox| inbox.span.has(entry))?;
+        }
         let has_lost = self.state.locks.has_changed(leaf);
         let is_first_edit =
             !self.changed.contains(&leaf) && !self.state.attempt.changes.touches(leaf);
@@ -215,7 +231,7 @@ impl Pass<'_> {
         if may_open && has_lost && page.streak == HOT_STREAK && page.inboxes.len() < MAX_INBOXES {
             let gap = page.gap(if at == before { at } else { at + 1 });
             if !gap.is_empty() && !page.inboxes.iter().any(|inbox| inbox.span.overlaps(&gap)) {
-                self.open_inbox(leaf, gap)?;
+                self.open_inbox(leaf, gap, at == before)?;
             }
         }
         Ok(())

@@ -41,6 +41,8 @@ pub(super) struct Inbox {
     pub number: u64,
     /// Whether insertions that begin now are to use it.
     pub is_open: bool,
+    /// Whether the insertions into it move towards lesser entries.
+    pub descends: bool,
     pub span: Span,
 }
 
@@ -72,7 +74,7 @@ fn weight(entry: &[u8]) -> i64 {
     TARE + entry.len() as i64
 }
 
-/// Whether the insertion of this entry should rotate its inbox.
+/// Whether the insertion of this entry should rotate its inbox, or drain one that it cannot use.
 pub(super) fn rotates(entry: &[u8]) -> bool {
     XxHash64::oneshot(0, entry).is_multiple_of(ROTATE_EVERY)
 }
@@ -87,6 +89,8 @@ pub(super) struct Listed {
 /// What a pass does to inboxes.
 #[derive(Default)]
 pub(super) struct Mail {
+    /// The leaves that a rerun has locked, and then not needed because they have an inbox.
+    pub bypassed: Vec<Key>,
     /// The values of the new inboxes' labels.
     opened: BTreeMap<Key, Value>,
     /// The new entries, by their cells.
@@ -230,35 +234,29 @@ impl Pass<'_> {
     }
 
     /// Gives a leaf a new inbox.
-    pub fn open_inbox(&mut self, leaf: Key, span: Span) -> Result<(), Pause> {
+    pub fn open_inbox(&mut self, leaf: Key, span: Span, descends: bool) -> Result<(), Pause> {
         let label = self.free_cell(|random| label_of(leaf.var.at(FIRST_LABEL | random)))?;
-        let inbox = Inbox { number: number_of(label), is_open: true, span };
+        let inbox = Inbox { number: number_of(label), is_open: true, descends, span };
         self.mail.opened.insert(label, inbox.label_value());
         self.page_mut(leaf).inboxes.push(inbox);
         Ok(())
     }
 
-    /// Replaces a leaf's open inbox, into which `entry` would go, and drains the one before that.
-    pub fn rotate(&mut self, leaf: Key, open: &Inbox, entry: &Entry) -> Result<(), Pause> {
+    /// Replaces a leaf's open inbox, and drains the one before that.
+    pub fn rotate(&mut self, leaf: Key, open: &Inbox) -> Result<(), Pause> {
         let drained = self.drain(leaf, |it| !it.is_open && it.span.overlaps(&open.span));
         let drained = unless_waiting(drained)?.unwrap_or_default();
-        // The insertions have moved past the drained entries, so the leaf may soon shed those.
+        // Even slow insertions have moved past the older half of those, so the leaf may soon shed it.
         let mut span = open.span.clone();
-        match drained.get(drained.len() / 2) {
-            Some(middle) if entry > middle => {
-                span.start = span.start.max(entry.min(&drained[drained.len() - 1]).clone())
-            }
-            Some(_) if *entry < drained[0] => span.end = span.end.min(drained[0].clone()),
-            // The entries are in no order, so the leaf does better to split.
-            Some(_) => return self.drain(leaf, |it| it == open).map(drop),
-            None => {}
+        if let Some(middle) = drained.get(drained.len() / 2).filter(|it| span.is_split_by(it)) {
+            *if open.descends { &mut span.end } else { &mut span.start } = middle.clone();
         }
         self.page_mut(leaf)
             .inboxes
             .iter_mut()
             .filter(|it| *it == open)
             .for_each(|it| it.is_open = false);
-        self.open_inbox(leaf, span)
+        self.open_inbox(leaf, span, open.descends)
     }
 }
 

@@ -57,6 +57,11 @@ impl Span {
         }
     }
 
+    /// Whether it has room both before `entry` and from there on.
+    pub(super) fn is_split_by(&self, entry: &[u8]) -> bool {
+        self.has(entry) && *self.start != *entry
+    }
+
     pub(super) fn overlaps(&self, other: &Self) -> bool {
         (&self.start).max(&other.start) < (&self.end).min(&other.end)
     }
@@ -124,7 +129,8 @@ impl Page {
         }
         self.span.write(&mut out);
         for inbox in &self.inboxes {
-            write_number(&mut out, inbox.number as usize * 2 + usize::from(inbox.is_open));
+            write_number(&mut out, inbox.number as usize);
+            write_number(&mut out, usize::from(inbox.descends) << 1 | usize::from(inbox.is_open));
             inbox.span.write(&mut out);
         }
         let mut before = &self.span.start[..];
@@ -142,8 +148,13 @@ impl Page {
         let mut page =
             Self { latest: latest?, streak: streak?, ..Self::empty(level?, rest.span(entry)?) };
         for _ in 0..inboxes? {
-            let (number, span) = (rest.number()?, rest.span(entry)?);
-            page.inboxes.push(Inbox { number: number as u64 / 2, is_open: number % 2 == 1, span });
+            let (number, flags, span) = (rest.number()? as u64, rest.number()?, rest.span(entry)?);
+            page.inboxes.push(Inbox {
+                number,
+                is_open: flags & 1 != 0,
+                descends: flags & 2 != 0,
+                span,
+            });
         }
         page.entries.reserve(entries?.min(rest.0.len()) + 1);
         page.span.start[..].clone_into(entry);
@@ -219,7 +230,12 @@ impl Reader<'_> {
 fn a_page_reads_back_and_no_damage_makes_decoding_panic() {
     let mut page = Page::empty(0, Span::of_prefix(b"a"));
     page.entries = [&b"a"[..], b"aa", b"ab\0", &[b'a', 200, 1]].map(Entry::from).into();
-    page.inboxes.push(Inbox { number: (1 << 30) - 1, is_open: true, span: page.gap(4) });
+    page.inboxes.push(Inbox {
+        number: (1 << 30) - 1,
+        is_open: true,
+        descends: false,
+        span: page.gap(4),
+    });
     let stored = page.encode();
     assert_eq!(Page::decode(&stored), Some(page));
     for at in 0..stored.bytes().len() {

@@ -30,9 +30,8 @@ impl Page {
         let size = len.div_ceil(len.div_ceil(self.capacity() * 3 / 4));
         let mut cuts = Vec::new();
         for (at, entry) in self.entries.iter().enumerate().take(len - 1) {
-            let is_inside = |span: &Span| span.has(entry) && span.start != *entry;
             if at >= cuts.last().unwrap_or(&0) + size
-                && !self.inboxes.iter().any(|it| is_inside(&it.span))
+                && !self.inboxes.iter().any(|it| it.span.is_split_by(entry))
             {
                 cuts.push(at);
             }
