@@ -92,7 +92,10 @@ fn label(key: Key, inspection: &Inspection, found: Option<Reached>) -> Label {
             true => label(&path, "list of names"),
             false => label(&path, &kind.to_string()),
         },
-        Kind::Map if kind == Kind::RecordMap && Shape::FIELD_COUNTS.contains(&key.index) => {
+        Kind::Map
+            if matches!(kind, Kind::RecordMap | Kind::OrderedMap)
+                && Shape::FIELD_COUNTS.contains(&key.index) =>
+        {
             label(&path, "counter field")
         }
         Kind::Map if is_names => match names_in(&cell).next() {

@@ -17,7 +17,7 @@ use tessel_wire::{Ask, Found, Key, Lock, Value, VarId, Want, frame};
 use twox_hash::XxHash64;
 
 use super::Notes;
-use super::inbox::Mail;
+use super::inbox::{Inbox, Mail};
 use super::page::{Page, ROOT, Span};
 use crate::attempt::Halt;
 use crate::snapshot::Source;
@@ -99,6 +99,8 @@ pub(super) struct Pass<'a> {
     cache: &'a Cache,
     /// Whether it uses only pages that are in the view.
     is_strict: bool,
+    /// Whether a search needs only the inboxes of a leaf that the attempt does not rely on.
+    skims: bool,
     pub needs: Needs,
     /// The pages that it has looked at, as it has changed them.
     pub pages: FxHashMap<Key, Option<Arc<Page>>>,
@@ -189,6 +191,15 @@ impl Pass<'_> {
         }
     }
 
+    /// The leaf for `entry`, and its open inbox for that entry if it has one.
+    pub fn find_inbox(&mut self, tree: VarId, entry: &[u8]) -> Result<(Key, Option<Inbox>), Pause> {
+        self.skims = true;
+        let found = self.find(tree, entry, 0);
+        self.skims = false;
+        let (leaf, page) = found?;
+        Ok((leaf, page.inboxes.iter().find(|it| it.is_open && it.span.has(entry)).cloned()))
+    }
+
     pub fn descend(&mut self, tree: VarId, probe: Probe, level: usize) -> Result<Reached, Pause> {
         let mut cell = tree.at(ROOT);
         let root = self.look(cell)?.filter(|it| it.level >= level && probe.is_in(&it.span));
@@ -226,16 +237,25 @@ impl Pass<'_> {
             return Ok(page.clone());
         }
         let page = match self.state.attempt.read(cell) {
-            Err(Halt::Ask(_)) if !self.is_strict => self.guess(cell)?,
+            Err(Halt::Ask(_)) if !self.is_strict => {
+                if let Some(head) = self.fetched(cell).filter(|_| self.skims).and_then(Page::skim) {
+                    return Ok(Some(head.into()));
+                }
+                self.guess(cell)?
+            }
             firm => self.notes.page_in(cell, &self.need(firm)?)?,
         };
         self.pages.insert(cell, page.clone());
         Ok(page)
     }
 
+    fn fetched(&self, cell: Key) -> Option<&Value> {
+        let prefetched = || value_in(&self.state.prefetched.get(&cell)?.seen.found);
+        self.notes.glimpsed.get(&cell).or_else(prefetched)
+    }
+
     fn guess(&mut self, cell: Key) -> Result<Option<Arc<Page>>, Pause> {
-        let prefetched = self.state.prefetched.get(&cell).and_then(|it| value_in(&it.seen.found));
-        match (self.notes.glimpsed.get(&cell).or(prefetched), self.cache.0.get(&cell)) {
+        match (self.fetched(cell), self.cache.0.get(&cell)) {
             (Some(value), _) => Ok(self.notes.page_in(cell, value)?),
             (_, Some(cached)) => Ok(Some(cached.clone())),
             _ => {
@@ -301,6 +321,7 @@ impl Tx {
                 notes,
                 cache: &cache,
                 is_strict,
+                skims: false,
                 needs,
                 pages,
                 changed,
@@ -345,9 +366,10 @@ impl Tx {
                 if pages.contains(&cell) {
                     let Some(value) = value_in(&sighting.seen.found) else { return Ok(false) };
                     let notes = state.attempt.trees.get_or_insert_default();
-                    let page = notes.page_in(cell, value)?;
-                    if let Some(inner) = page.as_ref().filter(|page| page.level > 0) {
-                        self.worker().0.pages.write().keep(cell, inner.clone());
+                    if Page::is_inner(value)
+                        && let Some(inner) = notes.page_in(cell, value)?
+                    {
+                        self.worker().0.pages.write().keep(cell, inner);
                     }
                     notes.glimpsed.insert(cell, value.clone());
                 }

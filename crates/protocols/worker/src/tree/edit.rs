@@ -1,12 +1,13 @@
 //! Inserting and removing entries.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tessel_wire::{Key, VarId};
 
 use super::access::{Pass, Pause, unless_waiting};
 use super::inbox::{Inbox, Mail, rotates};
-use super::page::{ENTRY_BYTES, Entry, Page};
+use super::page::{ENTRY_BYTES, Entry, Page, Span};
 use crate::attempt::Halt;
 use crate::error::check_size;
 use crate::{Finish, Stop, Tx};
@@ -126,7 +127,7 @@ impl Tx {
         };
         let rotate = |pass: &mut Pass| {
             find_leaf(pass)?
-                .map(|leaf| pass.rotate(leaf, &inbox).and_then(|()| pass.finish()))
+                .map(|leaf| pass.rotate(leaf, &inbox, &entry).and_then(|()| pass.finish()))
                 .transpose()
         };
         let mut errand = self.worker().errand();
@@ -184,11 +185,8 @@ impl Pass<'_> {
         entry: &Entry,
         may_post: bool,
     ) -> Result<Option<Rotation>, Pause> {
-        let (leaf, page) = self.find(tree, entry, 0)?;
-        let inbox =
-            page.inboxes.iter().find(|it| may_post && it.is_open && it.span.has(entry)).cloned();
-        drop(page);
-        let Some(inbox) = inbox else {
+        let (leaf, inbox) = self.find_inbox(tree, entry)?;
+        let Some(inbox) = inbox.filter(|_| may_post) else {
             return self.insert_in_leaf(leaf, entry, may_post).map(|()| None);
         };
         let has_leaf = self.is_relied_on(leaf);
@@ -203,7 +201,7 @@ impl Pass<'_> {
         if !self.post(tree, &inbox, entry)? {
             self.insert_in_leaf(leaf, entry, may_post)?;
         } else if rotates(entry) && has_leaf {
-            self.rotate(leaf, &inbox)?;
+            self.rotate(leaf, &inbox, entry)?;
         } else if !has_leaf && self.state.locks.has_changed(leaf) {
             self.mail.bypassed.push(leaf);
         }
@@ -212,7 +210,7 @@ impl Pass<'_> {
 
     fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
         // A leaf cannot split within an inbox's span. But draining is too slow for every late insertion to do.
-        let bytes: usize = self.firm_page(leaf)?.entries.iter().map(|entry| entry.len()).sum();
+        let bytes = self.firm_page(leaf)?.weight_in(&Span::all());
         if !may_open || rotates(entry) || bytes > MAX_LEAF_BYTES {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }
@@ -229,9 +227,16 @@ impl Pass<'_> {
         page.streak =
             if at == before || at == before + 1 { HOT_STREAK.min(page.streak + 1) } else { 0 };
         if may_open && has_lost && page.streak == HOT_STREAK && page.inboxes.len() < MAX_INBOXES {
-            let gap = page.gap(if at == before { at } else { at + 1 });
-            if !gap.is_empty() && !page.inboxes.iter().any(|inbox| inbox.span.overlaps(&gap)) {
-                self.open_inbox(leaf, gap, at == before)?;
+            // The inbox takes as much of the leaf as it can, since the calls that are queued have older entries.
+            let mut span = page.span.clone();
+            for Inbox { span: taken, .. } in &page.inboxes {
+                match taken.start > *entry {
+                    true => span.end = span.end.min(taken.start.clone()),
+                    false => span.start = span.start.max(taken.end.clone()),
+                }
+            }
+            if span.has(entry) {
+                self.open_inbox(leaf, span, Ordering::Equal)?;
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Inboxes, which let many transactions insert at one place in a tree without conflicting.
 //!
 //! Ascending entries all belong at the end of one leaf, and each insertion would have to wait for the one before. So a
-//! leaf where that happens opens an **inbox** for the gap. An insertion then only glimpses the leaf, and
+//! leaf where that happens opens an **inbox**. An insertion then only glimpses the leaf, and
 //! writes its entry to a cell of the inbox that is chosen by a hash.
 //!
 //! - An inbox's **label** is a cell that holds its span for exactly as long as a leaf lists the inbox. An
@@ -13,6 +13,7 @@
 //! Now and then an insertion **rotates** the inboxes. It opens a new one, and drains the one before last, which
 //! no one is using any more. So a rotation does not conflict with the insertions that are under way.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
@@ -22,6 +23,7 @@ use twox_hash::XxHash64;
 
 use super::access::{Pass, Pause, damaged, unless_waiting};
 use super::page::{Entry, Page, Span};
+use super::shape::LEAF_ENTRIES;
 use crate::attempt::{Attempt, Halt, each};
 use crate::snapshot::Source;
 use crate::{Stop, Tx, rules};
@@ -41,8 +43,8 @@ pub(super) struct Inbox {
     pub number: u64,
     /// Whether insertions that begin now are to use it.
     pub is_open: bool,
-    /// Whether the insertions into it move towards lesser entries.
-    pub descends: bool,
+    /// How the entries that come compare with those before them. It is `Equal` until that is known.
+    pub drift: Ordering,
     pub span: Span,
 }
 
@@ -234,29 +236,40 @@ impl Pass<'_> {
     }
 
     /// Gives a leaf a new inbox.
-    pub fn open_inbox(&mut self, leaf: Key, span: Span, descends: bool) -> Result<(), Pause> {
+    pub fn open_inbox(&mut self, leaf: Key, span: Span, drift: Ordering) -> Result<(), Pause> {
         let label = self.free_cell(|random| label_of(leaf.var.at(FIRST_LABEL | random)))?;
-        let inbox = Inbox { number: number_of(label), is_open: true, descends, span };
+        let inbox = Inbox { number: number_of(label), is_open: true, drift, span };
         self.mail.opened.insert(label, inbox.label_value());
         self.page_mut(leaf).inboxes.push(inbox);
         Ok(())
     }
 
-    /// Replaces a leaf's open inbox, and drains the one before that.
-    pub fn rotate(&mut self, leaf: Key, open: &Inbox) -> Result<(), Pause> {
+    /// Replaces a leaf's open inbox, and drains the one before that. `newest` is an entry that is on its way.
+    pub fn rotate(&mut self, leaf: Key, open: &Inbox, newest: &Entry) -> Result<(), Pause> {
         let drained = self.drain(leaf, |it| !it.is_open && it.span.overlaps(&open.span));
         let drained = unless_waiting(drained)?.unwrap_or_default();
         // Even slow insertions have moved past the older half of those, so the leaf may soon shed it.
-        let mut span = open.span.clone();
+        let (mut span, mut drift) = (open.span.clone(), open.drift);
         if let Some(middle) = drained.get(drained.len() / 2).filter(|it| span.is_split_by(it)) {
-            *if open.descends { &mut span.end } else { &mut span.start } = middle.clone();
+            // A slow insertion looks like a descending one, so descent needs better evidence.
+            if newest > middle || (*newest < drained[0] && drained.len() >= LEAF_ENTRIES) {
+                drift = drift.then(newest.cmp(middle));
+            }
+            match drift {
+                Ordering::Greater => span.start = middle.clone(),
+                Ordering::Less => span.end = middle.clone(),
+                Ordering::Equal => {}
+            }
+        }
+        if self.firm_page(leaf)?.weight_in(&span) > ROOM as usize {
+            return self.drain(leaf, |it| it == open).map(drop);
         }
         self.page_mut(leaf)
             .inboxes
             .iter_mut()
             .filter(|it| *it == open)
             .for_each(|it| it.is_open = false);
-        self.open_inbox(leaf, span, open.descends)
+        self.open_inbox(leaf, span, drift)
     }
 }
 

@@ -110,7 +110,7 @@ impl Page {
         Self { level, span, entries, children, inboxes, latest, streak }
     }
 
-    /// From the entry before position `at` up to the one at it. In an inner page, that is a child's span.
+    /// The span of an inner page's child that is before position `at`.
     pub fn gap(&self, at: usize) -> Span {
         let start = at.checked_sub(1).map_or(&self.span.start, |before| &self.entries[before]);
         Span { start: start.clone(), end: self.entries.get(at).unwrap_or(&self.span.end).clone() }
@@ -119,6 +119,11 @@ impl Page {
     pub fn entries_in(&self, span: &Span) -> &[Entry] {
         let rest = &self.entries[self.entries.partition_point(|it| *it < span.start)..];
         &rest[..rest.partition_point(|it| *it < span.end)]
+    }
+
+    /// How many bytes its entries in `span` have.
+    pub fn weight_in(&self, span: &Span) -> usize {
+        self.entries_in(span).iter().map(|entry| entry.len()).sum()
     }
 
     pub fn encode(&self) -> Value {
@@ -130,7 +135,10 @@ impl Page {
         self.span.write(&mut out);
         for inbox in &self.inboxes {
             write_number(&mut out, inbox.number as usize);
-            write_number(&mut out, usize::from(inbox.descends) << 1 | usize::from(inbox.is_open));
+            write_number(
+                &mut out,
+                ((inbox.drift as isize + 1) as usize) << 1 | usize::from(inbox.is_open),
+            );
             inbox.span.write(&mut out);
         }
         let mut before = &self.span.start[..];
@@ -141,24 +149,24 @@ impl Page {
         out[..].into()
     }
 
+    /// Whether `value` holds an inner page. A page's bytes start with its level.
+    pub fn is_inner(value: &Value) -> bool {
+        value.bytes().first() > Some(&0)
+    }
+
+    /// The leaf that `value` holds, without its entries, if it has an inbox.
+    pub fn skim(value: &Value) -> Option<Self> {
+        let (head, _) = Reader(value.bytes()).head(&mut Vec::with_capacity(64))?;
+        (head.level == 0 && !head.inboxes.is_empty()).then_some(head)
+    }
+
     /// The page that `value` holds, unless it is damaged.
     pub fn decode(value: &Value) -> Option<Self> {
         let (mut rest, entry) = (Reader(value.bytes()), &mut Vec::with_capacity(64));
-        let [level, latest, streak, inboxes, entries] = [(); 5].map(|()| rest.number());
-        let mut page =
-            Self { latest: latest?, streak: streak?, ..Self::empty(level?, rest.span(entry)?) };
-        for _ in 0..inboxes? {
-            let (number, flags, span) = (rest.number()? as u64, rest.number()?, rest.span(entry)?);
-            page.inboxes.push(Inbox {
-                number,
-                is_open: flags & 1 != 0,
-                descends: flags & 2 != 0,
-                span,
-            });
-        }
-        page.entries.reserve(entries?.min(rest.0.len()) + 1);
+        let (mut page, entries) = rest.head(entry)?;
+        page.entries.reserve(entries.min(rest.0.len()) + 1);
         page.span.start[..].clone_into(entry);
-        for _ in 0..entries? {
+        for _ in 0..entries {
             page.entries.push(rest.entry(entry)?);
         }
         let (children, []) = rest.0.as_chunks() else { return None };
@@ -221,6 +229,23 @@ impl Reader<'_> {
         Some(Entry::from_slice(latest))
     }
 
+    /// A page with no entries or children yet, and how many entries follow.
+    fn head(&mut self, latest: &mut Vec<u8>) -> Option<(Page, usize)> {
+        let [level, position, streak, inboxes, entries] = [(); 5].map(|()| self.number());
+        let mut page = Page::empty(level?, self.span(latest)?);
+        (page.latest, page.streak) = (position?, streak?);
+        for _ in 0..inboxes? {
+            let (number, flags, span) = (self.number()? as u64, self.number()?, self.span(latest)?);
+            page.inboxes.push(Inbox {
+                number,
+                is_open: flags & 1 != 0,
+                drift: (flags >> 1).cmp(&1),
+                span,
+            });
+        }
+        Some((page, entries?))
+    }
+
     fn span(&mut self, latest: &mut Vec<u8>) -> Option<Span> {
         Some(Span { start: self.entry(latest)?, end: self.entry(latest)? })
     }
@@ -233,7 +258,7 @@ fn a_page_reads_back_and_no_damage_makes_decoding_panic() {
     page.inboxes.push(Inbox {
         number: (1 << 30) - 1,
         is_open: true,
-        descends: false,
+        drift: 0.cmp(&1),
         span: page.gap(4),
     });
     let stored = page.encode();
