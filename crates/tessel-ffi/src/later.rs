@@ -65,15 +65,22 @@ impl Results {
         self.0.is_empty()
     }
 
-    /// A list with `[number, item, tries, handles]` for each. `handles` has those in the item. For a
-    /// claim, `tries` is above zero and the lease comes first among them.
+    /// A list with `[number, item, tries, handles, id]` for each. `handles` has those in the item. For a
+    /// claim, `tries` is above zero, `id` is the job's, and the lease comes first among them.
     pub fn to_dynamic(&self) -> Dynamic {
         let one = |(number, result): &(u64, AnyResult)| {
             let (item, (lease, tries)) = (result.get::<Dynamic>(), result.lease().unzip());
             let mut handles = Vec::from_iter(lease.map(|it| it.erase().to_dynamic()));
             item.iter().for_each(|it| find_handles(it, &mut handles));
             let (item, tries) = (reply::encode(item.map_err(Fault::from)), tries.unwrap_or(0));
-            Dynamic::Array(vec![(*number).into(), item.into(), tries.into(), handles.into()])
+            let id = result.job_id().unwrap_or_default();
+            Dynamic::Array(vec![
+                (*number).into(),
+                item.into(),
+                tries.into(),
+                handles.into(),
+                id.into(),
+            ])
         };
         self.0.iter().map(one).collect()
     }

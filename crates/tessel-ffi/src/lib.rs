@@ -21,6 +21,7 @@ pub mod bulk;
 mod call;
 mod fault;
 pub mod holds;
+mod jobs;
 pub mod later;
 mod limit;
 pub mod operations;

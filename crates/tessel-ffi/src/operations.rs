@@ -8,14 +8,15 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
-    AnyHandle, AnyMap, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome,
+    AnyHandle, AnyMap, Attempt, DoubtId, Dynamic, Error, Handle, Kind, Outcome,
     TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue,
     TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
 use crate::bulk::found;
+use crate::jobs::{lease, work_queue};
 use crate::later::{self, Results};
-use crate::{Arguments, ErrorKind, Fault, ordered, reply};
+use crate::{Arguments, ErrorKind, Fault, ordered};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
@@ -204,38 +205,6 @@ async fn timer(tx: &Tx, timer: TTimer, verb: &str, mut args: Arguments) -> Attem
         "cancel" => timer.cancel(tx).await.map(Into::into),
         "reschedule" => timer.reschedule(tx, args.due()?).await.map(Into::into),
         "due" => timer.due(tx).await.map(time),
-        _ => unknown(verb),
-    }
-}
-
-async fn work_queue(
-    tx: &Tx,
-    queue: TWorkQueue<Dynamic>,
-    verb: &str,
-    mut args: Arguments,
-) -> Attempt<Dynamic> {
-    match verb {
-        "put" => queue.put(tx, args.value()).map(nil),
-        "put_later" => queue.put_later(tx, args.value(), args.due()?).map(handle),
-        "claim" => queue.claim(tx, args.seconds()?).await.map(claim),
-        "len" => queue.len(tx).await.map(Into::into),
-        _ => unknown(verb),
-    }
-}
-
-/// A claim is `[lease, tries, job]`. The job is an encoded reply of its own, so that a client that
-/// cannot decode it still gets the claim. To fail would leave the job at the front of its queue.
-fn claim(Claim { job, tries, lease }: Claim<Dynamic>) -> Dynamic {
-    let job = reply::encode(job.map_err(|why| Fault::new(ErrorKind::WrongType, why)));
-    Dynamic::Array(vec![handle(lease), tries.into(), job.into()])
-}
-
-async fn lease(tx: &Tx, lease: Lease, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
-    match verb {
-        "finish" => lease.finish(tx).await.map(nil),
-        "extend" => lease.extend(tx, args.seconds()?).await.map(nil),
-        "put_back" => lease.put_back(tx, args.seconds()?).await.map(nil),
-        "expires" => lease.expires(tx).await.map(time),
         _ => unknown(verb),
     }
 }
@@ -476,20 +445,20 @@ fn pairs(entries: Vec<(Dynamic, Dynamic)>) -> Dynamic {
     entries.into_iter().map(|(key, value)| Dynamic::Array(vec![key, value])).collect()
 }
 
-fn handle(typed: impl Handle) -> Dynamic {
+pub(crate) fn handle(typed: impl Handle) -> Dynamic {
     typed.any().to_dynamic()
 }
 
 /// A time that may be absent is a list of one or none, in seconds since 1970.
-fn time(time: Option<SystemTime>) -> Dynamic {
+pub(crate) fn time(time: Option<SystemTime>) -> Dynamic {
     let since_1970 = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH);
     time.map(|time| since_1970(time).unwrap_or_default().as_secs_f64()).into_iter().collect()
 }
 
-fn nil((): ()) -> Dynamic {
+pub(crate) fn nil((): ()) -> Dynamic {
     Dynamic::Nil
 }
 
-fn unknown<T>(verb: &str) -> Attempt<T> {
+pub(crate) fn unknown<T>(verb: &str) -> Attempt<T> {
     Err(Error::Invalid(format!("there is no operation `{verb}` for this kind of variable")).into())
 }

@@ -155,6 +155,10 @@ impl Demand {
         if let Want::Item { taken } = &ask.want {
             self.bytes += size_of_val(&taken[..]);
         }
+        if let Want::Jobs(question) = &ask.want {
+            self.keys += question.own.len();
+            self.bytes += question.weight();
+        }
         require(!matches!(ask.want, Want::IfFree | Want::Front(_)), "only a batch may ask that")
     }
 

@@ -9,6 +9,7 @@
 //! - [`replica`]: between the replicas of one host.
 //! - [`reclaim`]: between the nodes that look for garbage.
 //! - [`deferred`]: the operations that a host runs as it commits.
+//! - [`jobs`]: how a work queue stores its jobs.
 //! - [`backup`] and [`snapshot`]: between whoever cuts or reads one state of a cluster, and its hosts.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
@@ -37,7 +38,7 @@ pub mod host;
 mod hosting;
 mod ids;
 pub mod inspect;
-mod job;
+pub mod jobs;
 pub mod limits;
 pub mod log;
 mod map;
@@ -63,7 +64,6 @@ pub use format::{Format, Formats};
 pub use freeze::Freeze;
 pub use hosting::{Hosting, Numbers};
 pub use ids::*;
-pub use job::*;
 pub use map::*;
 pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Trail};
 pub use replication::Replication;

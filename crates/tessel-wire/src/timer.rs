@@ -69,7 +69,7 @@ const AFTER: u8 = 1;
 const HEADER_BYTES: usize = 1 + 2 * size_of::<u64>();
 
 /// The two kinds of span that a timer can wait for. A host has a clock for each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Span {
     /// It counts the time for which its host is down too.
     Delay,
@@ -101,7 +101,7 @@ pub struct Estimate {
 }
 
 /// The header of an armed timer's cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Schedule {
     /// The timer was set for a date and time.
     At(WallTime),

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::deferred::{TakeFirst, Unmet, Update};
 use crate::fields::Expected;
 use crate::inspect::{Inspect, Inspection};
+use crate::jobs::{About, JobKey, Question, Report, dead_letters_of};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
@@ -108,8 +109,7 @@ pub struct Ask {
 impl Ask {
     /// Whether it takes a lock or reserves an item, and so may have to wait for another call.
     pub fn wants_lock(&self) -> bool {
-        self.lock != Lock::None
-            || matches!(self.want, Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_))
+        self.lock != Lock::None || self.want.is_take() || matches!(self.want, Want::Lock(_))
     }
 }
 
@@ -138,12 +138,25 @@ pub enum Want {
     Front(u32),
     /// A [look](crate::inspect) at the variable, which is no part of any transaction.
     Inspect(Inspect),
+    /// A question about a work queue. Since format 0.3.
+    Jobs(Box<Question>),
 }
 
 impl Want {
+    /// Whether it asks for an item or a job to be reserved.
+    pub fn is_take(&self) -> bool {
+        matches!(self, Self::Item { .. } | Self::SpeculativeTake) || self.is_claim()
+    }
+
+    /// Whether it asks for a work queue's next job.
+    pub fn is_claim(&self) -> bool {
+        matches!(self, Self::Jobs(question) if question.about == About::Next)
+    }
+
     /// Whether the answer is a page of many cells or items.
     pub fn is_page(&self) -> bool {
         matches!(self, Self::Listing(_) | Self::Front(_) | Self::Inspect(_))
+            || matches!(self, Self::Jobs(question) if matches!(question.about, About::Page(..)))
     }
 }
 
@@ -216,6 +229,7 @@ impl Seen {
                 size_of_val(&listing.indexes[..])
                     + listing.items.iter().map(Value::weight).sum::<usize>()
             }
+            Found::Jobs(report) => report.values().map(|it| size_of::<Self>() + it.weight()).sum(),
             Found::Inspection(inspection) => {
                 let weights = inspection.values.iter().map(|it| size_of_val(it) + it.1.weight());
                 size_of::<Inspection>() + weights.sum::<usize>()
@@ -239,6 +253,12 @@ impl Seen {
             (&Found::Item { index, .. }, _) => {
                 Some(ReadCondition::Version(key.var.at(index), Timestamp(index)))
             }
+            (Found::Jobs(report), _) => Some(match **report {
+                Report::Next(index, version, _) => {
+                    ReadCondition::Version(key.var.at(index), version)
+                }
+                _ => ReadCondition::Version(key, self.version),
+            }),
             // A variable's kind never changes.
             _ => None,
         }
@@ -280,6 +300,7 @@ pub enum Found {
         by: TxId,
     },
     Inspection(Box<Inspection>),
+    Jobs(Box<Report>),
 }
 
 impl Found {
@@ -340,6 +361,9 @@ pub enum Write {
     /// Changes nothing, but the commit is refused unless this was true of the cell before it. It ties a
     /// change of a counter field to its record. A [`ReadCondition`] has no room for bytes.
     Expect(Key, Box<Expected>),
+    /// Writes to a [work queue](crate::jobs). At a job's key the value is its record, or is empty. At a
+    /// lease's key it is an `Ending`. At an item's key it is empty, and removes that item wherever it is.
+    Job(Key, Value),
 }
 
 impl Write {
@@ -349,7 +373,8 @@ impl Write {
             Self::Set(key, _) | Self::Add(key, _) | Self::SetResult(key, _) => key,
             Self::Put(var, _) | Self::Take(Key { var, .. }) | Self::PutResult(var, _) => var.head(),
             Self::Update(ref update) => update.key,
-            Self::Expect(key, _) => key,
+            Self::Job(key, _) if JobKey::of(key.index) == JobKey::Item => key.var.head(),
+            Self::Expect(key, _) | Self::Job(key, _) => key,
             // A take with no sources is refused before anything relies on this.
             Self::TakeFirst(ref take) => {
                 take.sources.first().map_or(VarId::root(HostId::DIRECTORY), |it| it.var).head()
@@ -360,7 +385,24 @@ impl Write {
     /// The value that it stores, if that is known.
     pub fn value(&self) -> Option<&Value> {
         match self {
-            Self::Set(_, value) | Self::Put(_, value) => Some(value),
+            Self::Set(_, value) | Self::Put(_, value) | Self::Job(_, value) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// The item that it removes, if any.
+    pub fn taken(&self) -> Option<Key> {
+        match *self {
+            Self::Take(key) => Some(key),
+            Self::Job(key, _) if JobKey::of(key.index) == JobKey::Item => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The key of a job or a lease that it writes, if any, and what it writes there.
+    pub fn job(&self) -> Option<(Key, &Value)> {
+        match self {
+            Self::Job(key, value) if JobKey::of(key.index) != JobKey::Item => Some((*key, value)),
             _ => None,
         }
     }
@@ -429,6 +471,8 @@ impl Part {
     /// The variables that it relies on or writes to.
     pub fn touched(&self) -> impl Iterator<Item = VarId> {
         let written = self.writes.iter().map(|write| write.cell().var);
+        let jobs = self.writes.iter().filter_map(Write::job);
+        let written = written.chain(jobs.map(|(key, _)| dead_letters_of(key.var)));
         let sources = self.takes().flat_map(|take| &take.sources).map(|source| source.var);
         self.conditions.iter().map(|condition| condition.key().var).chain(written).chain(sources)
     }

@@ -264,7 +264,7 @@ impl TimerLoad {
 }
 
 fn hold(claim: &Claim, worker: &Worker) -> Held {
-    (claim.lease, Payload::of_claim(claim), worker.hold(claim.lease.0))
+    (claim.lease, Payload::of_claim(claim), worker.hold(claim.lease.var))
 }
 
 fn name(host: HostId) -> Key {

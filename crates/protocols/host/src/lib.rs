@@ -9,7 +9,7 @@
 //!   depend on it.
 //! - `claims` runs deferred operations, and keeps the takes that wait for an item.
 //! - `watch` tells gateways when keys change.
-//! - `timers` says which due timer to fire next.
+//! - `timers` says which due timer to fire next, and `alarms` does the same for the jobs of work queues.
 //!
 //! Whatever must outlive the term goes through the [`SpeculativeState`] into the log. Locks, wait
 //! queues and watches are soft state, which gateways set up again at the next leader.
@@ -18,6 +18,7 @@
 //! attempted again from the start. So there is no half-done request to resume, and an answer always
 //! comes from one state.
 
+mod alarms;
 mod claims;
 mod participant;
 mod request;
@@ -44,6 +45,7 @@ use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId, Write,
 };
 
+use self::alarms::Alarms;
 use self::claims::Claims;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 pub use self::participant::{Owner, TimerClocks, wake_dormant};
@@ -95,6 +97,7 @@ pub struct Leader {
     claims: Claims,
     watches: Watches,
     timers: Timers,
+    alarms: Alarms,
     /// How many messages the leader has received and sent.
     messages: u64,
 }
@@ -107,7 +110,8 @@ impl Leader {
         let timers = Timers::new(step.state());
         watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
-        Self { participant, scheduler, claims: Claims::default(), watches, timers, messages: 0 }
+        let (claims, alarms) = Default::default();
+        Self { participant, scheduler, claims, watches, timers, alarms, messages: 0 }
     }
 
     /// The clocks by which timers fire. They must be advanced before each turn.
@@ -156,12 +160,14 @@ impl Leader {
         }
         self.retry_ready(step);
         self.fire_timers(step);
+        self.ring_alarms(step);
         self.poll_claims(detector.me(), step);
         self.participant.timer_clocks.poll(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
         self.participant.purge(step);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
+        self.set_alarms(step);
     }
 
     /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
@@ -179,6 +185,7 @@ impl Leader {
         self.participant.settle(confirmed, step);
         self.scheduler.large.on_durable(step.speculative.durable());
         self.timers.settle(step.speculative.durable());
+        self.alarms.settle(step.speculative.durable());
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
             self.messages += 1;
@@ -211,6 +218,7 @@ impl Leader {
             .min(self.scheduler.next_timer())
             .min(self.claims.next_timer())
             .min(self.watches.next_timer())
+            .min(self.alarms.next_timer())
             .min(self.timers.next_timer(&self.participant.timer_clocks))
     }
 
@@ -436,6 +444,7 @@ impl Leader {
             }
             Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
             Work::Commit(commit) => self.commit(asker, commit, arrived, step),
+            Work::Fire(it) if self.alarms.is_ringing(it.timer) => self.end_stages(*it, step),
             Work::Fire(firing) => self.fire(*firing, step),
         };
         let mut wait = result.err();
@@ -455,6 +464,7 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
+        self.stock_for_old_claims(priority, query, step);
         let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);

@@ -173,6 +173,13 @@ tessel_base::rules! {
     /// A frozen variable is not read while the commit that may delete it is undecided.
     ReadsAwaitDeletion,
 
+    // Work queues.
+
+    /// A claim is valid only if its group has room, whichever way the undecided claims go.
+    GroupsUseEscrow,
+    /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
+    JobsArePlacedByTimestamp,
+
     // Dropping the outcomes of sessions that are gone.
 
     /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.

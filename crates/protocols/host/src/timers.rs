@@ -4,7 +4,8 @@
 //! turns. A firing that meets a lock or an intent waits at that key, like any commit. While a firing
 //! waits at its target, the rest of that target's backlog is not tried, so a full queue costs one
 //! attempt for each change however many timers are due. A firing that waits at its own timer holds up
-//! no other.
+//! no other. The index is read in the order of deadlines, but a target need not wait for that to pass a
+//! mass of another's timers.
 //!
 //! The index cannot say when a span of format 0.2 is due, so those are all taken at once, and are held
 //! until their ends or until the upgrade is finalised.
@@ -147,12 +148,35 @@ impl Timers {
                     self.take(armed, priority, clocks);
                 }
             }
+            if let Some(cursor) = self.cursors[clock].filter(|&it| readings.is_due(it)) {
+                self.take_ahead(cursor, priority, clocks, state);
+            }
         }
         Slice {
             attempts: if self.unflushed.len() < MAX_UNFLUSHED_SLICES { SLICE_FIRINGS } else { 0 },
             readings,
             start: speculative.head(),
             max_batch_bytes: speculative.batch_bytes() + SLICE_BYTES,
+        }
+    }
+
+    /// Takes some due timers of each target whose timers all come after `cursor`, which may be far behind.
+    fn take_ahead(
+        &mut self,
+        cursor: Deadline,
+        priority: Priority,
+        clocks: &TimerClocks,
+        state: &State,
+    ) {
+        let (timers, now) = (state.timers(), clocks.readings());
+        let due = timers.firsts(cursor).take_while(|(first, _)| now.is_due(*first));
+        let targets = Vec::from_iter(due.take(MAX_TAKEN));
+        for &(first, target) in &targets {
+            let share =
+                timers.due_at(target, Some(first), now).take(SLICE_FIRINGS.div_ceil(targets.len()));
+            share
+                .filter_map(|it| timers.get(it.timer))
+                .for_each(|it| self.take(it, priority, clocks));
         }
     }
 

@@ -172,7 +172,7 @@ impl Replica {
     pub(super) fn handle_saved(&mut self, point: Point) {
         self.writer.saved = point;
         let state = self.speculative.state();
-        if state.timers().awaits(TimerClock::Delays, state.time().delays_us) {
+        if state.awaits(TimerClock::Delays, state.time().delays_us) {
             self.timekeeper.forget_record();
         }
         self.install_if_awaited(point);

@@ -3,13 +3,17 @@
 //! The head is a count of the items, so puts and takes use escrow as a counter's changes do. Each
 //! item is a key of its own, which its taker has alone. A bag's users conflict in no other way. A
 //! queue keeps an order, so two undecided pushes conflict, and so do two pops.
+//!
+//! A bag that is a work queue also has [`Jobs`], and its head counts those that can be claimed too.
 
 use imbl::OrdMap;
 use tessel_wire::inspect::Outline;
+use tessel_wire::jobs::JobKey;
 use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
 use crate::behaviour::added;
+use crate::jobs::{Jobs, NO_JOBS};
 use crate::paging::{PAGE, Refers, page, scan_page};
 use crate::{Behaviour, Effect, KeyAccess, Mutations};
 
@@ -23,13 +27,14 @@ pub struct Items {
     /// The items, by index. An item's index is the head's version when it was put, so the oldest
     /// comes first.
     pub items: OrdMap<u64, Value>,
+    pub(crate) jobs: Option<Box<Jobs>>,
     refers: Refers,
 }
 
 impl Items {
     pub(crate) fn new(shape: Shape, version: Timestamp) -> Self {
         let head = Cell { version, content: Content::Count(0) };
-        Self { shape, head, items: OrdMap::new(), refers: Refers::default() }
+        Self { shape, head, items: OrdMap::new(), jobs: None, refers: Refers::default() }
     }
 
     pub(crate) fn is_creatable(shape: &Shape) -> bool {
@@ -39,6 +44,26 @@ impl Items {
     /// Whether items leave strictly in order.
     pub fn is_queue(&self) -> bool {
         matches!(self.shape, Shape::Queue { .. })
+    }
+
+    /// Whether it is the kind of bag that a work queue has.
+    pub fn may_have_jobs(&self) -> bool {
+        matches!(self.shape, Shape::Bag)
+    }
+
+    /// Its records of jobs, of which it may have none.
+    pub fn jobs(&self) -> &Jobs {
+        self.jobs.as_deref().unwrap_or_else(|| &NO_JOBS)
+    }
+
+    /// How many items or jobs could be taken now.
+    pub fn len(&self) -> usize {
+        self.items.len() + self.jobs.as_ref().map_or(0, |it| it.order().claimable() as usize)
+    }
+
+    /// Whether none could.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     /// Whether there is no room for another item.
@@ -55,6 +80,11 @@ impl Behaviour for Items {
             Write::Take(item) => {
                 accesses.push(KeyAccess::adding(item.var.head(), at(Access::POP), -1));
                 accesses.push(KeyAccess::new(item, Access::WRITE));
+            }
+            // `APPEND` marks an item that need not be at the front of its queue.
+            Write::Job(item, _) => {
+                accesses.push(KeyAccess::adding(item.var.head(), at(Access::POP), -1));
+                accesses.push(KeyAccess::new(item, Access::WRITE | Access::APPEND));
             }
             Write::Set(key, _) if key.index != 0 => return Err(Refusal::Missing(key)),
             _ => return Err(Refusal::WrongKind(write.cell())),
@@ -78,18 +108,24 @@ impl Behaviour for Items {
                 let item = Mutation::Item(var.at(cell.version.0), Some(value.clone()));
                 (cell, item)
             }
-            Write::Take(item) => (added(&self.head, -1, timestamp)?, Mutation::Item(*item, None)),
+            Write::Take(item) | Write::Job(item, _) => {
+                (added(&self.head, -1, timestamp)?, Mutation::Item(*item, None))
+            }
             _ => unreachable!("a valid part suits its variables"),
         };
         Some(Effect { cell, besides: Some(item) })
     }
 
     fn cell(&self, index: u64) -> Option<&Cell> {
-        self.head.cell(index)
+        self.head.cell(index).or_else(|| self.may_have_jobs().then(|| self.jobs().cell(index))?)
     }
 
     fn version(&self, index: u64) -> Timestamp {
-        if self.items.contains_key(&index) { Timestamp(index) } else { self.head.version(index) }
+        match self.cell(index) {
+            Some(cell) => cell.version,
+            None if self.items.contains_key(&index) => Timestamp(index),
+            None => Timestamp::NEVER,
+        }
     }
 
     /// The items come oldest first.
@@ -101,7 +137,7 @@ impl Behaviour for Items {
     }
 
     fn outline(&self) -> Outline {
-        let (len, capacity) = (self.items.len() as u64, self.shape.capacity());
+        let (len, capacity) = (self.len() as u64, self.shape.capacity());
         if self.is_queue() {
             Outline::Queue { len, capacity }
         } else {
@@ -110,7 +146,18 @@ impl Behaviour for Items {
     }
 
     fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
-        self.head.swap_cell(index, new)
+        if index == 0 || !self.may_have_jobs() {
+            return self.head.swap_cell(index, new);
+        }
+        self.refers.note(new.content.refs());
+        // The tally is written first, and taken back last.
+        let swapped = self.jobs.get_or_insert_default().swap_cell(index, new);
+        self.jobs.take_if(|jobs| jobs.is_unwritten());
+        swapped
+    }
+
+    fn set_purged(&mut self, version: Timestamp) -> Option<Timestamp> {
+        self.jobs.as_mut()?.named.set_purged(version)
     }
 
     fn set_item(&mut self, index: u64, value: Option<Value>) -> Option<Value> {
@@ -120,15 +167,16 @@ impl Behaviour for Items {
     }
 
     fn mutations(&self, var: VarId) -> Mutations {
-        let Self { shape, head, items, .. } = self.clone();
+        let Self { shape, head, items, jobs, .. } = self.clone();
         let start = [Mutation::Create(var, shape, head.version), Mutation::Cell(var.head(), head)];
         let item = move |(index, value)| Mutation::Item(var.at(index), Some(value));
-        Box::new(start.into_iter().chain(items.into_iter().map(item)))
+        let jobs = jobs.into_iter().flat_map(move |jobs| jobs.mutations(var));
+        Box::new(start.into_iter().chain(jobs).chain(items.into_iter().map(item)))
     }
 
     fn weight(&self) -> usize {
         let each = |(_, first): &(_, Value)| size_of::<Cell>() + first.weight();
-        self.items.len() * self.items.get_min().map_or(0, each)
+        self.items.len() * self.items.get_min().map_or(0, each) + self.jobs().weight()
     }
 
     fn may_refer(&self) -> bool {
@@ -136,7 +184,12 @@ impl Behaviour for Items {
     }
 
     fn scan(&self, first: u64, found: &mut dyn FnMut(&[VarId])) -> Option<u64> {
+        const RECORDS: u64 = JobKey::Generated.at(0);
+        if first >= RECORDS {
+            return self.jobs().scan(first, found);
+        }
         let rest = self.may_refer().then(|| self.items.range(first..))?;
-        scan_page(rest.map(|(&index, value)| (index, value.refs())), found)
+        let next = scan_page(rest.map(|(&index, value)| (index, value.refs())), found);
+        next.or(self.jobs.is_some().then_some(RECORDS))
     }
 }

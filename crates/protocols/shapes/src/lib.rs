@@ -7,6 +7,7 @@
 mod array;
 mod behaviour;
 mod items;
+mod jobs;
 mod lone;
 mod paging;
 mod sharing;
@@ -22,6 +23,7 @@ use triomphe::Arc;
 pub use self::array::Array;
 pub use self::behaviour::{Behaviour, Effect, KeyAccess, Mutations, is_storable};
 pub use self::items::Items;
+pub use self::jobs::{Candidate, Jobs, Order, TimerClock};
 pub use self::paging::{SCAN_REFS, page};
 pub use self::table::Table;
 pub use self::timer::Timer;
@@ -84,9 +86,14 @@ impl Variable {
         if let Self::Items(items) = self { Some(items) } else { None }
     }
 
-    /// The variable's elements, if it is a table.
+    /// The variable's elements, if it is a table. A work queue has a table of the jobs with given ids.
     pub fn table(&self) -> Option<&Table> {
-        if let Self::Table(table) = self { Some(table) } else { None }
+        if let Self::Table(table) = self { Some(table) } else { Some(&self.jobs()?.named) }
+    }
+
+    /// The variable's jobs, if it is a bag that is known to be a work queue.
+    pub fn jobs(&self) -> Option<&Jobs> {
+        self.items()?.jobs.as_deref()
     }
 
     /// What the variable's cell holds, if it is a timer.

@@ -9,6 +9,7 @@ use std::iter::{from_fn, once};
 use std::sync::Arc;
 
 use tessel_shapes::SCAN_REFS;
+use tessel_wire::jobs::TALLY;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId};
@@ -16,7 +17,7 @@ use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId};
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
 use super::references::References;
-use super::{Bundle, Displaced, Fetch, Fetched, Variable};
+use super::{Bundle, Deadline, Displaced, Fetch, Fetched, TimerClock, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
@@ -33,6 +34,8 @@ pub struct Heap {
     live: Living,
     /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
+    /// Each live work queue's first deadline on each clock. It is derived from the variables.
+    alarms: imbl::OrdSet<Deadline>,
     pub(super) references: References,
     recounts: Recounts,
     pub(super) chores: Chores,
@@ -127,6 +130,27 @@ impl Heap {
         self.live.into_entries().map(live).chain(self.dormant.into_iter().map(dormant))
     }
 
+    /// When each work queue in memory next has a job whose stage ends by `clock`, soonest first. A
+    /// deadline's `timer` is the queue's bag.
+    pub fn alarms(&self, clock: TimerClock) -> impl Iterator<Item = Deadline> {
+        let rest = self.has_alarm(clock).then(|| self.alarms.range(Deadline::earliest(clock)..));
+        rest.into_iter().flatten().copied().take_while(move |it| it.clock == clock)
+    }
+
+    /// Whether any work queue in memory has such a job.
+    pub fn has_alarm(&self, clock: TimerClock) -> bool {
+        self.alarms.get_next(&Deadline::earliest(clock)).is_some_and(|it| it.clock == clock)
+    }
+
+    fn move_alarms(&mut self, timer: VarId, old: Alarms, new: Alarms) {
+        for clock in TimerClock::ALL.into_iter().filter(|&it| old[it as usize] != new[it as usize])
+        {
+            let deadline = |at_us| Deadline { at_us, timer, ..Deadline::earliest(clock) };
+            old[clock as usize].inspect(|&at_us| _ = self.alarms.remove(&deadline(at_us)));
+            self.alarms.extend(new[clock as usize].map(deadline));
+        }
+    }
+
     /// What the host knows of references.
     pub fn references(&self) -> &References {
         &self.references
@@ -207,11 +231,17 @@ impl Heap {
     pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
+        let is_record = key.index > TALLY && matches!(cell.content, Content::Value(_));
+        let before = variable.jobs().filter(|_| is_record).map(|jobs| jobs.order().alarms());
         variable.make_mut().swap_cell(key.index, cell)?;
+        let alarms = before.map(|before| (before, alarms_of(variable)));
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
         self.references.replace(key.var, variable.counted(&cell.content), new);
         if let Some(displaced) = &mut self.chores.displaced {
             displaced.push(Displaced::Cell(key.var, cell.clone()));
+        }
+        if let Some((before, after)) = alarms {
+            self.move_alarms(key.var, before, after);
         }
         Some(())
     }
@@ -246,6 +276,9 @@ impl Heap {
         let live = self.live.remove(&var).map(Place::Live);
         let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
         self.count(var, &place, false, allowance);
+        if let Place::Live(live) = &place {
+            self.move_alarms(var, alarms_of(&live.variable), Alarms::default());
+        }
         if let (Some(displaced), Place::Live(live)) = (&mut self.chores.displaced, &place) {
             displaced.push(Displaced::Variable(var, live.variable.weight()));
         }
@@ -259,7 +292,10 @@ impl Heap {
         self.count(var, &place, true, allowance);
         self.references.suspect(var);
         match place {
-            Place::Live(live) => drop(self.live.insert(var, live)),
+            Place::Live(live) => {
+                self.move_alarms(var, Alarms::default(), alarms_of(&live.variable));
+                self.live.insert(var, live);
+            }
             Place::Dormant(sleeper) => {
                 self.dormant.insert(var, sleeper);
                 self.spill_again(var);
@@ -342,6 +378,12 @@ impl Heap {
         let references = self.references.into_mutations().chain(self.recounts.into_suspects());
         live.chain(bundles.flatten()).chain(references)
     }
+}
+
+type Alarms = [Option<u64>; TimerClock::ALL.len()];
+
+fn alarms_of(variable: &Variable) -> Alarms {
+    variable.jobs().map(|jobs| jobs.order().alarms()).unwrap_or_default()
 }
 
 /// The references once every recount is complete.

@@ -2,7 +2,7 @@
 
 use tessel_wire::{Cell, VarId};
 
-use super::{Fetch, Fetched, Heap, Variable};
+use super::{ArmedTimers, Fetch, Fetched, Heap, State, Variable};
 
 /// Something that has left the live variables, and that an image may still have.
 #[derive(Clone, Debug)]
@@ -17,14 +17,20 @@ pub enum Displaced {
 #[derive(Debug)]
 pub struct Image {
     heap: Heap,
+    timers: ArmedTimers,
     /// Only one fetch is under way at a time.
     is_fetching: bool,
 }
 
 impl Image {
-    /// An image of these variables.
-    pub fn new(heap: Heap) -> Self {
-        Self { heap, is_fetching: false }
+    /// An image of a state's variables.
+    pub fn new(state: &State) -> Self {
+        Self { heap: state.heap().clone(), timers: state.timers().clone(), is_fetching: false }
+    }
+
+    /// The timers that were armed.
+    pub fn timers(&self) -> &ArmedTimers {
+        &self.timers
     }
 
     /// Whether `var` must be fetched before it is read.

@@ -9,6 +9,7 @@ mod dormant;
 mod fetch;
 mod heap;
 mod image;
+mod jobs;
 mod living;
 mod purged_keys;
 mod recount;
@@ -28,20 +29,22 @@ use heap::{Place, Referrers};
 pub use image::{Displaced, Image};
 use imbl::{OrdMap, OrdSet};
 use indexmap::IndexMap;
+pub use jobs::{QueueView, Surroundings};
 use living::Live;
 pub use purged_keys::PurgedKeys;
 pub use references::References;
 use rustc_hash::FxBuildHasher;
 pub use set::VarSet;
 pub use speculative::{Changed, FULL_BATCH_BYTES, Position, SpeculativeState};
-pub use tessel_shapes::{Items, Table, Variable, page};
+pub use tessel_shapes::{Items, Table, TimerClock, Variable, page};
+use tessel_wire::jobs::JobKey;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
     Cell, Content, HostId, HostTime, Key, NodeId, Priority, Recollection, Schedule, SessionId,
     Shape, Timestamp, TxId, Value, VarId,
 };
-pub use timers::{Armed, ArmedTimers, Deadline, Readings, TimerClock};
+pub use timers::{Armed, ArmedTimers, Deadline, Readings};
 pub use unborn::Unborn;
 
 /// Nothing limits how many connections are enrolled at a host. So they are listed, asked about and
@@ -121,9 +124,22 @@ impl State {
         self.variable(var)?.table()
     }
 
+    /// The table that `key` is an element of, other than its head.
+    pub fn table_at(&self, key: Key) -> Option<&Table> {
+        let variable = (key.index != 0).then(|| self.variable(key.var))??;
+        variable
+            .table()
+            .filter(|_| variable.items().is_none() || JobKey::of(key.index) == JobKey::Named)
+    }
+
     /// The timers that are armed.
     pub fn timers(&self) -> &ArmedTimers {
         &self.timers
+    }
+
+    /// Whether any timer or job may still be waiting for `clock` when that shows `now_us`.
+    pub fn awaits(&self, clock: TimerClock, now_us: u64) -> bool {
+        self.timers.awaits(clock, now_us) || self.variables.has_alarm(clock)
     }
 
     /// See [`Mutation::Time`]. It is the default until a leader has logged one.
@@ -259,7 +275,7 @@ impl State {
     /// The latest version that `key` may have had, if it is a value of a table that takes no room, and
     /// the table has purged any. A pin keeps this from rising as other values are purged.
     pub fn purged(&self, key: Key) -> Option<Timestamp> {
-        let of_table = self.table(key.var)?.purged(key.index)?;
+        let of_table = self.table_at(key)?.purged(key.index)?;
         Some(self.pins_on(key).next().map_or(of_table, |(_, version)| version))
     }
 
@@ -471,17 +487,21 @@ impl State {
     /// Keeps the index of timers in step with a mutation that is about to be applied.
     fn index_timer(&mut self, mutation: &Mutation) {
         match mutation {
-            Mutation::Create(var, Shape::Timer(cell), _) => self.timers.update(*var, cell),
+            Mutation::Create(var, Shape::Timer(cell), version) => {
+                self.timers.update(*var, cell, *version)
+            }
             // Most writes are ruled out without looking up their variable.
-            Mutation::Cell(Key { var, index: 0 }, Cell { content: Content::Value(cell), .. })
-                if (cell.weight() == 0 || Schedule::of(cell).is_some())
-                    && self.variable(*var).and_then(Variable::timer).is_some() =>
+            Mutation::Cell(
+                Key { var, index: 0 },
+                Cell { content: Content::Value(cell), version },
+            ) if (cell.weight() == 0 || Schedule::of(cell).is_some())
+                && self.variable(*var).and_then(Variable::timer).is_some() =>
             {
                 if cell.weight() == 0 {
                     // A timer that is no longer armed is no longer a root.
                     self.variables.references.suspect_cycle(*var);
                 }
-                self.timers.update(*var, cell)
+                self.timers.update(*var, cell, *version)
             }
             _ => {}
         }
@@ -500,7 +520,7 @@ impl State {
             Undo::Mutation(inverse) => self.apply_without_recount(inverse),
             Undo::Create(var, Some(old)) => drop(self.variables.put(var, old, &mut allowance)),
             Undo::Create(var, None) => {
-                self.timers.update(var, &Value::default());
+                self.timers.update(var, &Value::default(), Timestamp::NEVER);
                 self.variables.take(var, &mut allowance);
             }
             Undo::Places(old, unlisted) => {

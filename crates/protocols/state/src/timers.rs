@@ -7,26 +7,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
-use tessel_wire::{HostId, Schedule, Span, Value, VarId, WallTime};
-
-/// The clock that a timer goes by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum TimerClock {
-    /// The leader's wall clock, for a timer that was set for a date and time.
-    Wall,
-    /// The host's clock for delays.
-    Delays,
-    /// The host's clock for leases.
-    Leases,
-    /// None as yet, since the timer was restored or was stored by format 0.2. A leader moves such a
-    /// timer to one of the host's clocks. Until format 0.3 is in use, each leader times it for itself.
-    Unassigned,
-}
-
-impl TimerClock {
-    /// Each is at the index that is its number.
-    pub const ALL: [Self; 4] = [Self::Wall, Self::Delays, Self::Leases, Self::Unassigned];
-}
+use tessel_shapes::TimerClock;
+use tessel_wire::jobs::TRIES_BYTES;
+use tessel_wire::{HostId, Schedule, Timestamp, Value, VarId, WallTime};
 
 /// What the clocks for timers show at one moment, in microseconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +52,8 @@ pub struct Deadline {
     pub clock: TimerClock,
     /// What that clock shows when the timer is due.
     pub at_us: u64,
+    /// The version at which it was armed. Timers that are due together fire in that order.
+    pub armed: Timestamp,
     /// The timer.
     pub timer: VarId,
 }
@@ -76,17 +61,7 @@ pub struct Deadline {
 impl Deadline {
     /// A bound that comes before every deadline on `clock`.
     pub fn earliest(clock: TimerClock) -> Self {
-        Self { clock, at_us: 0, timer: VarId::root(HostId(0)) }
-    }
-
-    fn of(timer: VarId, schedule: Schedule) -> Self {
-        let (clock, at_us) = match schedule {
-            Schedule::At(time) => (TimerClock::Wall, time.0),
-            Schedule::Running { span: Span::Delay, ends_us, .. } => (TimerClock::Delays, ends_us),
-            Schedule::Running { span: Span::Lease, ends_us, .. } => (TimerClock::Leases, ends_us),
-            other => (TimerClock::Unassigned, other.expected(WallTime(0)).0),
-        };
-        Self { clock, at_us, timer }
+        Self { clock, at_us: 0, armed: Timestamp::NEVER, timer: VarId::root(HostId(0)) }
     }
 }
 
@@ -99,6 +74,8 @@ pub struct Armed {
     pub target: VarId,
     /// The whole length of a delay or lease that is stored as format 0.2 has it.
     pub old_length: Option<Duration>,
+    /// If its item is a work queue's job, whether that has been claimed.
+    is_tried: bool,
 }
 
 /// Every armed timer of a host, whether in memory or dormant. Cheap to clone.
@@ -107,6 +84,10 @@ pub struct ArmedTimers {
     by_timer: OrdMap<VarId, Armed>,
     by_deadline: OrdSet<Deadline>,
     by_target: OrdSet<(VarId, Deadline)>,
+    /// Each target's first deadline on each clock, with that target.
+    firsts: OrdMap<Deadline, VarId>,
+    /// How many timers each target has, by [`Armed::is_tried`].
+    counts: OrdMap<VarId, [u64; 2]>,
 }
 
 impl ArmedTimers {
@@ -156,21 +137,62 @@ impl ArmedTimers {
         })
     }
 
-    /// Notes what a timer's cell holds now.
-    pub(super) fn update(&mut self, timer: VarId, cell: &Value) {
-        if let Some(Armed { deadline, target, .. }) = self.by_timer.remove(&timer) {
-            self.by_target.remove(&(target, deadline));
-            self.by_deadline.remove(&deadline);
+    /// How many timers `target` has. If it is a work queue's bag, the first number is of the jobs that have
+    /// never been claimed, and the second of those that have.
+    pub fn count_of_target(&self, target: VarId) -> [u64; 2] {
+        self.counts.get(&target).copied().unwrap_or_default()
+    }
+
+    /// The first deadline of each target on one clock, from `from` on, with that target.
+    pub fn firsts(&self, from: Deadline) -> impl Iterator<Item = (Deadline, VarId)> {
+        let rest = self.firsts.range(from..).map(|(&deadline, &target)| (deadline, target));
+        rest.take_while(move |it| it.0.clock == from.clock)
+    }
+
+    /// Notes what a timer's cell holds as of `version`.
+    pub(super) fn update(&mut self, timer: VarId, cell: &Value, version: Timestamp) {
+        if let Some(old) = self.by_timer.remove(&timer) {
+            self.list(old, false);
         }
         if let Some(schedule) = Schedule::of(cell) {
-            let (deadline, target) = (Deadline::of(timer, schedule), cell.refs()[0]);
+            let (clock, at_us) = TimerClock::of(schedule);
+            let deadline = Deadline { clock, at_us, armed: version, timer };
             let old_length = match schedule {
                 Schedule::ByWallClock { length, .. } => Some(length),
                 _ => None,
             };
-            self.by_timer.insert(timer, Armed { deadline, target, old_length });
+            let is_tried = !cell.bytes().ends_with(&[0; TRIES_BYTES]);
+            let armed = Armed { deadline, target: cell.refs()[0], old_length, is_tried };
+            self.by_timer.insert(timer, armed);
+            self.list(armed, true);
+        }
+    }
+
+    /// Adds a timer to the other indexes, or removes it from them.
+    fn list(&mut self, Armed { deadline, target, is_tried, .. }: Armed, is_added: bool) {
+        let first = |this: &Self| {
+            let &(of, first) =
+                this.by_target.get_next(&(target, Deadline::earliest(deadline.clock)))?;
+            (of == target && first.clock == deadline.clock).then_some(first)
+        };
+        let before = first(self);
+        let counts = self.counts.entry(target).or_default();
+        if is_added {
+            counts[usize::from(is_tried)] += 1;
             self.by_target.insert((target, deadline));
             self.by_deadline.insert(deadline);
+        } else {
+            counts[usize::from(is_tried)] -= 1;
+            if *counts == [0; 2] {
+                self.counts.remove(&target);
+            }
+            self.by_target.remove(&(target, deadline));
+            self.by_deadline.remove(&deadline);
+        }
+        let after = first(self);
+        if before != after {
+            before.inspect(|it| _ = self.firsts.remove(it));
+            self.firsts.extend(after.map(|it| (it, target)));
         }
     }
 }

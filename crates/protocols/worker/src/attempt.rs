@@ -19,6 +19,7 @@ use super::error::check_size;
 use super::operations::Operations;
 use super::small_map::{SmallMap, emptied};
 use super::view::View;
+use super::work_queue::JobUse;
 use super::{Error, Hold, Items, Later, Stop};
 use crate::rules;
 
@@ -65,6 +66,7 @@ pub struct Attempt {
     pub layouts: Option<u64>,
     /// It is set once the attempt uses a [tree](crate::tree).
     pub trees: Option<Box<crate::tree::Notes>>,
+    pub job_use: JobUse,
 }
 
 impl Attempt {
@@ -251,7 +253,7 @@ impl Attempt {
         }
     }
 
-    fn stored_count(&self, key: Key) -> Result<Option<i64>, Error> {
+    pub fn stored_count(&self, key: Key) -> Result<Option<i64>, Error> {
         match self.stored(key)? {
             None => Ok(None),
             Some(Content::Count(count)) => Ok(Some(*count)),
@@ -305,8 +307,11 @@ impl Attempt {
         Ok(true)
     }
 
-    /// Replaces the presumption of room with a host's word.
+    /// Replaces the presumptions of room, and that leases are held, with a host's word.
     pub fn check_room(&mut self) -> Result<(), Halt> {
+        if !self.job_use.presumed.is_empty() {
+            self.check_leases()?;
+        }
         if let Some(head) = self.presumed_room.filter(|_| rules::PresumedRoomIsChecked.kept()) {
             self.check_presumed(head).map_err(|halt| match halt {
                 Halt::Stop(_) => Halt::Stop(Stop::Conflict),
@@ -321,10 +326,22 @@ impl Attempt {
     pub fn len(&self, items: Items) -> Result<i64, Halt> {
         let head = items.var().head();
         let Some(stored) = self.stored_count(head)? else { return ask(head, Want::Exact) };
+        self.refuse_changed_letters(items)?;
         Ok(stored + self.changes.traffic(items).growth())
     }
 
+    /// A queue's own operations do not see a letter's removal from the middle.
+    fn refuse_changed_letters(&self, items: Items) -> Result<(), Error> {
+        let why = "a transaction that has cancelled or revived a dead job cannot go on to read the dead letters";
+        if self.changes.has_job_writes(items.var()) {
+            Err(Error::Invalid(why.into()))
+        } else {
+            Ok(())
+        }
+    }
+
     pub fn peek(&self, items: Items) -> Result<Value, Halt> {
+        self.refuse_changed_letters(items)?;
         let head = items.var().head();
         let (seen, traffic) = (self.stored_items(items), self.changes.traffic(items));
         if let Some((_, value)) = seen.get(traffic.stored_taken) {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tessel_wire::deferred::Returned;
+use tessel_wire::jobs::{JobKey, TALLY};
 use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
@@ -59,6 +60,8 @@ pub struct Changes {
     created: SmallMap<VarId, Shape>,
     cells: SmallMap<Key, Change>,
     traffic: SmallMap<Items, Traffic>,
+    /// The bags and dead letters of work queues, whose `cells` are sent as writes to jobs.
+    work_queues: SmallMap<VarId, ()>,
     pub deferred: Deferred,
     undo: Vec<Undo>,
     /// How many mutations were ever made or undone.
@@ -148,6 +151,22 @@ impl Changes {
         self.written_bytes += WRITE_BYTES + change.value().map_or(0, Value::weight);
         let before = self.cells.insert(key, change);
         self.log(Undo::Change(key, before));
+    }
+
+    /// Makes a [`Write::Job`]. An empty value at a lease's key only takes back an earlier write there.
+    pub fn change_job(&mut self, key: Key, value: Value) {
+        self.deferred.note_use(key.var.head());
+        self.work_queues.insert(key.var, ());
+        self.change(key, Change::Set(value));
+    }
+
+    /// The indexes and values of those writes to `var`.
+    pub fn job_writes(&self, var: VarId) -> impl Iterator<Item = (u64, &Value)> {
+        self.work_queues.get(&var).into_iter().flat_map(move |()| self.sets_from(var.head()))
+    }
+
+    pub fn has_job_writes(&self, var: VarId) -> bool {
+        self.job_writes(var).next().is_some()
     }
 
     pub fn put(&mut self, items: Items, value: Value) {
@@ -244,6 +263,8 @@ impl Changes {
             Items::Bag(bag) => (bag.head(), Access::CHANGE),
             Items::Queue(queue) => (queue.head(), Access::PUSH),
         });
+        let shared = self.work_queues.keys().flat_map(|var| [var.head(), var.at(TALLY)]);
+        let heads = heads.chain(shared.map(|key| (key, Access::CHANGE)));
         cells.chain(heads).filter(|(key, _)| !self.created.contains_key(&key.var))
     }
 
@@ -276,6 +297,11 @@ impl Changes {
             };
             match change {
                 _ if is_in_shape => {}
+                Change::Set(value) if self.work_queues.contains_key(&key.var) => {
+                    if value.weight() > 0 || JobKey::of(key.index) != JobKey::Lease {
+                        write(key.host(), Write::Job(key, value.clone()))
+                    }
+                }
                 Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
                 Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
             }

@@ -124,6 +124,8 @@ impl Tx {
                 self.hold(value.refs());
             } else if let Found::Missing = sighting.seen.found {
                 self.note_missing(sighting.key.var)?;
+            } else if let Found::Jobs(report) = &sighting.seen.found {
+                report.values().for_each(|job| self.hold(job.refs()));
             }
         }
         self.admit(new).await

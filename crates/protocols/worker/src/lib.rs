@@ -70,7 +70,7 @@ pub use self::session::{Anchor, Forking, Hold, Kind};
 pub use self::snapshot::Snapshot;
 pub use self::timing::SNAPSHOT_LIFETIME;
 pub use self::tx::Tx;
-pub use self::work_queue::{Claim, Lease, WorkQueue};
+pub use self::work_queue::{Claim, JobCounts, JobInfo, JobOptions, Lease, WorkQueue};
 
 /// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.
 pub trait Driver: Send + Sync + 'static {

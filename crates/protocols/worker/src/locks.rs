@@ -146,8 +146,7 @@ impl Locks {
     /// Makes an ask that is about to be sent.
     pub fn ask(&mut self, key: Key, want: Want) -> Ask {
         let lock = self.lock(key, &want);
-        self.may_hold |=
-            lock != Lock::None || matches!(want, Want::Item { .. } | Want::SpeculativeTake);
+        self.may_hold |= lock != Lock::None || want.is_take();
         Ask { key, want, lock }
     }
 
@@ -171,7 +170,8 @@ impl Locks {
         match (self.attempt, want) {
             (1, _) => Lock::None,
             // Consumers often lose an item to one another. A lock on "empty" would hold up every put.
-            (2, Want::Item { .. }) => Lock::None,
+            (2, _) if want.is_take() => Lock::None,
+            (..SOLE_CHANGES_FROM, Want::Jobs(_)) => Lock::Shared,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE) | Want::Item { .. }) => Lock::Shared,
             (_, Want::Exact | Want::Listing(_)) if !self.may_write(key) => Lock::Shared,
@@ -231,7 +231,8 @@ fn access_of(ask: &Ask) -> Access {
         (_, Lock::Exclusive) | (Want::Exact, Lock::Batch) => Access::WRITE,
         (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_) | Want::Inspect(_), _)
         | (_, Lock::None) => Access::empty(),
-        (Want::Exact | Want::IfFree | Want::Listing(_), _) => Access::READ,
+        (want, _) if want.is_claim() => Access::empty(),
+        (Want::Exact | Want::IfFree | Want::Listing(_) | Want::Jobs(_), _) => Access::READ,
         (Want::Within(_), _) => Access::CHANGE,
     }
 }

@@ -30,6 +30,10 @@ pub struct Prefetch {
 
 impl Prefetch {
     pub fn note(&mut self, key: Key, want: &Want) {
+        // A rerun draws other ids, and no job is reserved for a call until its body asks for one.
+        if want.is_claim() || matches!(want, Want::Jobs(question) if !question.own.is_empty()) {
+            return;
+        }
         if !matches!(want, Want::Item { .. }) {
             self.asks.entry(key).or_insert_with(|| want.clone());
         } else if self.takes.len() < TAKES && !self.takes.contains(&key) {

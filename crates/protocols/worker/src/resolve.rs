@@ -63,7 +63,7 @@ impl Worker {
     }
 
     fn adopt_result(&self, result: &Returned) -> Later {
-        let vars = result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+        let vars = result.handles();
         let later = Later::default();
         later.finalise(result.clone(), vars.map(|var| self.adopt(var)).collect());
         later

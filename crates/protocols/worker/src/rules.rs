@@ -96,6 +96,8 @@ tessel_base::rules! {
 
     /// A body that has presumed room in a queue is told nothing more until that has been checked.
     PresumedRoomIsChecked,
+    /// Nor is a body that has presumed a lease to be held.
+    PresumedLeasesAreChecked,
     /// A body that reads after it has deferred a step that may retry is run again, with the step in place.
     DeferredStepsComeLast,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.

@@ -3,6 +3,7 @@
 //! Such an attempt has the same operations and the same view as any other. But its answers come from
 //! images, which never change, so they need no validity intervals and no confirmation.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,7 +134,7 @@ impl Tx {
                 };
                 for (key, _, seen) in found.iter().filter(|it| !refs(&it.2.found).is_empty()) {
                     self.hold(&[key.var]);
-                    self.hold(refs(&seen.found));
+                    self.hold(&refs(&seen.found));
                 }
                 found
             }
@@ -197,9 +198,10 @@ impl State {
     }
 }
 
-fn refs(found: &Found) -> &[tessel_wire::VarId] {
+fn refs(found: &Found) -> Cow<'_, [tessel_wire::VarId]> {
     match found {
-        Found::Value(value) | Found::Item { value, .. } => value.refs(),
-        _ => &[],
+        Found::Value(value) | Found::Item { value, .. } => value.refs().into(),
+        Found::Jobs(report) => report.values().flat_map(|job| job.refs()).copied().collect(),
+        _ => Cow::default(),
     }
 }

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tessel_wire::jobs::{Question, Report};
 use tessel_wire::worker::Parked;
 use tessel_wire::{
     Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
@@ -49,6 +50,7 @@ impl Sighting {
                 | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
                 | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
+                | (Want::Jobs(_), Found::Jobs(_))
                 | (Want::Item { .. }, Found::Item { .. } | Found::SpeculativeItem { .. })
                 | (_, Found::WrongKind)
         )
@@ -81,6 +83,8 @@ pub struct Known {
     pub taken: TakenIndexes,
     /// If it is a table's head, the listings seen so far, by where they start.
     pub listings: BTreeMap<u64, Listing>,
+    /// If it belongs to a work queue, the questions that have been answered there.
+    pub reports: Vec<(Box<Question>, Box<Report>)>,
 }
 
 struct HostView {
@@ -235,6 +239,7 @@ impl View {
             items: Vec::new(),
             taken: TakenIndexes::default(),
             listings: BTreeMap::new(),
+            reports: Vec::new(),
         };
         let known = self.keys.entry(new.key).or_insert_with(blank);
         if new.seen.found == Found::Missing && new.key != new.key.var.head() {
@@ -265,7 +270,8 @@ impl View {
         self.keys.iter().flat_map(|(key, known)| {
             let exact = known.exact.iter().flatten().flat_map(Content::refs);
             let items = known.items.iter().flat_map(|(_, value)| value.refs());
-            exact.chain(items).map(|&var| (key.host(), var))
+            let jobs = known.reports.iter().flat_map(|it| it.1.values()).flat_map(Value::refs);
+            exact.chain(items).chain(jobs).map(|&var| (key.host(), var))
         })
     }
 
@@ -286,7 +292,8 @@ impl View {
     /// What a commit or an extension needs of a condition. A bag or queue that was empty need only be
     /// empty again, however many items have passed through it meanwhile.
     pub fn weaken(&self, condition: ReadCondition) -> ReadCondition {
-        let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
+        let was_empty =
+            |known: &Known| known.had_no_item && known.items.is_empty() && known.reports.is_empty();
         match condition {
             ReadCondition::Version(head, _) if self.known(head).is_some_and(was_empty) => {
                 ReadCondition::Within(head, Bounds::exactly(0))
@@ -330,7 +337,7 @@ impl View {
             version: known.version.max(known.since),
             unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
             digest: known.exact.iter().flatten().find(|_| !known.durable).map(Content::digest),
-            wants_item: known.had_no_item,
+            wants_item: known.had_no_item && known.reports.is_empty(),
             was_empty: matches!(&known.exact, Some(Some(content)) if content.is_blank_at(key.index)),
         };
         // A missing element comes to exist with its variable, whose creation changes only the head.
@@ -352,7 +359,7 @@ impl View {
 impl Known {
     /// Returns whether the answer is new. Concurrent reads may bring the same answer twice.
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
-        self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
+        self.had_no_item |= seen.found == Found::Count(0) && want.is_take();
         let content = match (seen.found, want) {
             (Found::Value(value) | Found::SpeculativeValue { value, .. }, _) => {
                 Some(Content::Value(value))
@@ -380,6 +387,14 @@ impl Known {
             }
             (Found::Listing(listing), Want::Listing(from)) => {
                 return Ok(self.listings.insert(from, *listing).is_none());
+            }
+            (Found::Jobs(report), Want::Jobs(question)) => {
+                if self.exact.is_none() && !matches!(*report, Report::Next(..)) {
+                    (self.version, self.durable) = (seen.version, seen.durable);
+                }
+                let is_news = self.reports.iter().all(|(asked, _)| *asked != question);
+                self.reports.extend(is_news.then_some((question, report)));
+                return Ok(is_news);
             }
             _ => return Ok(false),
         };

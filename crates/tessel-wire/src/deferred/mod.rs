@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::update::{Unapplied, Update};
+use crate::jobs::{Granted, LeaseTerms};
 use crate::*;
 
 /// The most deferred operations and stores in one commit, and the most sources of one take.
@@ -64,8 +65,15 @@ pub struct Returned {
     pub value: Value,
     /// The bag or queue that the item came from.
     pub source: Option<VarId>,
-    /// For a job, its lease and how many times it has been claimed.
-    pub lease: Option<(VarId, u32)>,
+    /// It is set for a job.
+    pub lease: Option<Box<Granted>>,
+}
+
+impl Returned {
+    /// The variables that whoever gets the result has handles on.
+    pub fn handles(&self) -> impl Iterator<Item = VarId> {
+        self.value.refs().iter().copied().chain(self.lease.as_ref().map(|it| it.lease.0))
+    }
 }
 
 /// Why a host has not run a commit's deferred operations. Each is only advice on what to try next.

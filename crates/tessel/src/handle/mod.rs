@@ -264,7 +264,7 @@ macro_rules! typed_handle {
                 const KIND: Option<Kind> = Some($kind);
 
                 fn wrap(any: AnyHandle) -> Self {
-                    Self { any, holds: std::marker::PhantomData }
+                    Self { any, holds: Default::default() }
                 }
 
                 fn any(&self) -> &AnyHandle {

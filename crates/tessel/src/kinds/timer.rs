@@ -124,7 +124,7 @@ impl Tx {
         })
     }
 
-    pub(super) async fn due(&self, timer: VarId) -> Attempt<Option<SystemTime>> {
+    async fn due(&self, timer: VarId) -> Attempt<Option<SystemTime>> {
         let pending = self.core.pending(timer).await?;
         Ok(pending.map(|it| it.schedule.expected(SystemTime::now().into()).into()))
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::Due;
-use tessel_worker::{self as worker, Items};
+use tessel_worker as worker;
 
 use crate::handle::sealed::Wrap;
 use crate::handle::typed_handle;
@@ -20,6 +20,8 @@ use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, TQueue, TTimer, Tessel,
 /// [finishes](Lease::finish) it in another, together with the job's effects. A claim is a [`Lease`].
 /// If it runs out first, the job comes again and the late worker's finish fails, so the effects
 /// apply once. A job that has had all its tries goes to the [dead letters](Self::dead_letters).
+///
+/// [`submit`](Self::submit) gives a job a priority, an id, a group or a due time.
 ///
 /// ```
 /// use std::time::Duration;
@@ -63,6 +65,21 @@ pub struct Claim<T> {
     pub lease: Lease,
 }
 
+impl<T> Claim<T> {
+    /// The job's id. It is empty until an upgrade from format 0.2 is finalised.
+    pub fn id(&self) -> &str {
+        &self.lease.holds
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Claim<T> {
+    pub(crate) fn new(tx: &Tx, claim: worker::Claim, queue: Id) -> Self {
+        let worker::Claim { job, id, tries, lease } = claim;
+        let lease = Lease { holds: id, ..tx.handle_on(Kind::Lease, lease.var, lease.index) };
+        Self { job: tx.decode(&job, queue).map_err(Undecodable), tries, lease }
+    }
+}
+
 /// Why a claimed job could not be decoded.
 ///
 /// It does not implement `Error`, so that `?` cannot fail the claiming transaction with it. That
@@ -82,13 +99,14 @@ impl fmt::Display for Undecodable {
 /// Dropping it does nothing: the job comes again when the lease runs out.
 pub struct Lease {
     any: AnyHandle,
-    holds: PhantomData<()>,
+    /// The job's id, if this handle is a claim's own.
+    holds: String,
 }
 
 typed_handle!([] Lease, Kind::Lease);
 
 impl<T> TWorkQueue<T> {
-    /// Adds a job. Takes a `T` or a `&T`.
+    /// Adds a job that has no [options](Self::submit). Takes a `T` or a `&T`.
     pub fn put(&self, tx: &Tx, job: impl Borrow<T>) -> Attempt<()>
     where
         T: Serialize,
@@ -105,25 +123,22 @@ impl<T> TWorkQueue<T> {
         Ok(tx.handle_on(Kind::Timer, timer, 0))
     }
 
-    /// Claims the oldest free job until `duration` after the commit, or [retries](Tx::retry) if
-    /// there is none.
+    /// Claims the next job until `duration` after the commit, or [retries](Tx::retry) if there is none.
+    ///
+    /// The next job has the highest priority of those whose groups have room. Groups take turns, and each
+    /// group's jobs go in the order of their commits. A job that another transaction is using is passed over.
     pub fn claim(&self, tx: &Tx, duration: Duration) -> impl Future<Output = Attempt<Claim<T>>>
     where
         T: Serialize + DeserializeOwned,
     {
         tx.operation("`TWorkQueue::claim`", async move {
-            let worker::Claim { job, tries, lease } =
-                self.core(tx)?.claim(&tx.core, duration).await?;
-            let job = tx.decode(&job, self.id()).map_err(Undecodable);
-            Ok(Claim { job, tries, lease: tx.handle_on(Kind::Lease, lease.0, 0) })
+            Ok(Claim::new(tx, self.core(tx)?.claim(&tx.core, duration).await?, self.id()))
         })
     }
 
     /// How many jobs can be claimed now. This conflicts with every put and claim.
     pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
-        tx.operation("`TWorkQueue::len`", async move {
-            Ok(tx.core.len(Items::Bag(self.core(tx)?.ready())).await?.cast_unsigned())
-        })
+        tx.operation("`TWorkQueue::len`", async move { Ok(self.core(tx)?.len(&tx.core).await?) })
     }
 
     /// How many times a job may be claimed.
@@ -168,13 +183,41 @@ impl Lease {
         })
     }
 
+    /// As [`put_back`](Self::put_back), but the job keeps the first 4,096 bytes of `reason`. Its delay is
+    /// `backoff` after its first try, and doubles after each further one, up to an hour.
+    ///
+    /// A job still counts against its group's limit while it backs off, so the group stays in order.
+    pub fn fail(
+        &self,
+        tx: &Tx,
+        reason: &str,
+        backoff: Duration,
+    ) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`Lease::fail`", async move {
+            Ok(self.core(tx)?.fail(&tx.core, reason, backoff).await?)
+        })
+    }
+
+    /// Ends the lease without using a try, and has the job come again when it is `due`. It goes behind the
+    /// jobs that are queued now, and the rest of its group may go ahead.
+    pub fn put_off(&self, tx: &Tx, due: impl Into<Due>) -> impl Future<Output = Attempt<()>> {
+        let due = due.into();
+        tx.operation(
+            "`Lease::put_off`",
+            async move { Ok(self.core(tx)?.put_off(&tx.core, due).await?) },
+        )
+    }
+
     /// When it runs out, if it is still held.
     pub fn expires(&self, tx: &Tx) -> impl Future<Output = Attempt<Option<SystemTime>>> {
-        tx.operation("`Lease::expires`", async move { tx.due(self.core(tx)?.0).await })
+        tx.operation("`Lease::expires`", async move {
+            let ends = self.core(tx)?.expires(&tx.core).await?;
+            Ok(ends.map(|it| it.expected(SystemTime::now().into()).into()))
+        })
     }
 
     fn core(&self, tx: &Tx) -> Result<worker::Lease> {
-        Ok(worker::Lease(tx.admit(self)?.var))
+        tx.admit(self).map(|id| worker::Lease { var: id.var, index: id.extent })
     }
 }
 

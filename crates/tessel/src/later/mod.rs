@@ -180,10 +180,16 @@ impl AnyResult {
         !self.result.value.refs().is_empty() || self.result.lease.is_some()
     }
 
+    /// If it is a claimed job, its id.
+    pub fn job_id(&self) -> Option<String> {
+        Some(worker::Claim::of(self.result.clone())?.id)
+    }
+
     /// If it is a claimed job, its lease and how many times it has been claimed.
     pub fn lease(&self) -> Option<(Lease, u32)> {
-        let (var, tries) = self.result.lease?;
-        let id = Id { kind: Kind::Lease, var, extent: 0 };
+        let granted = self.result.lease.as_ref()?;
+        let ((var, extent), tries) = (granted.lease, granted.tries);
+        let id = Id { kind: Kind::Lease, var, extent };
         Some((Lease::wrap(AnyHandle::new(self.cluster, id, &self.worker)), tries))
     }
 }

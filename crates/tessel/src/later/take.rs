@@ -11,7 +11,6 @@ use super::Later;
 use crate::handle::sealed::Wrap;
 use crate::{
     AnyHandle, Attempt, Claim, Id, Kind, Result, TBag, TBoundedBag, TQueue, TWorkQueue, Tx,
-    Undecodable,
 };
 
 /// A bag or a queue of `T`.
@@ -76,13 +75,10 @@ impl Tx {
 fn decode_claim<T: Serialize + DeserializeOwned>(
     tx: &Tx,
     result: Returned,
-    id: Id,
+    bag: Id,
 ) -> Result<Claim<T>> {
-    let worker::Claim { job, tries, lease } =
-        worker::Claim::of(result).expect("a claim has a lease");
-    let id = Id { var: worker::WorkQueue::root_of_ready(id.var), ..id };
-    let job = tx.decode(&job, id).map_err(Undecodable);
-    Ok(Claim { job, tries, lease: tx.handle_on(Kind::Lease, lease.0, 0) })
+    let claim = worker::Claim::of(result).expect("a claim has a lease");
+    Ok(Claim::new(tx, claim, Id { var: tessel_wire::jobs::root_of(bag.var), ..bag }))
 }
 
 impl<T: Serialize + DeserializeOwned> Later<Claim<T>> {

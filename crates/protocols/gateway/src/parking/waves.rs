@@ -141,7 +141,7 @@ impl Waves {
         let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
         rerun.changes_key = writes.any(|write| match *write {
             Write::Put(var, _) | Write::PutResult(var, _) => var == key.var,
-            Write::Take(item) => item.var == key.var,
+            Write::Take(item) | Write::Job(item, _) => item.var == key.var,
             Write::TakeFirst(ref take) => take.sources.iter().any(|it| it.var == key.var),
             _ => write.cell() == key,
         });

@@ -83,7 +83,9 @@ fn is_straddle(queries: &[(HostId, Query)]) -> bool {
 /// The asks of a first read, if each takes a lock that the read could release.
 fn first_asks(query: &Query) -> Option<&[Ask]> {
     let Query::Read { asks, at: Timestamp::NEVER } = query else { return None };
-    let stands = |ask: &Ask| ask.lock != Lock::None && !matches!(ask.want, Want::Item { .. });
+    let stands = |ask: &Ask| {
+        ask.lock != Lock::None && !matches!(ask.want, Want::Item { .. }) && !ask.want.is_claim()
+    };
     asks.iter().all(stands).then_some(asks)
 }
 

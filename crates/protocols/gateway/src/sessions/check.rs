@@ -43,6 +43,10 @@ impl Sessions {
 
         check_directory(&message.request, transport.map.cluster).map_err(Response::Invalid)?;
         check_shapes(&message.request, transport.map.formats.in_use).map_err(Response::Invalid)?;
+        // The worker has learnt that the upgrade is finalised from another node, which heard of it first.
+        if transport.map.formats.in_use < Format::V0_3 && uses_job_records(&message.request) {
+            return Err(Response::Again);
+        }
 
         // A watch is retried until it is set, so a watch on a host that never joins would never
         // end.
@@ -119,6 +123,16 @@ fn check_shapes(request: &Request, format: Format) -> Verdict {
     };
     let is_known = format >= Format::V0_3 || !parts.iter().any(has_records);
     require(is_known, Shape::NO_RECORD_TABLES)
+}
+
+fn uses_job_records(request: &Request) -> bool {
+    let queries = match request {
+        Request::Query { queries, .. } => &queries[..],
+        Request::Park(park) => &park.prefetch,
+        _ => &[],
+    };
+    queries.iter().flat_map(|(_, query)| query.asks()).any(|ask| matches!(ask.want, Want::Jobs(_)))
+        || request.parts().flat_map(|part| &part.writes).any(|it| matches!(it, Write::Job(..)))
 }
 
 /// Every node reads the cluster's map from the directory, so a commit may write nothing else there.

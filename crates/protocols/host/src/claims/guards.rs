@@ -22,7 +22,7 @@ use tessel_wire::{Key, NodeId, Part, Timestamp, VarId, Write};
 
 use super::lines::Ticket;
 use super::promises::len_of;
-use crate::participant::Obstacle;
+use crate::participant::{CANDIDATES, Obstacle};
 use crate::request::{Asker, Commit};
 use crate::{Leader, Step, rules, timing};
 
@@ -211,8 +211,17 @@ impl Leader {
             check.versions.get(&var).is_some_and(|version| index <= version.0)
                 || !rules::GuardedItemsAreOld.kept()
         };
-        let oldest =
-            |var, step: &Step| Some(step.state().variable(var)?.items()?.items.get_min()?.0);
+        let marked = |var| check.versions.get(&var).copied().unwrap_or_default();
+        let marked = |var| rules::GuardedItemsAreOld.kept().then(|| marked(var));
+        // Since when a source has had what a claim would get. For a plain item that is its index.
+        let oldest = |var, step: &Step| {
+            let variable = step.state().variable(var)?;
+            let (items, Some(_)) = (variable.items()?, variable.jobs()) else {
+                return Some(variable.items()?.items.get_min()?.0);
+            };
+            let ages = || items.candidates(&[]).map(|job| items.claimable_since(job).0);
+            ages().take(CANDIDATES).find(|&since| is_old(var, since)).or_else(|| ages().next())
+        };
         let mut last = None;
         let span = check.look.empty_at.map_or(0, |(_, span)| span as usize);
         while served.len() < span
@@ -240,7 +249,8 @@ impl Leader {
                     && (leader.claims.uses.commutes_since(check.mark, part, take)
                         || !rules::GuardedClaimsCommute.kept())
             };
-            let outcome = match self.evaluate(&commit, step) {
+            let outcome = match self.evaluate(&commit, &marked, step) {
+                Err(Unmet::Disturbed) => None,
                 Ok((plain, _)) if !commutes(&plain.proposal.part, self) => None,
                 Ok((plain, results)) => {
                     Some(self.commit_evaluated(asker, &plain, results, step).map(|()| plain))

@@ -31,7 +31,7 @@ use self::lines::{Lines, Standing, Ticket, fingerprint};
 use self::looks::Looks;
 use self::promises::{Promises, len_of};
 use self::uses::Uses;
-use crate::participant::{Obstacle, evaluate};
+use crate::participant::{AsOf, Obstacle, evaluate};
 use crate::request::{Asker, Commit, Work};
 use crate::{Leader, MAX_WAITING, Step, rules, timing, wake_dormant};
 
@@ -133,7 +133,7 @@ impl Leader {
                     is_patient && sources.all(|it| self.claims.promises.free(it, step.state()) == 0)
                 }
             };
-            if must_stand {
+            if must_stand && !self.frees_own_job(commit, step) {
                 return self.stand(asker, commit, false, until, step);
             }
         }
@@ -145,9 +145,17 @@ impl Leader {
         result
     }
 
+    /// Whether a claim finishes a job, and so makes room in a group that has another for it.
+    fn frees_own_job(&self, commit: &Commit, step: &Step) -> bool {
+        let part = &commit.proposal.part;
+        part.writes.iter().any(|write| write.job().is_some())
+            && part.claim().is_some_and(|take| take.guard.is_empty())
+            && self.evaluate(commit, &|_| None, step).is_ok()
+    }
+
     fn run_now(&mut self, asker: Asker, commit: &Commit, step: &mut Step) -> Result<(), Obstacle> {
         let claim = commit.proposal.part.claim();
-        let (plain, results) = self.evaluate(commit, step)?;
+        let (plain, results) = self.evaluate(commit, &|_| None, step)?;
         let source = results[0].source;
         self.commit_evaluated(asker, &plain, results, step)?;
         if let (Some(TakeFirst { patience_ms: 0, .. }), Some(source), true) =
@@ -160,10 +168,15 @@ impl Leader {
     }
 
     /// The ordinary commit that `commit` comes to now, and its results.
-    fn evaluate(&self, commit: &Commit, step: &Step) -> Result<(Commit, Vec<Returned>), Unmet> {
+    fn evaluate(
+        &self,
+        commit: &Commit,
+        as_of: AsOf,
+        step: &Step,
+    ) -> Result<(Commit, Vec<Returned>), Unmet> {
         let (proposal, view) = (&commit.proposal, self.participant.view(step));
         let is_free = |item| !self.scheduler.is_reserved(item) && !view.intents.any_on(item);
-        let mut done = evaluate(&proposal.part, view.state, is_free)?;
+        let mut done = evaluate(&proposal.part, view.state, is_free, as_of)?;
         done.list_referrers(self.participant.host(), &proposal.hosts)?;
         let (hosts, members) = (proposal.hosts.clone(), Default::default());
         let plain = Proposal { part: done.part, hosts, members, ..**proposal };
@@ -203,6 +216,9 @@ impl Leader {
         }
         // The request is repeated after a broken link.
         self.claims.withdraw(id);
+        if self.frees_own_job(&commit, step) {
+            return self.reply(asker, Reply::Ready);
+        }
         let promises = &mut self.claims.promises;
         if take.patience_ms == 0 {
             sources.clone().any(|var| promises.end_offer(var));

@@ -15,7 +15,7 @@ use crate::timing;
 
 /// How many items a bag or queue has. It is `None` for any other variable.
 pub fn len_of(var: VarId, state: &State) -> Option<usize> {
-    Some(state.variable(var).and_then(Variable::items)?.items.len())
+    Some(state.variable(var).and_then(Variable::items)?.len())
 }
 
 #[derive(Clone, Debug, Default)]

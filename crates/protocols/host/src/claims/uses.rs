@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::deferred::TakeFirst;
+use tessel_wire::jobs::{Job, JobKey, Stage, TALLY};
 use tessel_wire::{Ask, Bounds, Key, Part, Query, ReadCondition, VarId, Want, Write};
 
 /// The record is not pruned until it has at least this many keys.
@@ -109,6 +110,13 @@ impl Uses {
         }
         part.conditions.iter().for_each(|&condition| self.note_condition(condition));
         for write in &part.writes {
+            if let Some((key, value)) = write.job() {
+                // What ends a lease or adds a job takes nothing from a claim of an older job.
+                let is_put = JobKey::of(key.index) == JobKey::Lease
+                    || Job::of(value).is_some_and(|job| job.stage == Stage::Ready);
+                let head = self.keys.entry(key.var.head()).or_default();
+                *if is_put { &mut head.put } else { &mut head.written } = self.latest;
+            }
             let last = self.keys.entry(write.cell()).or_default();
             match write {
                 Write::Put(..) | Write::PutResult(..) => last.put = self.latest,
@@ -134,6 +142,9 @@ impl Uses {
         };
         let is_clear_to_write = |write: &Write| match write {
             Write::Take(item) => is_clear(write.cell(), true) && is_clear(*item, true),
+            Write::Job(key, _) => {
+                [key.index, 0, TALLY].into_iter().all(|index| is_clear(key.var.at(index), true))
+            }
             Write::Expect(key, _) => is_clear(*key, false),
             _ => self.keys.get(&write.cell()).is_none_or(|it| it.of_any_kind() < mark),
         };

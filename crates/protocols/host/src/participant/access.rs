@@ -6,6 +6,7 @@
 pub use tessel_shapes::KeyAccess;
 use tessel_shapes::is_storable;
 use tessel_state::{State, Variable};
+use tessel_wire::jobs::JobKey;
 use tessel_wire::reclaim::Residence;
 use tessel_wire::*;
 
@@ -27,7 +28,7 @@ impl<'a> Preview<'a> {
         Self { state, created }
     }
 
-    fn variable(&self, var: VarId) -> Option<&Variable> {
+    pub(super) fn variable(&self, var: VarId) -> Option<&Variable> {
         match self.created.binary_search_by_key(&var, |(var, _)| *var) {
             Ok(at) => Some(&self.created[at].1),
             Err(_) => self.state.variable(var),
@@ -78,7 +79,14 @@ impl<'a> Preview<'a> {
         }));
         let heads = part.conditions.iter().filter_map(|&condition| head_if_missing(condition));
         accesses.extend(heads.map(|head| KeyAccess::new(head, Access::READ)));
+        let created_timers = self.created.iter().filter_map(|(_, variable)| variable.timer());
+        accesses.extend(created_timers.filter_map(tally_of_target));
+        let mut has_jobs = false;
         for write in &part.writes {
+            if write.job().is_some() {
+                has_jobs = true;
+                continue;
+            }
             if let Write::Expect(key, _) = *write {
                 accesses.push(KeyAccess::new(key, Access::READ));
                 continue;
@@ -89,6 +97,12 @@ impl<'a> Preview<'a> {
                 Some(stored) => variable.add_accesses(&stored, &mut accesses)?,
                 None => variable.add_accesses(write, &mut accesses)?,
             }
+            if let Some(old) = variable.timer() {
+                accesses.extend([old].into_iter().chain(write.value()).filter_map(tally_of_target));
+            }
+        }
+        if has_jobs {
+            self.add_job_accesses(part, &mut accesses)?;
         }
         accesses.sort_by_key(|entry| entry.key);
         let mut overflowed = None;
@@ -115,6 +129,11 @@ impl<'a> Preview<'a> {
     }
 }
 
+/// A work queue counts the jobs that timers hold for it, so arming or disarming a timer may change a tally.
+fn tally_of_target(timer: &Value) -> Option<KeyAccess> {
+    Some(KeyAccess::new(timer.refs().first()?.at(jobs::TALLY), Access::CHANGE))
+}
+
 /// If the condition is that a key is missing, the head of its variable. The condition rests on that
 /// head, since it is the only key that the variable's creation writes.
 pub fn head_if_missing(condition: ReadCondition) -> Option<Key> {
@@ -126,9 +145,15 @@ pub fn head_if_missing(condition: ReadCondition) -> Option<Key> {
 pub fn is_well_formed(host: HostId, part: &Part) -> bool {
     let creatable =
         |(var, shape): &(VarId, Shape)| var.host == host && Variable::is_creatable(*var, shape);
+    let is_item = |key: &Key| key.index != 0 && JobKey::of(key.index) == JobKey::Item;
     let writable = |write: &Write| match write {
         Write::Set(_, value) | Write::Put(_, value) => is_storable(value),
-        Write::Take(key) => key.index != 0,
+        Write::Take(key) => is_item(key),
+        Write::Job(key, value) if write.taken().is_some() => is_item(key) && value.weight() == 0,
+        Write::Job(_, value) => {
+            value.bytes().len() <= limits::VALUE_BYTES + jobs::HEADER_BYTES
+                && value.refs().len() <= limits::VALUE_REFS
+        }
         Write::Add(..) | Write::SetResult(..) | Write::PutResult(..) | Write::Expect(..) => true,
         Write::TakeFirst(_) | Write::Update(_) => false,
     };
@@ -152,10 +177,11 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
         let content = state.cell(*key).map(|cell| &cell.content);
         matches!(content, Some(Content::Value(stored)) if expected.is_true_of(stored))
     };
+    let is_tally = |key: Key| key.index == jobs::TALLY && state.cell(key).is_some();
     part.conditions.iter().all(matches)
         && part.writes.iter().all(is_expected)
         && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())
-        && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
+        && taken(part).all(|key| state.version(key) != Timestamp::NEVER && !is_tally(key))
 }
 
 /// Whether the versions that the part read are still current. Tables are left out, because purging
@@ -163,8 +189,7 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
 pub fn reads_are_current(state: &State, part: &Part) -> bool {
     part.conditions.iter().all(|condition| match *condition {
         ReadCondition::Version(key, version) => {
-            state.version(key) == version
-                || matches!(state.variable(key.var), Some(Variable::Table(..)))
+            state.version(key) == version || state.table(key.var).is_some()
         }
         ReadCondition::Within(..) | ReadCondition::LeftBy(..) => true,
     })
@@ -173,7 +198,9 @@ pub fn reads_are_current(state: &State, part: &Part) -> bool {
 /// Whether the queue items that the part takes are at the front. They were when they were reserved,
 /// but a pop that never became durable puts an item back.
 pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {
-    let may_be_item = |entry: &KeyAccess| entry.key.index != 0 && entry.delta == 0;
+    let may_be_item = |entry: &KeyAccess| {
+        entry.key.index != 0 && entry.delta == 0 && !entry.access.contains(Access::APPEND)
+    };
     accesses.iter().enumerate().filter(|(_, entry)| may_be_item(entry)).all(|(at, entry)| {
         let Key { var, index } = entry.key;
         let ahead = state.variable(var).and_then(|variable| variable.item_ahead(index));
@@ -182,12 +209,10 @@ pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {
 }
 
 fn taken(part: &Part) -> impl Iterator<Item = Key> + Clone {
-    part.writes
-        .iter()
-        .filter_map(|write| if let Write::Take(key) = write { Some(*key) } else { None })
+    part.writes.iter().filter_map(Write::taken)
 }
 
-fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
+pub(super) fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
     if keys.clone().nth(1).is_none() {
         return true;
     }

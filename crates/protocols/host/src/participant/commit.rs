@@ -10,11 +10,14 @@ use std::sync::Arc;
 
 use tessel_base::Rule;
 use tessel_shapes::Effect;
+use tessel_state::{Items, Variable};
 use tessel_wire::deferred::{Returned, Returns};
 use tessel_wire::host::{Proposal, Reply, Vote};
+use tessel_wire::jobs::bag_of;
 use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Key, Shape, Timestamp, Write};
 
+use super::jobs::JobWrites;
 use super::recovery::Recovery;
 use super::validate::Valid;
 use super::{Participant, Prepared};
@@ -105,7 +108,14 @@ impl Participant {
         self.commits += proposal.members.len().max(1) as u64;
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
+        let mut jobs = JobWrites::new(timestamp, version);
+        if proposal.hosts.len() > 1 {
+            jobs.find_overtaken(&proposal.part.writes, step.state());
+        }
         for (var, shape) in &proposal.part.creates {
+            if let Shape::Timer(cell) = shape {
+                cell.refs().first().inspect(|&&target| jobs.note_timer(target, step));
+            }
             let shape = match shape {
                 Shape::Timer(cell) => Shape::Timer(self.timer_clocks.start(cell)),
                 other => other.clone(),
@@ -125,7 +135,7 @@ impl Participant {
             let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
             self.clock.raise(timestamp, step);
             for write in writes.by_ref().take(member.writes as usize) {
-                changed.extend(self.write(write, version.max(timestamp), step));
+                self.apply_write(write, version.max(timestamp), &mut jobs, &mut changed, step);
             }
             if member.id != proposal.id {
                 let outcome = Some(Outcome::Committed(timestamp));
@@ -136,8 +146,10 @@ impl Participant {
             let result = write.stored_result().map(|number| results.get(usize::from(number)));
             let stored = result
                 .and_then(|it| write.storing(it.map(|it| it.value.clone()).unwrap_or_default()));
-            changed.extend(self.write(stored.as_ref().unwrap_or(write), version, step));
+            let write = stored.as_ref().unwrap_or(write);
+            self.apply_write(write, version, &mut jobs, &mut changed, step);
         }
+        self.close_jobs(jobs, &mut changed, step);
         self.barrier.record(results.iter().flat_map(|it| it.value.refs()).copied());
         self.timer_clocks.log_for_starts(step);
         self.clock.note_unflushed(version, step);
@@ -155,8 +167,28 @@ impl Participant {
         step.speculative.mutation(Mutation::Outcome(proposal.id, Some(outcome)));
     }
 
+    #[inline]
+    fn apply_write(
+        &mut self,
+        write: &Write,
+        timestamp: Timestamp,
+        jobs: &mut JobWrites,
+        changed: &mut Vec<Key>,
+        step: &mut Step,
+    ) {
+        if !self.write_job(write, jobs, changed, step) {
+            changed.extend(self.write(write, timestamp, jobs, step));
+        }
+    }
+
     /// Returns the key whose version changed. Writing what is already there changes no version.
-    fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
+    pub(super) fn write(
+        &mut self,
+        write: &Write,
+        timestamp: Timestamp,
+        jobs: &mut JobWrites,
+        step: &mut Step,
+    ) -> Option<Key> {
         let key = write.cell();
         let variable = step.state().variable(key.var).expect("a valid part's variables exist");
         let Effect { cell, besides } = match write {
@@ -169,10 +201,20 @@ impl Participant {
         if let Write::Take(item) = write {
             let is_there = variable.version(item.index) != Timestamp::NEVER;
             assert!(is_there || !Rule::all_kept(), "an item is taken at most once");
+            if variable.items().is_some_and(Items::is_queue)
+                && let Some(of_bag) =
+                    step.state().variable(bag_of(key.var)).and_then(Variable::jobs)
+                && of_bag.order().dead().contains_key(&item.index)
+            {
+                self.letters_taken.insert(bag_of(key.var));
+            }
         }
+        let targets = variable.timer().map(|old| [old.refs(), cell.content.refs()]);
+        let targets = targets.map(|both| both.map(|refs| refs.first().copied()));
         if cell.content.is_blank_at(key.index) && variable.table().is_some() {
             self.purger.on_emptied(key.var);
         }
+        targets.into_iter().flatten().flatten().for_each(|target| jobs.note_timer(target, step));
         self.clock.raise(cell.version, step);
         step.speculative.mutation(Mutation::Cell(key, cell));
         besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));

@@ -6,34 +6,42 @@
 //! - An operation is never undecided, and is run at most once.
 //! - Its result is logged with the commit's outcome, and is shown only once that is durable.
 
+use tessel_shapes::Candidate;
 use tessel_state::{Items, State, Variable};
 use tessel_wire::deferred::{RESULT_BYTES, Returned, TakeFirst, Unapplied, Unmet, Update};
+use tessel_wire::jobs::{Job, JobKey, LeaseTerms, Stage};
 use tessel_wire::*;
 
+use super::job_access::Transition;
 use crate::rules;
 
 /// A part with no deferred operations left, and what they gave.
-pub struct Evaluated {
+pub struct Evaluated<'a> {
     pub part: Part,
     pub results: Vec<Returned>,
+    as_of: AsOf<'a>,
 }
 
+/// For a claim that takes effect as of an earlier moment, the version that each source had then.
+pub type AsOf<'a> = &'a dyn Fn(VarId) -> Option<Timestamp>;
+
 /// How many of a bag's oldest items are looked at for one that no other transaction is using.
-const CANDIDATES: usize = 256;
+pub const CANDIDATES: usize = 256;
 
 /// Evaluates `part`. Among a bag's items it prefers those that are `is_free`.
-pub fn evaluate(
+pub fn evaluate<'a>(
     part: &Part,
     state: &State,
     is_free: impl Fn(Key) -> bool,
-) -> Result<Evaluated, Unmet> {
+    as_of: AsOf<'a>,
+) -> Result<Evaluated<'a>, Unmet> {
     let plain = Part {
         conditions: part.conditions.clone(),
         creates: part.creates.clone(),
         writes: Default::default(),
         registration: part.registration.clone(),
     };
-    let mut done = Evaluated { part: plain, results: Vec::new() };
+    let mut done = Evaluated { part: plain, results: Vec::new(), as_of };
     for write in &part.writes {
         match write {
             Write::TakeFirst(take) => done.take(take, state, &is_free)?,
@@ -44,7 +52,7 @@ pub fn evaluate(
     Ok(done)
 }
 
-impl Evaluated {
+impl Evaluated<'_> {
     /// A key is set at most once, so that it keeps its version if it ends as it began.
     fn write(&mut self, write: Write) {
         if let Write::Set(key, _) = write
@@ -64,29 +72,71 @@ impl Evaluated {
         for source in &take.sources {
             let var = source.var;
             let items = state.variable(var).and_then(Variable::items).ok_or(Unmet::Unfit)?;
-            let Some((index, item)) = self.next_item(var, items, is_free) else {
+            let taken = match source.lease {
+                Some(terms) => self.next_job(var, items, terms, is_free)?,
+                None => self.next_item(var, items, is_free).map(|(index, item)| {
+                    self.part.writes.push(Write::Take(var.at(index)));
+                    Returned { value: item.clone(), source: Some(var), lease: None }
+                }),
+            };
+            let Some(result) = taken else {
                 // An undecided put may have committed already.
-                let len = Bounds::exactly(items.items.len() as i64);
+                let len = Bounds::exactly(items.len() as i64);
                 if rules::PassedSourcesStayEmpty.kept() {
                     self.part.conditions.push(ReadCondition::Within(var.head(), len));
                 }
                 continue;
             };
-            if item.weight() > RESULT_BYTES {
+            if result.value.weight() > RESULT_BYTES {
                 return Err(Unmet::Unfit);
             }
-            self.part.writes.push(Write::Take(var.at(index)));
-            self.results.push(match source.lease {
-                Some(terms) => {
-                    let (timer, claim) = terms.grant(var, item);
-                    self.part.creates.push((terms.timer, timer));
-                    claim
-                }
-                None => Returned { value: item.clone(), source: Some(var), lease: None },
-            });
+            self.results.push(result);
             return Ok(());
         }
         Err(Unmet::Retry)
+    }
+
+    /// Claims a work queue's next job. The part may have finished some of its jobs, and claimed others.
+    fn next_job(
+        &mut self,
+        var: VarId,
+        bag: &Items,
+        terms: LeaseTerms,
+        is_free: &impl Fn(Key) -> bool,
+    ) -> Result<Option<Returned>, Unmet> {
+        let (mut freed, mut claimed) = (Vec::new(), Vec::new());
+        for write in self.part.writes.iter().filter(|write| write.cell().var == var) {
+            claimed.extend(write.taken().map(|item| item.index));
+            let Some((key, value)) = write.job() else { continue };
+            // If a lease has been lost, the part is refused whatever it claims.
+            let Ok(step) = Transition::of(key, value, bag.jobs()) else { continue };
+            match (step.key == key, step.new.map(|job| job.stage)) {
+                (false, None | Some(Stage::Ended { .. })) => {
+                    freed.extend(step.old.and_then(|job| job.group_index()))
+                }
+                (_, Some(Stage::Leased { .. })) => claimed.push(step.key.index),
+                _ => return Err(Unmet::Unfit),
+            }
+        }
+        let left = || bag.candidates(&freed).filter(|it| !claimed.contains(&it.index));
+        let is_old = |job| (self.as_of)(var).is_none_or(|at| bag.claimable_since(job) <= at);
+        let suits = |&job: &Candidate| is_free(var.at(job.index)) && is_old(job);
+        let Some(next) = left().take(CANDIDATES).find(suits).or_else(|| left().next()) else {
+            return Ok(None);
+        };
+        if !is_old(next) {
+            return Err(Unmet::Disturbed);
+        }
+        let (key, job) = match bag.items.get(&next.index) {
+            Some(item) => {
+                self.part.writes.push(Write::Take(var.at(next.index)));
+                (var.at(JobKey::Generated.at(next.index)), Job::of_item(next.index, item))
+            }
+            None => (var.at(next.index), bag.jobs().job(next.index).ok_or(Unmet::Unfit)?),
+        };
+        let (record, claim) = job.claim(key, terms);
+        self.part.writes.push(Write::Job(key, record));
+        Ok(Some(claim))
     }
 
     fn next_item<'a>(

@@ -18,7 +18,7 @@
 use std::sync::Arc;
 
 use tessel_base::Time;
-use tessel_state::Variable;
+use tessel_state::{State, Variable};
 use tessel_wire::host::Proposal;
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::*;
@@ -68,8 +68,8 @@ impl Participant {
         if self.is_being_created(target, step.state()) && rules::FiringWaitsForTarget.kept() {
             return Err(Unfired::Wait(Wait::Queued(target.head(), Access::READ)));
         }
-        let commit = Commit::new(self.propose(firing, restarts, step), None);
-        let valid = self.validate(&commit, policy, step).map_err(|obstacle| match obstacle {
+        let proposal = self.propose(firing, restarts, step);
+        self.commit_own(proposal, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
             // The proposal was made from the state as it is, so only a full target can refuse it.
             // That target and its timer now form a cycle (`reclaim/blocked.rs`).
@@ -78,7 +78,18 @@ impl Participant {
                 Unfired::Wait(Wait::Blocked(target.head()))
             }
             _ => Unfired::Busy,
-        })?;
+        })
+    }
+
+    /// Commits a transaction that the leader has proposed for itself. Returns the keys that changed.
+    pub fn commit_own(
+        &mut self,
+        proposal: Arc<Proposal>,
+        policy: &impl CommitPolicy,
+        step: &mut Step,
+    ) -> Result<Vec<Key>, Obstacle> {
+        let commit = Commit::new(proposal, None);
+        let valid = self.validate(&commit, policy, step)?;
         let timestamp = self.accept(&valid, step);
         Ok(self.apply_part(&commit.proposal, timestamp, &[], step))
     }
@@ -109,6 +120,11 @@ impl Participant {
             writes,
             ..Part::default()
         };
+        self.own_proposal(part, priority, state)
+    }
+
+    /// The proposal of a transaction of the leader's own.
+    pub fn own_proposal(&self, part: Part, priority: Priority, state: &State) -> Arc<Proposal> {
         Arc::new(Proposal {
             id: TxId { born: self.clock.last().max(state.watermark()), session: LEADER, seal: 0 },
             priority,

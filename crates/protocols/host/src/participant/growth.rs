@@ -3,7 +3,7 @@
 //! A part *grows* if what it stores is larger than what it replaces or takes. Sizes are counted so
 //! that all that drains a host goes on:
 //!
-//! - A timer counts as the item that it holds, so claiming a job, extending its lease, putting it
+//! - A timer or a job's record counts as the item that it holds, so claiming a job, extending its lease, putting it
 //!   back and firing the timer change nothing.
 //! - All small values count the same, so a number or a status may be rewritten with a longer one.
 //! - Lowering a count is never growth.
@@ -12,9 +12,11 @@
 
 use rustc_hash::FxHashMap;
 use tessel_state::{State, Variable};
+use tessel_wire::jobs::{Job, Stage, TRIES_BYTES};
 use tessel_wire::{Delivery, Format, HostId, Key, Part, Refusal, Shape, Write};
 
 use super::Participant;
+use super::job_access::Transition;
 
 /// The least that anything stored counts for, which is about what it costs to keep.
 const LEAST_BYTES: usize = 64;
@@ -41,6 +43,18 @@ fn grows(part: &Part, state: &State) -> bool {
         match *write {
             Write::Put(_, ref item) => added += size(item.weight(), false),
             Write::Take(key) => freed += item_size(key, state),
+            Write::Job(key, _) if write.taken().is_some() => freed += item_size(key, state),
+            Write::Job(key, ref value) => {
+                let bag = state.variable(key.var).and_then(Variable::items);
+                let step = bag.and_then(|it| Transition::of(key, value, it.jobs()).ok());
+                let job_size = |job: Option<Job>| {
+                    let job = job.filter(|it| !matches!(it.stage, Stage::Ended { .. }));
+                    let weight = |it: Job| it.bytes.len() + size_of_val(it.refs) + TRIES_BYTES;
+                    job.map_or(0, |it| size(weight(it), false))
+                };
+                freed += job_size(step.as_ref().and_then(|it| it.old));
+                added += job_size(step.and_then(|it| it.new));
+            }
             Write::Set(key, ref value) => _ = cells.insert(key, value.weight()),
             Write::Add(key, delta @ 1..) => _ = cells.insert(key, size_of_val(&delta)),
             // The size of a result that another host has yet to give is unknown.

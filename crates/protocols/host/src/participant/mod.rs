@@ -27,6 +27,8 @@ mod firing;
 mod freezing;
 mod growth;
 mod intents;
+mod job_access;
+mod jobs;
 mod old_spans;
 mod outbox;
 mod outcome;
@@ -39,7 +41,7 @@ mod timer_clocks;
 mod validate;
 mod vote;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tessel_base::Time;
@@ -48,7 +50,7 @@ use tessel_wire::capacity::Shortage;
 use tessel_wire::deferred::Returns;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, VarId};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -56,10 +58,11 @@ use self::batch::BatchMembers;
 use self::clock::HostClock;
 use self::decider::Decisions;
 use self::enrolment::Enrolments;
-pub use self::evaluate::evaluate;
+pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
 pub use self::firing::Unfired;
 pub use self::freezing::Frozen;
 pub use self::intents::{Intents, Prepared};
+pub use self::jobs::as_plain_item;
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::{Owner, Pause};
@@ -104,6 +107,8 @@ pub struct Participant {
     barrier: Barrier,
     enrolments: Enrolments,
     purger: Purger,
+    /// The work queues that may still have the records of dead letters which have been taken.
+    pub letters_taken: BTreeSet<VarId>,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -142,6 +147,7 @@ impl Participant {
             barrier: Barrier::default(),
             enrolments: Enrolments::default(),
             purger: Purger::new(&State::default()),
+            letters_taken: BTreeSet::new(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             keep_fences_until: step.now,

@@ -28,6 +28,7 @@ use tessel_wire::host::{Pin, Reply};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Format, Key, ReadCondition, SessionId, Timestamp, VarId};
 
+use super::jobs::last_vacated;
 use super::{Participant, View, wake_dormant};
 use crate::Step;
 use crate::request::Asker;
@@ -44,6 +45,9 @@ const REMEMBERED_PURGES: usize = 1 << 15;
 /// As [`State::purged`], but this does not rise as other values are purged, even without a pin, for as
 /// long as the host remembers which those were.
 pub fn last_emptied(key: Key, state: &State) -> Option<Timestamp> {
+    if let Some(version) = last_vacated(key, state) {
+        return Some(version);
+    }
     let (bound, recent) = (state.purged(key)?, state.purged_keys());
     let remembered = recent.get(key).or(recent.get(key.var.head()));
     let remembered = remembered.filter(|_| rules::PurgeSparesWhoSawNothing.kept());
@@ -220,7 +224,10 @@ impl Participant {
 
     /// The start of the validity interval of an exact read of `key`, whose cell has this version.
     pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
-        let table = (key.index != 0).then(|| view.state.table(key.var)).flatten();
+        if let Some(version) = last_vacated(key, view.state) {
+            return version;
+        }
+        let table = view.state.table_at(key);
         let Some(table) = table.filter(|_| rules::EmptySincePurge.kept()) else { return version };
         // An interval that began long ago could be overtaken by the very next purge. So start it a
         // few rounds ago at the earliest, which gives the reader time to finish or to set a pin.
@@ -237,7 +244,7 @@ impl Participant {
         at: Timestamp,
         state: &State,
     ) -> bool {
-        let purged = |key: Key| state.table(key.var)?.purged(key.index);
+        let purged = |key: Key| state.table_at(key)?.purged(key.index);
         let keys = conditions.iter().map(|condition| condition.key()).filter(|key| key.index != 0);
         let is_overtaken = keys.filter_map(purged).any(|purged| at < purged);
         // Several readers that one purge has overtaken double the time only once.

@@ -9,10 +9,11 @@
 
 use std::ops::RangeInclusive;
 
-use tessel_state::{Items, Position, Variable};
+use tessel_state::{Items, Position, QueueView, Surroundings, Variable};
 use tessel_wire::host::Reply;
 use tessel_wire::*;
 
+use super::jobs::last_vacated;
 use super::{Participant, View, access, escrow};
 use crate::Step;
 use crate::request::{Asker, Wait};
@@ -50,6 +51,9 @@ pub trait ReadPolicy {
         view: View,
     ) -> Result<Option<u64>, Wait>;
 
+    /// Chooses one of the jobs that can be claimed from a work queue's `bag`. There is at least one.
+    fn choose_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Result<u64, Wait>;
+
     /// Called when the query has to wait at the first of `unread`.
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
 
@@ -74,9 +78,19 @@ impl Participant {
             return Ok(());
         }
         self.await_thaw(query)?;
+        for ask in query.asks() {
+            if let (jobs::TALLY, Want::Jobs(_)) = (ask.key.index, &ask.want) {
+                self.ensure_tally(ask.key.var, step);
+            }
+        }
         let answer = self.answer(query, policy, step)?;
         let is_conflict = matches!(answer, Answer::Conflict);
-        let is_settled = self.clock.is_under_bound() && !self.decisions.may_show_in(query, &answer);
+        // No call parks on a job or lease that has gone for good, so that must not be taken back.
+        let shows_vacancy =
+            query.asks().iter().any(|it| last_vacated(it.key, step.state()).is_some());
+        let is_settled = self.clock.is_under_bound()
+            && !self.decisions.may_show_in(query, &answer)
+            && !shows_vacancy;
         let reply = Reply::Answer(answer);
         match query {
             _ if is_conflict => self.outbox.now(asker, reply),
@@ -290,6 +304,14 @@ impl Participant {
             }
             (Want::Exact | Want::Listing(_), _) => Ok(None),
             (_, Content::Value(_)) => wrong_kind,
+            (Want::Jobs(question), _) => {
+                let variable = view.state.variable(ask.key.var).filter(|_| ask.want.is_claim());
+                let queue = variable.and_then(|it| QueueView::new(ask.key.var, it, question));
+                let Some(queue) = queue.filter(|it| !it.bag.is_empty()) else { return Ok(None) };
+                let index = policy.choose_job(ask, &queue.bag, view)?;
+                block_if_taken(ask.key.var.at(index), view)?;
+                Ok(Some((queue.offer(index), queue.claimable_since(index))))
+            }
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
                 policy.acquire(ask, Access::CHANGE, view)?;
@@ -326,6 +348,13 @@ impl Participant {
                 let listing = view.state.variable(ask.key.var).and_then(|it| it.list(from));
                 listing.map_or(Found::WrongKind, |it| Found::Listing(it.into()))
             }
+            (Want::Jobs(question), _) => {
+                let (state, var) = (view.state, ask.key.var);
+                let queue = state.variable(var).and_then(|it| QueueView::new(var, it, question));
+                let variable = &|var| state.variable(var).cloned();
+                let around = Surroundings { variable, timers: state.timers() };
+                queue.map_or(Found::WrongKind, |queue| queue.answer(around))
+            }
             (_, Content::Value(value)) => Found::Value(value.clone()),
             (_, Content::Count(count)) => Found::Count(*count),
         })
@@ -353,7 +382,9 @@ fn read_item(
         };
         (index, Timestamp(index))
     } else if items.items.keys().all(|&index| taken.has(index)) {
-        return Ok(None);
+        // A work queue makes a plain item of a job only for a client that surely wants it.
+        let has_records = items.len() > items.items.len();
+        return block_if(has_records && ask.want == Want::SpeculativeTake, ask.key).map(|()| None);
     } else {
         let index = policy.choose(ask, items, taken, view)?;
         (index, Timestamp(index))
@@ -395,7 +426,7 @@ fn block_if_taken(item: Key, view: View) -> Result<(), Wait> {
 /// rerun.
 pub fn passes_unvoted(want: &Want, content: &Content) -> bool {
     match (want, content) {
-        (Want::Exact | Want::Listing(_), Content::Count(_)) => true,
+        (Want::Exact | Want::Listing(_) | Want::Jobs(_), Content::Count(_)) => true,
         (Want::Within(bounds), &Content::Count(count)) => !bounds.covers(Bounds::exactly(count)),
         _ => false,
     }

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use tessel_base::{MachineTime, Time};
 use tessel_state::{Armed, Deadline, Position, Readings, State, TimerClock};
+use tessel_wire::jobs::Stage;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime};
 
@@ -136,9 +137,9 @@ impl TimerClocks {
 
     /// Logs a reading, if it is time to.
     pub(crate) fn poll(&mut self, step: &mut Step) {
-        let (timers, logged) = (step.state().timers(), step.state().time());
-        self.has_delays = timers.awaits(TimerClock::Delays, logged.delays_us);
-        self.has_leases = timers.awaits(TimerClock::Leases, logged.leases_us);
+        let (state, logged) = (step.state(), step.state().time());
+        self.has_delays = state.awaits(TimerClock::Delays, logged.delays_us);
+        self.has_leases = state.awaits(TimerClock::Leases, logged.leases_us);
         if self.next_reading() <= self.machine.boot {
             self.log(step);
         }
@@ -185,17 +186,34 @@ impl TimerClocks {
         let Some(delivery) = Delivery::of(cell).filter(|_| self.are_logged()) else {
             return cell.clone();
         };
-        let left = |end: u64, now| Duration::from_micros(end.saturating_sub(now));
         let schedule = match delivery.schedule {
-            Schedule::Running { span, ends_us, .. } => {
-                Schedule::Unstarted(span, left(ends_us, self.reading(span)))
-            }
             Schedule::ByWallClock { length, started } => {
                 Schedule::Unstarted(Span::Delay, self.left_of_old(timer, length, started + length))
             }
-            other => other,
+            other => self.rest_of(other),
         };
         Delivery { schedule, ..delivery }.to_cell()
+    }
+
+    /// Starts the delay or lease of a job's stage, unless it is running already.
+    pub(super) fn start_stage(&mut self, stage: &mut Stage) {
+        if let Some((end, span)) = stage.end()
+            && let Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } = *end
+        {
+            *end = self.start_span(span, length);
+        }
+    }
+
+    /// As [`Self::stop`], for a job's stage.
+    pub fn stop_stage(&self, stage: &mut Stage) {
+        if let Some((end, _)) = stage.end() {
+            *end = self.rest_of(*end);
+        }
+    }
+
+    fn rest_of(&self, schedule: Schedule) -> Schedule {
+        let Schedule::Running { span, ends_us, .. } = schedule else { return schedule };
+        Schedule::Unstarted(span, Duration::from_micros(ends_us.saturating_sub(self.reading(span))))
     }
 
     fn start_span(&mut self, span: Span, length: Duration) -> Schedule {

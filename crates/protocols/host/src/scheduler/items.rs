@@ -50,10 +50,15 @@ impl Reservations {
             Some(bag) if bag.items.contains_key(&key.index) => {
                 *first_free = key.index.min(*first_free)
             }
-            Some(bag) if !bag.items.is_empty() => {}
+            Some(bag) if !bag.is_empty() => {}
             _ => self.forget(key.var),
         }
         true
+    }
+
+    /// Notes that some of a work queue's jobs may be reserved.
+    pub fn cover(&mut self, bag: VarId) {
+        self.first_free.entry(bag).or_default();
     }
 
     pub fn forget(&mut self, bag: VarId) {
@@ -84,6 +89,11 @@ impl Patience {
             Some((Want::Item { taken }, Lock::None)) if is_early && taken == Taken::NONE => {
                 Self::ForAll
             }
+            Some((want @ Want::Jobs(it), Lock::None))
+                if is_early && want.is_claim() && it.own.is_empty() =>
+            {
+                Self::ForAll
+            }
             _ => Self::None,
         }
     }
@@ -100,7 +110,7 @@ impl Patience {
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no other request there.
-fn wait_for_item(ask: &Ask) -> Wait {
+pub(super) fn wait_for_item(ask: &Ask) -> Wait {
     Wait::Queued(ask.key, Access::empty())
 }
 
@@ -157,7 +167,7 @@ impl Scheduler {
         index.map(|index| self.reserve(priority, ask, index, view)).transpose()
     }
 
-    fn reserve(
+    pub(super) fn reserve(
         &mut self,
         priority: Priority,
         ask: &Ask,
@@ -178,11 +188,9 @@ impl Scheduler {
         patience: Patience,
         view: View,
     ) -> Option<Wait> {
-        let (Want::Item { .. } | Want::SpeculativeTake, var) = (&ask.want, ask.key.var) else {
-            return None;
-        };
+        let var = ask.want.is_take().then_some(ask.key.var)?;
         let items = view.state.variable(var)?.items()?;
-        if items.items.is_empty() {
+        if items.is_empty() {
             // A commit that relied on "empty" would have to give way to the older put.
             let is_doomed = patience == Patience::ForAll
                 && self.locks.has_older(ask.key, Access::READ, priority);
@@ -197,6 +205,13 @@ impl Scheduler {
             return (!is_free).then_some(Wait::Queued(ask.key, Access::POP));
         }
         if patience != Patience::ForAll {
+            return None;
+        }
+        if ask.want.is_claim() {
+            self.reservations.cover(var);
+            return self.free_job(priority, var, items, view).is_none().then(|| wait_for_item(ask));
+        }
+        if items.len() > items.items.len() {
             return None;
         }
         let own = self.already_reserved(priority, var, items, Taken::NONE);

@@ -18,6 +18,7 @@ mod barrier;
 mod batch_locks;
 mod commit;
 mod items;
+mod jobs;
 mod large;
 mod leases;
 mod locks;

@@ -226,6 +226,14 @@ impl ReadPolicy for RandomRead<'_, '_> {
         }
     }
 
+    /// Which job is next is a promise of the queue, so only the reservation goes wrong.
+    fn choose_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Result<u64, Wait> {
+        match bag.candidates(&[]).next().filter(|_| happens(GRANT)) {
+            Some(job) => self.disturb(ask.key.var.at(job.index), view).map(|()| job.index),
+            None => self.0.choose_job(ask, bag, view),
+        }
+    }
+
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
         self.0.on_wait(unread, wait, view);
     }

@@ -150,6 +150,10 @@ impl ReadPolicy for ReadAttempt<'_> {
         self.scheduler.reserve_in(self.priority, ask, bag, window, taken, view)
     }
 
+    fn choose_job(&mut self, ask: &Ask, bag: &Items, view: View) -> Result<u64, Wait> {
+        self.scheduler.reserve_job(self.priority, ask, bag, view)
+    }
+
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
         self.scheduler.claim_ahead(self.priority, unread, wait, view);
     }

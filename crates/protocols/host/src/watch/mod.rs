@@ -345,6 +345,10 @@ impl Watches {
     /// Offers the new items that no waiting consumer has reserved.
     fn offer_new(&mut self, is_reserved: impl Fn(Key) -> bool, step: &Step) {
         while let Some((key, new)) = self.changed.pop_first() {
+            if let Some(free) = free_jobs(key, new, &is_reserved, step) {
+                self.offer(key, free, step);
+                continue;
+            }
             let newest =
                 items(key, step).into_iter().flat_map(|it| it.items.keys().rev().take(new));
             self.offer(key, newest.filter(|&&it| !is_reserved(key.var.at(it))).count(), step);
@@ -373,7 +377,11 @@ impl Watches {
             let unsent = self.for_disk.iter().any(|(.., (it, _))| it.key == key && it.offer > 0);
             let indexes = items(key, step).into_iter().flat_map(|items| items.items.keys());
             let free = indexes.filter(|&&index| !is_reserved(key.var.at(index)));
-            self.offer(key, if unsent { 0 } else { free.take(MAX_REOFFERED).count() }, step);
+            let free = || {
+                let jobs = free_jobs(key, MAX_REOFFERED, &is_reserved, step);
+                jobs.unwrap_or_else(|| free.take(MAX_REOFFERED).count())
+            };
+            self.offer(key, if unsent { 0 } else { free() }, step);
         }
     }
 
@@ -602,6 +610,17 @@ fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {
     step.state().variable(key.var)?.items()
 }
 
+/// How many of a work queue's jobs can be claimed and are not reserved, up to `most`.
+fn free_jobs(
+    key: Key,
+    most: usize,
+    is_reserved: impl Fn(Key) -> bool,
+    step: &Step,
+) -> Option<usize> {
+    let jobs = items(key, step).filter(|it| it.len() > it.items.len())?.candidates(&[]);
+    Some(jobs.filter(|job| !is_reserved(key.var.at(job.index))).take(most).count())
+}
+
 fn length(key: Key, step: &Step) -> usize {
-    items(key, step).map_or(0, |items| items.items.len())
+    items(key, step).map_or(0, Items::len)
 }

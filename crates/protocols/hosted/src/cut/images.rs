@@ -8,8 +8,9 @@ use tessel_host::{Leader, Owner, Step, TimerClocks};
 use tessel_io::disk::DiskJob;
 use tessel_state::{Image, State};
 use tessel_wire::backup::{Order, Report};
+use tessel_wire::jobs::Job;
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{HostId, Shape, TxId, frame};
+use tessel_wire::{Cell, Content, HostId, Shape, TxId, frame};
 
 use super::snapshots::Snapshots;
 
@@ -105,7 +106,7 @@ impl Images {
                 );
                 let settled = match owner {
                     Owner::Backup(_) => Stage::Streaming(Box::new(stream(state, taken).fuse())),
-                    Owner::Snapshot(_) => Stage::Readable(Image::new(state.heap().clone()).into()),
+                    Owner::Snapshot(_) => Stage::Readable(Image::new(&state).into()),
                 };
                 self.stages.insert(owner, settled);
                 Some(Report::Done)
@@ -124,7 +125,19 @@ impl Images {
 
 /// Another cluster has other clocks, so a backup has what is left of each delay and lease.
 fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + Send {
+    let mut last_bag = None;
     state.into_mutations().map(move |mutation| match mutation {
+        Mutation::Create(var, Shape::Bag, _) => {
+            last_bag = Some(var);
+            mutation
+        }
+        Mutation::Cell(key, Cell { version, content: Content::Value(ref record) })
+            if Some(key.var) == last_bag
+                && let Some(mut job) = Job::of(record) =>
+        {
+            taken.stop_stage(&mut job.stage);
+            Mutation::Cell(key, Cell { version, content: Content::Value(job.to_value()) })
+        }
         Mutation::Create(var, Shape::Timer(cell), version) => {
             Mutation::Create(var, Shape::Timer(taken.stop(var, &cell)), version)
         }

@@ -1,6 +1,6 @@
 //! Answering a read from an image. An answer is small, since commits wait while it is made.
 
-use tessel_state::{Image, Variable};
+use tessel_state::{Image, QueueView, Surroundings, Variable};
 use tessel_wire::snapshot::{Contents, Page, Read, Reply};
 use tessel_wire::{Content, Found, Key, Seen, Timestamp, Value, VarId, Want};
 
@@ -34,7 +34,17 @@ pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
 fn look_up(image: &Image, wants: &[(Key, Want)]) -> Vec<Seen> {
     let (mut all, mut bytes) = (Vec::new(), 0);
     for (key, want) in wants {
-        let found = image.variable(key.var).and_then(|variable| find(&variable, key.index, want));
+        let found = image.variable(key.var).and_then(|variable| match want {
+            Want::Jobs(question) => {
+                let in_memory =
+                    |var| image.variable(Some(var).filter(|&it| !image.is_on_disk(it))?);
+                let around = Surroundings { variable: &in_memory, timers: image.timers() };
+                let queue = QueueView::new(key.var, &variable, question);
+                let found = queue.map_or(Found::WrongKind, |queue| queue.answer(around));
+                Some(seen(found, variable.version(key.index)))
+            }
+            _ => find(&variable, key.index, want),
+        });
         let seen = found.unwrap_or(seen(Found::Missing, Timestamp::NEVER));
         // A listing may pass over many emptied cells, and have little to show for it.
         bytes += seen.weight().max(if want.is_page() { ANSWER_BYTES / 4 } else { 0 });

@@ -25,6 +25,8 @@ pub(super) fn questions_behind(
     });
     let bounds = (known.bounds != Bounds::ANY).then_some(Want::Within(known.bounds));
     let pages = known.listings.keys().copied().map(Want::Listing);
+    let reports = known.reports.iter().map(|(question, _)| Want::Jobs(question.clone()));
+    let pages = pages.chain(reports);
     content.into_iter().chain(bounds).chain(pages).map(move |want| unlocked(key, want))
 }
 
@@ -35,6 +37,8 @@ pub(super) async fn unchanged_versions(
     reads: &[Parked],
     mut questions: Vec<Ask>,
 ) -> Option<FxHashMap<Key, u64>> {
+    // To ask for a job again would reserve it.
+    questions.iter().all(|ask| !ask.want.is_claim()).then_some(())?;
     questions.sort_by_key(|ask| ask.key.host());
     let mut versions = FxHashMap::default();
     for (ask, seen) in questions.iter().zip(read(worker, &questions).await?) {
@@ -106,6 +110,9 @@ fn agrees(known: &Known, want: &Want, found: &Found) -> bool {
         (&Want::Within(bounds), Found::Within, _) => bounds == known.bounds,
         (_, Found::Value(value), Some(Some(Content::Value(old)))) => value == old,
         (_, Found::Count(count), Some(Some(Content::Count(old)))) => count == old,
+        (Want::Jobs(question), Found::Jobs(report), _) => {
+            known.reports.iter().any(|old| (&old.0, &old.1) == (question, report))
+        }
         (Want::Listing(from), Found::Listing(page), _) => {
             known.listings.get(from).is_some_and(|old| {
                 old.items == page.items

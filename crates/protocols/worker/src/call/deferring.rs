@@ -12,7 +12,7 @@ use std::mem;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, Source, TakeFirst, Unmet};
 use tessel_wire::worker::{Reason, Response};
-use tessel_wire::{Bounds, HostId, Query, ReadCondition, Refusal, VarId, Write};
+use tessel_wire::{Bounds, Query, ReadCondition, Refusal, Write};
 
 use super::commit::{Parts, Sent};
 use super::{Call, Finish};
@@ -207,11 +207,7 @@ impl Call {
                 }
                 Action::Take(supplies) => {
                     let take = self.take_first(supplies, aim, until);
-                    let leases = take.sources.iter().filter_map(|it| it.lease).take(1);
-                    attempt
-                        .holds
-                        .extend(leases.map(|it| self.worker.session().holds.take(it.timer)));
-                    // An item may hold references, and a lease is a new variable.
+                    // An item may hold references.
                     let host = take.sources[0].var.host;
                     parts.entry(host).or_default().registration = Some(Box::default());
                     for var in take.guard.iter().filter(|_| take.is_guard_prepared) {
@@ -236,18 +232,15 @@ impl Call {
             (both, _) => both,
         };
         let (now, session) = (self.worker.0.driver.now(), &mut *self.worker.session());
-        let (mut timer, host): (Option<VarId>, HostId) = (None, supplies[0].var().host);
-        let source =
-            |&supply: &Supply| Source {
-                var: supply.var(),
-                lease: match supply {
-                    Supply::Items(_) => None,
-                    Supply::Jobs(queue, duration) => Some(queue.terms(
-                        *timer.get_or_insert_with(|| session.names.variable(host)),
-                        duration,
-                    )),
-                },
-            };
+        let source = |&supply: &Supply| Source {
+            var: supply.var(),
+            lease: match supply {
+                Supply::Items(_) => None,
+                Supply::Jobs(queue, duration) => {
+                    Some(queue.terms(session.names.job_numbers(1), duration))
+                }
+            },
+        };
         let sources = supplies.iter().map(source).collect();
         let stands = aim != Aim::Guard && now < until && session.may_stand();
         TakeFirst {
@@ -264,7 +257,7 @@ impl Worker {
     /// them, so they are kept in case its commit is left in doubt.
     pub(super) fn copy_results(&self, attempt: &Attempt) -> Vec<Later> {
         let copy = |result: Returned| {
-            let vars = result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+            let vars = result.handles();
             let (holds, copy) = (vars.map(|var| self.hold(var)).collect(), Later::default());
             copy.finalise(result, holds);
             copy
@@ -275,7 +268,7 @@ impl Worker {
     /// Gives `later` the result of an operation that has committed. The commit's record keeps what the
     /// result refers to until it is released, and these holds are declared before that.
     pub(super) fn deliver(&self, later: &Later, result: Returned) {
-        let vars = || result.value.refs().iter().copied().chain(result.lease.map(|it| it.0));
+        let vars = || result.handles();
         let mut holds = Vec::new();
         if vars().next().is_some() {
             self.update(|session, _| {

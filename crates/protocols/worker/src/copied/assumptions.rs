@@ -60,6 +60,7 @@ impl State {
     fn has_asked(&self) -> bool {
         !(self.asked.asks.is_empty() && self.asked.takes().is_empty())
             || self.attempt.presumed_room.is_some()
+            || self.attempt.job_use.has_asked()
             || self.deferred_hosts().next().is_some()
     }
 

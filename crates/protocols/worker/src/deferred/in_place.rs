@@ -1,5 +1,6 @@
 //! Running a deferred step in the worker, by ordinary reads and writes. This defines what it means.
 
+use tessel_wire::Value;
 use tessel_wire::deferred::{Returned, Unapplied, Update};
 
 use super::{Action, Later, Store, Supply};
@@ -21,18 +22,24 @@ impl Tx {
 
     async fn take_first(&self, supplies: &[Supply]) -> Result<Returned, Stop> {
         for &supply in supplies {
-            let items = if let Supply::Items(it) = supply { it } else { Items::Bag(supply.var()) };
-            let popping = self.run_as_consumer(items, |attempt| match attempt.pop(items) {
-                Err(Halt::Stop(Stop::Retry)) => Ok(None),
-                popped => popped.map(Some),
-            });
-            let Some(value) = popping.await? else { continue };
-            return match supply {
-                Supply::Jobs(queue, duration) => queue.lease(self, &value, duration),
-                Supply::Items(_) => Ok(Returned { value, source: Some(items.var()), lease: None }),
+            let plain = |value| Returned { value, source: Some(supply.var()), lease: None };
+            let taken = match supply {
+                Supply::Jobs(queue, duration) => queue.try_claim(self, duration).await?,
+                Supply::Items(items) => self.try_pop(items).await?.map(plain),
             };
+            if let Some(result) = taken {
+                return Ok(result);
+            }
         }
         Err(self.retry())
+    }
+
+    pub(crate) async fn try_pop(&self, items: Items) -> Result<Option<Value>, Stop> {
+        self.run_as_consumer(items, |attempt| match attempt.pop(items) {
+            Err(Halt::Stop(Stop::Retry)) => Ok(None),
+            popped => popped.map(Some),
+        })
+        .await
     }
 
     async fn update(&self, update: &Update) -> Result<Returned, Stop> {

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessel_wire::deferred::{MAX_STEPS, Update};
+use tessel_wire::jobs::{Ending, JobKey};
 use tessel_wire::{HostId, Key, VarId};
 
 pub use self::later::Later;
@@ -159,6 +160,13 @@ impl Attempt {
         let is_fresh = |key: Key| {
             self.view.known(key).is_none() && !self.changes.touches(key) && !is_stored(key)
         };
+        // A host can allow for the jobs that a claim's own commit finishes, if the claim has no guard.
+        let only_finishes = |var| {
+            self.changes.job_writes(var).all(|(index, value)| {
+                (JobKey::of(index), Ending::of(value)) == (JobKey::Lease, Some(Ending::Finish))
+                    && action.crossings() == 0
+            })
+        };
         let joins = |other: &Step| {
             other.action.host() == action.host()
                 && other.action.crossings() + action.crossings() == 0
@@ -170,7 +178,9 @@ impl Attempt {
                 Action::Take(supplies) => {
                     (1..=MAX_STEPS).contains(&supplies.len())
                         && action.crossings() <= 1
-                        && supplies.iter().all(|it| is_fresh(it.var().head()))
+                        && supplies
+                            .iter()
+                            .all(|it| is_fresh(it.var().head()) && only_finishes(it.var()))
                 }
             }
             && deferred.operations().all(joins)

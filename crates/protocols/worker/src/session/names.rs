@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use tessel_base::{Clock, Time};
+use tessel_wire::jobs::JobKey;
 use tessel_wire::{HostId, Priority, Secret, SessionId, Timestamp, TxId, VarId};
 
 /// How many variables a [`Block`](tessel_wire::Block) has.
@@ -15,6 +16,7 @@ pub struct Names {
     /// the same number, since a restore may merge them.
     next_numbers: FxHashMap<HostId, u64>,
     numbers_taken: u64,
+    job_numbers_taken: u64,
     /// Follows every timestamp that the session hears of.
     pub clock: Clock,
 }
@@ -30,6 +32,7 @@ impl Names {
             maker,
             next_numbers: FxHashMap::default(),
             numbers_taken: 0,
+            job_numbers_taken: 0,
             clock: Clock::default(),
         }
     }
@@ -46,6 +49,13 @@ impl Names {
     ) -> TxId {
         self.clock.observe(after, now);
         TxId::new(self.clock.draw(now), self.session, hosts)
+    }
+
+    /// The first of `count` numbers in a row, for jobs and leases. Each session starts at a random number. In
+    /// the unlikely case that two reach the same one while it is in use, the host refuses the second.
+    pub fn job_numbers(&mut self, count: u64) -> u64 {
+        self.job_numbers_taken += count;
+        JobKey::DRAWN + self.maker % (JobKey::DRAWN / 2) + self.job_numbers_taken - count
     }
 
     /// Ids that differ only in their serials, which are consecutive.

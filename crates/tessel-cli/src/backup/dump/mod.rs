@@ -11,6 +11,7 @@
 //! A dump that is loaded gives back every value byte for byte. It leaves out versions, which mean
 //! nothing in another cluster. `docs/upgrading.md` specifies the lines.
 
+mod jobs;
 mod lines;
 mod maps;
 mod outline;

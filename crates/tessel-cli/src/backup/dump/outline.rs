@@ -32,6 +32,8 @@ pub struct Outline {
     /// A digest of each lone variable's content, by which the copies of a copied variable are compared.
     digests: HashMap<VarId, u64>,
     vouched_for: HashSet<VarId>,
+    /// The highest timestamp in any line for a job.
+    pub latest_place: u64,
 }
 
 /// What a variable can hold.
@@ -133,6 +135,7 @@ impl Outline {
         } else if let Some(id) = line.get("is") {
             Ok(vec![text(id)?.parse()?])
         } else {
+            self.latest_place = self.latest_place.max(super::jobs::latest_in(&line));
             Ok(values.take_value(&mut line).map(|it| handles_in(&it)).unwrap_or_default())
         }
     }
@@ -271,7 +274,7 @@ impl Room {
             | (Kind::RecordMap, Self::Layout(_))
             | (Kind::Copied, Self::Copies(_))
             | (Kind::Timer | Kind::Lease, Self::Timer)
-            | (Kind::WorkQueue, Self::WorkQueue) => true,
+            | (Kind::WorkQueue | Kind::Lease, Self::WorkQueue) => true,
             (Kind::SpreadMap, Self::Parts(parts)) => parts.iter().all(|it| it.kind() == Kind::Map),
             (Kind::SpreadVarArray, Self::Parts(parts)) => share(parts, Kind::VarArray, extent),
             (Kind::SpreadCounterArray, Self::Parts(parts)) => {

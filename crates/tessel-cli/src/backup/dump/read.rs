@@ -10,9 +10,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel::{Id, binding};
+use tessel_wire::jobs::bag_of;
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, ClusterId, Content, Delivery, HostId, Shape, Timestamp, Value, VarId};
 
+use super::jobs::Queues;
 use super::lines::Lines;
 use super::maps::Maps;
 use super::outline::{Outline, Room};
@@ -38,6 +40,7 @@ pub struct Reader {
     has_ended: bool,
     outline: Outline,
     maps: Maps,
+    queues: Queues,
     /// The elements of each array that have had a line.
     elements: HashMap<VarId, BTreeSet<u64>>,
     /// How many items each bag or queue has so far.
@@ -67,14 +70,15 @@ impl Reader {
             path: path.into(),
             lines,
             has_ended: false,
+            clock: FIRST.max(Timestamp(outline.latest_place)),
             outline,
+            queues: Queues::default(),
             maps: Maps::new(Values(cluster)),
             elements: HashMap::new(),
             lengths: HashMap::new(),
             dangling: HashMap::new(),
             misfit: None,
             names: BTreeMap::new(),
-            clock: FIRST,
         })
     }
 
@@ -96,6 +100,12 @@ impl Reader {
         {
             bytes += page.weight();
             part.push(Mutation::Cell(key, Cell { version: FIRST, content: Content::Value(page) }));
+        }
+        while bytes < PART_BYTES
+            && let Some(derived) = self.queues.next_derived(self.clock, &self.lengths)
+        {
+            bytes += tessel_wire::frame::encoded_len(&derived);
+            part.push(derived);
         }
         while bytes < PART_BYTES
             && let Some((index, names)) = self.names.pop_first()
@@ -184,12 +194,19 @@ impl Reader {
                 (Some(..Shape::TABLE_COUNTERS), Content::Count(_)) => {}
                 _ => bail!(misfit()),
             },
+            (Room::Bag(None), Content::Value(job)) if line.contains_key("job") => {
+                self.clock = self.clock.next();
+                self.queues.add((var, self.clock), &job, line, part)?
+            }
             (Room::Bag(capacity) | Room::Queue(capacity), Content::Value(item)) => {
                 let item = self.item_for(var, item)?;
                 let count = self.lengths.entry(var).or_default();
                 (*count, self.clock) = (*count + 1, self.clock.next());
                 ensure!(capacity.is_none_or(|capacity| *count <= capacity), "{var} is full");
                 let length = Cell { version: self.clock, content: Content::Count(*count) };
+                if self.outline.holds_jobs(bag_of(var)) {
+                    self.queues.note_letter(var.at(self.clock.0), item.clone());
+                }
                 part.push(Mutation::Item(var.at(self.clock.0), Some(item)));
                 part.push(Mutation::Cell(var.head(), length));
             }

@@ -16,15 +16,25 @@ use super::{Line, field};
 use crate::json::{bytes, text, to_dynamic, to_json};
 
 /// The field that has the time left in a span of this kind.
-pub fn span_field(span: Span) -> &'static str {
+fn span_field(span: Span) -> &'static str {
     match span {
         Span::Delay => "delay_us",
         Span::Lease => "lease_us",
     }
 }
 
+/// Adds the field that says when a timer or a job is due. With `dates_from`, a span is a date after that.
+pub fn put_schedule(schedule: Schedule, dates_from: Option<WallTime>, line: &mut Json) {
+    match (schedule, dates_from) {
+        (Schedule::Unstarted(span, left), None) => {
+            line[span_field(span)] = json!((WallTime(0) + left).0)
+        }
+        (other, from) => line["due_us"] = json!(other.expected(from.unwrap_or_default()).0),
+    }
+}
+
 /// Removes from a timer's line the field that says when it is due, if it is armed.
-fn take_schedule(line: &mut Line) -> Result<Option<Schedule>> {
+pub fn take_schedule(line: &mut Line) -> Result<Option<Schedule>> {
     let mut schedule = None;
     for span in [None, Some(Span::Delay), Some(Span::Lease)] {
         let name = span.map_or("due_us", span_field);

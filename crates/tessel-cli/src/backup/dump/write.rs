@@ -1,6 +1,6 @@
 //! Writing a dump, from the mutations that a backup is made of.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{BufWriter, Write};
 use std::time::Duration;
 
@@ -8,12 +8,13 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
+use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, with_tries};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Schedule, Shape, Value, VarId, WallTime};
+use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime};
 
 use super::records::Counts;
-use super::values::{Values, span_field};
-use super::{Line, TITLE, VERSION};
+use super::values::{Values, put_schedule};
+use super::{Line, TITLE, VERSION, jobs};
 
 /// The last line is written only if every part could be read.
 pub fn write(
@@ -29,6 +30,7 @@ pub fn write(
         values,
         shapes: HashMap::new(),
         counts: Counts::default(),
+        work_queues: HashSet::new(),
         dates_from: as_dates.then(|| WallTime(0) + Duration::from_secs(taken_at.saturating_add(1))),
     };
     writer.line(json!({ TITLE: VERSION, "cluster": cluster, "taken_at": taken_at }), None)?;
@@ -45,6 +47,8 @@ struct Writer<W: Write> {
     /// The shape of each host's latest variable. A variable's cells come straight after it.
     shapes: HashMap<HostId, Shape>,
     counts: Counts,
+    /// The bags that have records of jobs. Their plain items are written as jobs too, to keep their places.
+    work_queues: HashSet<VarId>,
     /// If delays and leases are written as dates, the end of the second in which the state was taken.
     dates_from: Option<WallTime>,
 }
@@ -60,6 +64,9 @@ impl<W: Write> Writer<W> {
             Mutation::Cells(first, cells) => (first.index..)
                 .zip(cells)
                 .try_for_each(|(index, cell)| self.cell(first.var.at(index), cell.content)),
+            Mutation::Item(Key { var, index }, Some(item)) if self.work_queues.contains(&var) => {
+                self.job(var.at(JobKey::Generated.at(index)), Job::of_item(index, &item))
+            }
             Mutation::Item(key, Some(item)) => {
                 self.line(json!({ "in": key.var.to_string() }), Some(Content::Value(item)))
             }
@@ -89,14 +96,7 @@ impl<W: Write> Writer<W> {
                 Some(fill)
             }
             Shape::Timer(cell) => Delivery::of(&cell).map(|delivery| {
-                match (delivery.schedule, self.dates_from) {
-                    (Schedule::Unstarted(span, left), None) => {
-                        line[span_field(span)] = json!((WallTime(0) + left).0)
-                    }
-                    (other, from) => {
-                        line["due_us"] = json!(other.expected(from.unwrap_or_default()).0)
-                    }
-                }
+                put_schedule(delivery.schedule, self.dates_from, &mut line);
                 line["target"] = json!(delivery.target.to_string());
                 Content::Value(delivery.item)
             }),
@@ -112,6 +112,13 @@ impl<W: Write> Writer<W> {
                 return self.names(entry);
             }
             _ if var.is_inborn() => return Ok(()),
+            (Some(Shape::Bag), Content::Value(record)) if let Some(job) = Job::of(record) => {
+                return self.job(var.at(index), job);
+            }
+            (Some(Shape::Bag), _) if index == TALLY => {
+                self.work_queues.insert(var);
+                return Ok(());
+            }
             (Some(Shape::Array { .. }), _) => json!(index),
             // Many readers of JSON would round so large a number.
             (Some(Shape::Table), _) if !is_empty => json!(format!("{index:x}")),
@@ -130,6 +137,26 @@ impl<W: Write> Writer<W> {
             _ => return Ok(()),
         };
         self.line(json!({ "in": var.to_string(), "at": at }), Some(content))
+    }
+
+    fn job(&mut self, key: Key, job: Job) -> Result<()> {
+        if self.dates_from.is_none() {
+            return self.line(jobs::line_of(key, job), Some(Content::Value(job.payload())));
+        }
+        // A dump with dates is for release 0.2, which has only plain items and timers.
+        let (bag, item) = (key.var, with_tries(&job.payload(), job.tries));
+        let (schedule, target, item) = match job.stage {
+            Stage::Ready => {
+                return self.line(json!({ "in": bag.to_string() }), Some(Content::Value(item)));
+            }
+            Stage::Leased { ends, is_last_try: true, .. } => {
+                (ends, dead_letters_of(bag), job.payload())
+            }
+            Stage::Leased { ends: due, .. } | Stage::Delayed { due, .. } => (due, bag, item),
+            Stage::Dead { .. } | Stage::Ended { .. } => return Ok(()),
+        };
+        let timer = VarId { maker: bag.maker ^ key.index, ..bag };
+        self.create(timer, Shape::Timer(Delivery { schedule, target, item }.to_cell()))
     }
 
     fn names(&mut self, entry: &Value) -> Result<()> {

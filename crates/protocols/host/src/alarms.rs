@@ -1,0 +1,161 @@
+//! Deciding when to end the delays and leases of work queues' jobs. Like [`timers`](crate::timers), this
+//! only chooses the moment.
+//!
+//! The state has an **alarm** for each queue, which is its first deadline on each clock. Each slice is
+//! shared among the queues whose alarms have come, so a mass of jobs in one delays no other. A queue's share
+//! is one commit, which passes over the jobs that other transactions are using.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessel_base::Time;
+use tessel_state::{Position, TimerClock};
+use tessel_wire::{Access, Ask, Key, Priority, Query, RequestId, Taken, VarId, Want, Write};
+
+use crate::participant::{Obstacle, as_plain_item};
+use crate::request::{Asker, Firing, Wait, Work};
+use crate::{Leader, Step, timing, wake_dormant};
+
+/// How many stages one slice ends.
+const SLICE_JOBS: usize = 256;
+const MAX_UNFLUSHED_SLICES: usize = 2;
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Alarms {
+    next: Time,
+    /// The queues whose commits are being attempted or are waiting in the scheduler, and their shares.
+    ringing: BTreeMap<VarId, usize>,
+    /// The queues that had nothing to do or were turned away, and when to try each again.
+    resting: BTreeMap<VarId, Time>,
+    /// Where each slice that is not yet durable ends.
+    unflushed: VecDeque<Position>,
+    commits: u64,
+}
+
+impl Alarms {
+    pub fn next_timer(&self) -> Time {
+        if self.unflushed.len() < MAX_UNFLUSHED_SLICES { self.next } else { Time::NEVER }
+    }
+
+    pub fn settle(&mut self, durable: Position) {
+        while self.unflushed.pop_front_if(|end| *end <= durable).is_some() {}
+    }
+
+    pub fn is_ringing(&self, queue: VarId) -> bool {
+        self.ringing.contains_key(&queue)
+    }
+
+    fn is_idle(&self, queue: &VarId) -> bool {
+        !self.is_ringing(*queue) && !self.resting.contains_key(queue)
+    }
+}
+
+impl Leader {
+    /// Ends one slice of the stages that are over.
+    pub(crate) fn ring_alarms(&mut self, step: &mut Step) {
+        if step.now < self.alarms.next_timer() {
+            return;
+        }
+        self.alarms.resting.retain(|_, until| step.now < *until);
+        let clocks = &self.participant.timer_clocks;
+        let due = TimerClock::ALL.into_iter().flat_map(|clock| {
+            let alarms = step.state().heap().alarms(clock);
+            let is_over = |it: &_| clock == TimerClock::Unassigned || clocks.readings().is_due(*it);
+            let idle = alarms.filter(|it| self.alarms.is_idle(&it.timer));
+            Vec::from_iter(idle.take_while(is_over).take(SLICE_JOBS).map(|it| it.timer))
+        });
+        let bereft = self.participant.letters_taken.iter().filter(|it| self.alarms.is_idle(it));
+        let mut queues = Vec::from_iter(due.chain(bereft.take(SLICE_JOBS).copied()));
+        queues.sort_unstable();
+        queues.dedup();
+        let (start, priority) = (step.speculative.head(), self.participant.draw_priority(step.now));
+        for &queue in &queues {
+            self.alarms.ringing.insert(queue, SLICE_JOBS.div_ceil(queues.len()));
+            self.alarms.commits += 1;
+            // The ids of timers' firings count up from zero.
+            let asker = Asker { node: Asker::LEADER, id: RequestId(!self.alarms.commits) };
+            self.submit(asker, Work::Fire(Firing { timer: queue, target: queue, priority }), step);
+        }
+        self.alarms.unflushed.extend(Some(step.speculative.head()).filter(|&end| end != start));
+        self.retry_ready(step);
+    }
+
+    /// Works out when there is next a slice to start. It comes last in a turn.
+    pub(crate) fn set_alarms(&mut self, step: &Step) {
+        let (alarms, clocks) = (&self.alarms, &self.participant.timer_clocks);
+        let first = |clock| step.state().heap().alarms(clock).find(|it| alarms.is_idle(&it.timer));
+        let due = TimerClock::ALL.into_iter().filter_map(first).map(|it| clocks.reaches(it));
+        let bereft = self.participant.letters_taken.iter().any(|it| alarms.is_idle(it));
+        let others = alarms.resting.values().copied().chain(bereft.then_some(Time(0)));
+        self.alarms.next = due.chain(others).fold(Time::NEVER, Time::min);
+    }
+
+    /// Attempts one queue's share of a slice.
+    pub(crate) fn end_stages(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
+        let (queue, mut rests) = (firing.target, true);
+        if wake_dormant([queue, tessel_wire::jobs::dead_letters_of(queue)].into_iter(), step) {
+            let (view, share) = (self.participant.view(step), self.alarms.ringing[&queue]);
+            let is_free = |key| !view.intents.any_on(key);
+            let (writes, is_held_up) = self.participant.lapses(queue, share, is_free, view);
+            if writes.is_empty() && !is_held_up {
+                self.participant.letters_taken.remove(&queue);
+            }
+            if !writes.is_empty() {
+                match self.commit_for_jobs(writes, firing.priority, step) {
+                    Err(Obstacle::Wait(wait)) => return Err(wait),
+                    result => rests = result.is_err(),
+                }
+            }
+        }
+        self.alarms.ringing.remove(&queue);
+        self.alarms.resting.extend(rests.then_some((queue, step.now + timing::SWEEP_INTERVAL)));
+        Ok(())
+    }
+
+    /// A client of format 0.2 claims a job by asking for a plain item. This makes sure that there is one,
+    /// if the queue has any job for it.
+    pub(crate) fn stock_for_old_claims(
+        &mut self,
+        priority: Priority,
+        query: &Query,
+        step: &mut Step,
+    ) {
+        for Ask { key: Key { var, .. }, want, .. } in query.asks() {
+            let Want::Item { taken } = want else { continue };
+            if let Some(writes) = self.job_for_old_claim(*var, taken, step) {
+                // If this fails the client finds the queue's length at odds with its items, and reruns.
+                _ = self.commit_for_jobs(writes, priority, step);
+            }
+        }
+    }
+
+    fn job_for_old_claim(&self, var: VarId, taken: &Taken, step: &Step) -> Option<Vec<Write>> {
+        let view = self.participant.view(step);
+        let bag = view.state.variable(var)?.items().filter(|it| it.len() > it.items.len())?;
+        let is_free = |&index: &u64| {
+            let key = var.at(index);
+            !taken.has(index)
+                && !self.scheduler.is_reserved(key)
+                && !view.intents.conflict_with(key, Access::WRITE)
+        };
+        if taken.window.is_some() || bag.items.keys().any(is_free) {
+            return None;
+        }
+        as_plain_item(var.at(bag.candidates(&[]).map(|it| it.index).find(is_free)?), view.state)
+    }
+
+    fn commit_for_jobs(
+        &mut self,
+        writes: Vec<Write>,
+        priority: Priority,
+        step: &mut Step,
+    ) -> Result<(), Obstacle> {
+        let part = tessel_wire::Part { writes, ..Default::default() };
+        let proposal = self.participant.own_proposal(part, priority, step.state());
+        let policy = self.scheduler.start_fresh(priority);
+        let changed = self.participant.commit_own(proposal.clone(), &policy, step)?;
+        self.claims.uses.note_part(&proposal.part);
+        changed.into_iter().for_each(|key| self.on_changed(key, step));
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! Answering the [questions](tessel_wire::jobs::Question) about a work queue, from a state or an image.
+//!
+//! A job is stored as a record, as a plain item, as a dead letter, or as the item of a timer. Counts and
+//! pages cover all four.
+
+use std::borrow::Cow;
+
+use tessel_shapes::{Behaviour, Candidate, Items, TimerClock, Variable};
+use tessel_wire::jobs::*;
+use tessel_wire::{Cell, Content, Delivery, Found, Timestamp, Value, VarId, limits};
+
+use crate::{ArmedTimers, Deadline};
+
+/// One work queue, as an attempt would find it after its own writes.
+pub struct QueueView<'a> {
+    var: VarId,
+    stored: &'a Items,
+    /// The bag, with the attempt's writes.
+    pub bag: Cow<'a, Items>,
+    question: &'a Question,
+}
+
+/// The rest of the queue's host.
+#[derive(Clone, Copy)]
+pub struct Surroundings<'a> {
+    /// Finds a variable.
+    pub variable: &'a dyn Fn(VarId) -> Option<Variable>,
+    /// The armed timers.
+    pub timers: &'a ArmedTimers,
+}
+
+impl<'a> QueueView<'a> {
+    /// Returns `None` unless `variable` is a bag or a queue.
+    pub fn new(var: VarId, variable: &'a Variable, question: &'a Question) -> Option<Self> {
+        let stored = variable.items()?;
+        if !stored.may_have_jobs() && !matches!(question.about, About::Item(_)) {
+            return None;
+        }
+        let mut bag = Cow::Borrowed(stored);
+        let version = stored.head.version.max(stored.jobs().version()).next();
+        let tally = (!question.own.is_empty()).then_some((TALLY, Content::Count(0)));
+        let placed = |(index, record): &(u64, Value)| {
+            let job = Job::of(record).map(|job| job.placed_at(version).to_value());
+            (*index, Content::Value(job.unwrap_or_default()))
+        };
+        for (index, content) in tally.into_iter().chain(question.own.iter().map(placed)) {
+            match (JobKey::of(index), &content) {
+                (JobKey::Item, Content::Value(_)) => _ = bag.to_mut().set_item(index, None),
+                _ => _ = bag.to_mut().swap_cell(index, &mut Cell { version, content }),
+            }
+        }
+        Some(Self { var, stored, bag, question })
+    }
+
+    /// The answer that offers the job at `index`.
+    pub fn offer(&self, index: u64) -> Found {
+        let value = match self.stored.cell(index).map(|cell| &cell.content) {
+            Some(Content::Value(record)) => Some(record),
+            _ => self.stored.items.get(&index),
+        };
+        let (version, value) = (self.stored.version(index), value.cloned().unwrap_or_default());
+        Found::Jobs(Report::Next(index, version, value).into())
+    }
+
+    /// A version since which the job at `index` could have been claimed.
+    pub fn claimable_since(&self, index: u64) -> Timestamp {
+        let group = self.bag.jobs().job(index).and_then(|job| job.group_index());
+        self.bag.claimable_since(Candidate { index, group })
+    }
+
+    /// The answer, if no other transaction is claiming any job.
+    pub fn answer(&self, around: Surroundings) -> Found {
+        let report = match self.question.about {
+            About::Next => match self.bag.candidates(&[]).next() {
+                Some(job) => return self.offer(job.index),
+                None if self.question.own.is_empty() => return Found::Count(0),
+                None => Report::Nothing,
+            },
+            About::Item(index) => {
+                self.bag.items.get(&index).cloned().map_or(Report::Nothing, Report::Item)
+            }
+            About::Counts => Report::Counts(self.counts(around)),
+            About::Page(state, from, most) => self.page(state, from, most.into(), around),
+        };
+        Found::Jobs(report.into())
+    }
+
+    fn counts(&self, around: Surroundings) -> Counts {
+        let (mut counts, dead) = (self.bag.jobs().order().counts(), dead_letters_of(self.var));
+        let oldest_item = self.bag.items.get_min().map(|it| Timestamp(it.0));
+        counts.ready_since = counts.ready_since.into_iter().chain(oldest_item).min();
+        counts.ready += self.bag.items.len() as u64;
+        counts.claimable += self.bag.items.len() as u64;
+        let [untried, tried] = around.timers.count_of_target(self.var);
+        counts.delayed += untried;
+        counts.leased += tried + around.timers.count_of_target(dead).iter().sum::<u64>();
+        let letters = (around.variable)(dead);
+        counts.dead = letters.as_ref().and_then(Variable::items).map_or(0, |it| it.len() as u64);
+        counts
+    }
+
+    fn page(&self, state: State, from: Cursor, most: usize, around: Surroundings) -> Report {
+        let (jobs, letters) = (self.bag.jobs(), (around.variable)(dead_letters_of(self.var)));
+        let record = |(cursor, index)| {
+            let job = jobs.job(index).filter(|job| job.stage.state() == state);
+            (cursor, job.map(|job| (Listed::At(index), job.to_value())))
+        };
+        let items = |(&index, item): (&u64, &Value)| {
+            let listed = match jobs.order().dead().get(&index).filter(|_| state == State::Dead) {
+                Some(&at) => return record((Cursor::Item(index), at)),
+                None if state == State::Ready => (Listed::At(index), Job::of_item(index, item)),
+                None => (Listed::Letter(index), Job::of_letter(index, item)),
+            };
+            (Cursor::Item(index), Some((listed.0, listed.1.to_value())))
+        };
+        let first_item = match from {
+            Cursor::Start => 0,
+            Cursor::Item(index) => index,
+            _ => u64::MAX,
+        };
+        let clocks: &[_] = match state {
+            State::Ready => {
+                let plain = self.bag.items.range(first_item..).map(items);
+                return page_of(plain.chain(jobs.order().ready_from(from).map(record)), most);
+            }
+            State::Dead => {
+                let letters = letters.as_ref().and_then(Variable::items).into_iter();
+                return page_of(
+                    letters.flat_map(|it| it.items.range(first_item..)).map(items),
+                    most,
+                );
+            }
+            State::Delayed => &[TimerClock::Wall, TimerClock::Delays, TimerClock::Unassigned],
+            State::Leased => &[TimerClock::Leases, TimerClock::Unassigned],
+            State::Ended => return Report::Page(Vec::new(), None),
+        };
+        let due = clocks.iter().flat_map(|&clock| jobs.order().due_from(clock, from));
+        page_of(due.map(record).chain(self.timers_from(state, from, around)), most)
+    }
+
+    /// The jobs that timers hold for the bag or for the dead letters, soonest first.
+    fn timers_from(
+        &self,
+        state: State,
+        from: Cursor,
+        around: Surroundings,
+    ) -> impl Iterator<Item = Entry> {
+        let first = match from {
+            Cursor::Timer(clock, at_us, armed, timer) => (TimerClock::ALL.get(usize::from(clock)))
+                .map(|&clock| Deadline { clock, at_us, armed, timer }),
+            _ => None,
+        };
+        let [mut for_bag, mut for_letters] = [self.var, dead_letters_of(self.var)]
+            .map(|target| around.timers.of_target(target, first).peekable());
+        let merged = std::iter::from_fn(move || match (for_bag.peek(), for_letters.peek()) {
+            (Some(this), other) if other.is_none_or(|it| this < it) => for_bag.next(),
+            _ => for_letters.next(),
+        });
+        merged.map(move |Deadline { clock, at_us, armed, timer }| {
+            let delivery = (around.variable)(timer).and_then(|it| Delivery::of(it.timer()?));
+            let job = delivery.as_ref().and_then(|it| Job::of_delivery(self.var, it));
+            let job = job.filter(|job| job.stage.state() == state);
+            let cursor = Cursor::Timer(clock as u8, at_us, armed, timer);
+            (cursor, job.map(|job| (Listed::Timer(timer), job.to_value())))
+        })
+    }
+}
+
+/// A place in a listing, and the job there if that is in the state that is wanted.
+type Entry = (Cursor, Option<(Listed, Value)>);
+
+fn page_of(entries: impl Iterator<Item = Entry>, most: usize) -> Report {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for (passed, (cursor, job)) in entries.enumerate() {
+        if page.len() >= most.max(1) || passed == PAGE_JOBS || bytes >= limits::VALUE_BYTES {
+            return Report::Page(page, Some(cursor));
+        }
+        page.extend(job.inspect(|(_, record)| bytes += record.weight()));
+    }
+    Report::Page(page, None)
+}

@@ -1,0 +1,196 @@
+//! How an attempt reads and writes the records of jobs.
+//!
+//! Its writes are changes of cells like any others, so branches can undo them. A write to a lease's key is
+//! an [`Ending`] that the host is to apply, which saves reading the job. Before the attempt looks at a queue
+//! in any way, it **settles** those endings by reading their jobs and writing the records itself. Each
+//! question then carries the attempt's records, so the body always sees its own writes.
+
+use tessel_state::{ArmedTimers, QueueView, Surroundings, Variable};
+use tessel_wire::deferred::Returned;
+use tessel_wire::jobs::*;
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Bounds, Format, Found, Key, Timestamp, Value, VarId, Want};
+
+use crate::attempt::{Attempt, Halt, each};
+use crate::small_map::SmallMap;
+use crate::{Error, Items, Stop, Tx, rules};
+
+/// The counts that a lease's key has while the lease is held.
+pub const HELD: Bounds = Bounds { min: 1, ..Bounds::ANY };
+
+/// What an attempt keeps about work queues, besides its writes. No branch undoes any of it.
+#[derive(Default)]
+pub struct JobUse {
+    /// How many jobs it has given a place.
+    placed: u32,
+    /// The bags whose records it may have read.
+    pub(super) seen: SmallMap<VarId, ()>,
+    /// The job of each lease that it has granted.
+    granted: SmallMap<Key, u64>,
+    /// The leases that it presumes to be held, and that must be checked before the body is told anything.
+    pub presumed: Vec<Key>,
+}
+
+impl JobUse {
+    /// Whether the body has learnt anything of a job, or has gone on as if it had.
+    pub fn has_asked(&self) -> bool {
+        !self.seen.is_empty() || !self.presumed.is_empty()
+    }
+
+    pub(super) fn has_placed(&self) -> bool {
+        self.placed > 0
+    }
+}
+
+impl Attempt {
+    /// Replaces the presumption that leases are held with their hosts' word.
+    #[cold]
+    pub(crate) fn check_leases(&mut self) -> Result<(), Halt> {
+        if rules::PresumedLeasesAreChecked.kept() {
+            each(&self.job_use.presumed, |lease| self.check_presumed(lease)).map_err(|halt| {
+                if let Halt::Stop(_) = halt { Halt::Stop(Stop::Conflict) } else { halt }
+            })?;
+            for lease in self.job_use.presumed.drain(..) {
+                self.presumed.remove(&lease);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn store_job(&mut self, key: Key, job: Option<Job>) {
+        self.changes.change_job(key, job.map(Job::to_value).unwrap_or_default());
+    }
+
+    /// Stores a job behind all those that are there.
+    pub(super) fn add_job(&mut self, key: Key, job: Job) {
+        self.job_use.placed += 1;
+        self.store_job(key, Some(Job { place: (Timestamp::NEVER, self.job_use.placed), ..job }));
+    }
+
+    /// The key and the record of the job that `lease` is on, unless an ending of it is yet to be settled.
+    pub(super) fn leased_job(&self, lease: Key) -> Result<Option<(Key, Value)>, Halt> {
+        let index = match self.job_use.granted.get(&lease) {
+            Some(&index) => index,
+            None => match self.stored_count(lease)? {
+                Some(0) => return Ok(None),
+                Some(index) => index.cast_unsigned(),
+                None => return Err(Halt::Ask(vec![(lease, Want::Exact)])),
+            },
+        };
+        let (key, record) = (lease.var.at(index), self.read(lease.var.at(index))?);
+        let is_held = Job::of(&record).is_some_and(|job| job.stage.lease() == Some(lease.index));
+        Ok(is_held.then_some((key, record)))
+    }
+
+    /// See the [module](self).
+    pub(super) fn settle_endings(&mut self, bag: VarId) -> Result<(), Halt> {
+        self.changes.deferred.note_use(bag.head());
+        let endings = self.changes.sets_from(bag.at(JobKey::Lease.at(0)));
+        let (leases, endings): (Vec<_>, Vec<_>) =
+            endings.filter(|it| it.1.weight() > 0).map(|it| (bag.at(it.0), it.1.clone())).unzip();
+        let jobs = each(&leases, |lease| self.leased_job(lease))?;
+        for ((lease, ending), job) in leases.into_iter().zip(endings).zip(jobs) {
+            let (key, record) = job.ok_or(Halt::Stop(Stop::Conflict))?;
+            let step = Job::of(&record).zip(Ending::of(&ending));
+            self.store_job(key, step.and_then(|(job, ending)| job.after(ending)));
+            self.store_job(lease, None);
+        }
+        self.job_use.seen.insert(bag, ());
+        Ok(())
+    }
+
+    /// The answer to a question about the bag or the dead letters that `key` belongs to.
+    pub(super) fn ask_about(&self, key: Key, about: About) -> Result<Report, Halt> {
+        let bare = |record| Job::of(record).map(|job| job.without_payload().to_value());
+        let first = if let About::Item(index) = about { index } else { 0 };
+        let last = if let About::Item(index) = about { index } else { JobKey::Lease.at(0) - 1 };
+        let own = self.changes.sets_from(key.var.at(first)).take_while(|it| it.0 <= last);
+        let own = own.map(|(index, record)| (index, bare(record).unwrap_or_default())).collect();
+        let question = Question { about, own };
+        if let Some(shape) = self.changes.created(key.var) {
+            let new = Variable::new(shape.clone(), Timestamp::NEVER);
+            let around = Surroundings { variable: &|_| None, timers: &ArmedTimers::default() };
+            return match QueueView::new(key.var, &new, &question).map(|it| it.answer(around)) {
+                Some(Found::Jobs(report)) => Ok(*report),
+                Some(_) => Ok(Report::Nothing),
+                None => Err(Error::WrongKind(key).into()),
+            };
+        }
+        let is_empty = self.stored_count(key)? == Some(0);
+        let mut reports = self.view.known(key).into_iter().flat_map(|it| it.reports.iter().rev());
+        match reports.find(|(asked, _)| **asked == question) {
+            Some((_, report)) => Ok(Report::clone(report)),
+            None if is_empty && about == About::Next && question.own.is_empty() => {
+                Ok(Report::Nothing)
+            }
+            None => Err(Halt::Ask(vec![(key, Want::Jobs(question.into()))])),
+        }
+    }
+
+    pub(super) fn claim_job(
+        &mut self,
+        bag: VarId,
+        terms: LeaseTerms,
+    ) -> Result<Option<Returned>, Halt> {
+        self.settle_endings(bag)?;
+        let Report::Next(index, _, stored) = self.ask_about(bag.head(), About::Next)? else {
+            return Ok(None);
+        };
+        let own = self.changes.cell(bag.at(index)).map(|_| self.read(bag.at(index))).transpose()?;
+        let (key, job) = match JobKey::of(index) {
+            JobKey::Item => {
+                self.store_job(bag.at(index), None);
+                (bag.at(JobKey::Generated.at(index)), Some(Job::of_item(index, &stored)))
+            }
+            _ => (bag.at(index), Job::of(own.as_ref().unwrap_or(&stored))),
+        };
+        let (record, claim) = job.ok_or(Error::WrongKind(key))?.claim(key, terms);
+        self.changes.change_job(key, record);
+        self.job_use.granted.insert(bag.at(terms.lease), key.index);
+        Ok(Some(claim))
+    }
+}
+
+impl Tx {
+    /// Whether the cluster's format has records of jobs.
+    pub(super) async fn has_job_records(&self) -> Result<bool, Error> {
+        if self.worker().session().has_job_records {
+            return Ok(true);
+        }
+        let map = Box::pin(self.worker().request(Request::Map)).await?;
+        let has_them = matches!(map, Response::Map(map) if map.formats.in_use >= Format::V0_3);
+        self.worker().session().has_job_records |= has_them;
+        Ok(has_them)
+    }
+
+    pub(super) async fn require_job_records(&self) -> Result<(), Error> {
+        if self.has_job_records().await? { Ok(()) } else { Err(Error::Invalid(NO_RECORDS.into())) }
+    }
+
+    /// The first of `count` numbers in a row, for new jobs or leases.
+    pub(super) fn draw_job_numbers(&self, count: u64) -> u64 {
+        self.worker().session().names.job_numbers(count)
+    }
+
+    /// Turns the plain items that the attempt has put in `bag` into records.
+    pub(super) fn record_own_puts(&self, bag: VarId) -> Result<(), Stop> {
+        let items = Items::Bag(bag);
+        self.alone(|| {
+            let puts =
+                self.with(|state| Ok(state.attempt.changes.traffic(items).kept().to_vec()))?;
+            if puts.is_empty() {
+                return Ok(());
+            }
+            let numbers = self.draw_job_numbers(puts.len() as u64)..;
+            self.with(|state| {
+                for (item, number) in puts.iter().zip(numbers) {
+                    state.attempt.changes.take_own(items);
+                    state
+                        .attempt
+                        .add_job(bag.at(JobKey::Generated.at(number)), Job::of_item(0, item));
+                }
+                Ok(())
+            })
+        })
+    }
+}

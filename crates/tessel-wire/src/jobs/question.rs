@@ -1,0 +1,134 @@
+//! The questions about a work queue that no single cell can answer.
+
+use serde::{Deserialize, Serialize};
+
+use super::Rank;
+use crate::{Timestamp, Value, VarId};
+
+/// Where a job is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum State {
+    /// It is due, and waits for a worker or for room in its group.
+    Ready,
+    /// It is not yet due, has been put off, or is backing off after a failure.
+    Delayed,
+    /// A worker has claimed it.
+    Leased,
+    /// It has had all its tries, and is among the dead letters.
+    Dead,
+    /// It has been finished or cancelled, and its id is still remembered.
+    Ended,
+}
+
+impl State {
+    /// The states that can be counted and listed.
+    pub const LISTED: [Self; 4] = [Self::Ready, Self::Delayed, Self::Leased, Self::Dead];
+
+    /// Its name in lower case.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Ready => "ready",
+            Self::Delayed => "delayed",
+            Self::Leased => "leased",
+            Self::Dead => "dead",
+            Self::Ended => "ended",
+        }
+    }
+}
+
+/// Parses the word for a state that can be listed.
+impl std::str::FromStr for State {
+    type Err = String;
+
+    fn from_str(word: &str) -> Result<Self, String> {
+        let state = Self::LISTED.into_iter().find(|state| state.word() == word);
+        state.ok_or_else(|| format!("{word:?} is not one of ready, delayed, leased and dead"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub about: About,
+    /// The attempt's own writes to the bag, without their payloads. The answer is as if they were made.
+    pub own: Vec<(u64, Value)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum About {
+    /// At the head: the job to claim, which is reserved. If there is none and the attempt has no writes of
+    /// its own, the answer is a count of zero, as for any bag.
+    Next,
+    /// At the head of the bag or of the dead letters: the plain item with this index.
+    Item(u64),
+    /// At the tally. Whoever asks must read both heads too, since plain items change only those.
+    Counts,
+    /// Likewise: at most this many of the jobs in a state, from a cursor on.
+    Page(State, Cursor, u16),
+}
+
+/// Where a page starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cursor {
+    #[default]
+    Start,
+    /// The index of a plain item or a dead letter.
+    Item(u64),
+    /// A ready job's group, which is zero if it has none.
+    Ready(u64, Rank),
+    /// A clock's number, and a time on it.
+    Due(u8, u64, Rank),
+    /// The same for a timer, with the version at which it was armed.
+    Timer(u8, u64, Timestamp, VarId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The index of a record or a plain item, with the version and the value that are stored there.
+    Next(u64, Timestamp, Value),
+    Item(Value),
+    /// There is no such job or item.
+    Nothing,
+    Counts(Counts),
+    /// Each job as a record, and where the next page starts.
+    Page(Vec<(Listed, Value)>, Option<Cursor>),
+}
+
+/// What a listed job is stored as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listed {
+    /// A record or a plain item of the bag.
+    At(u64),
+    /// A dead letter that has no record.
+    Letter(u64),
+    /// The item of a timer. It was put by `put_later`, or claimed by a client of format 0.2.
+    Timer(VarId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub ready: u64,
+    /// The ready jobs that their groups' limits do not hold back.
+    pub claimable: u64,
+    pub delayed: u64,
+    pub leased: u64,
+    pub dead: u64,
+    /// When the job that has been ready for longest became so, to within a second.
+    pub ready_since: Option<Timestamp>,
+}
+
+impl Question {
+    pub fn weight(&self) -> usize {
+        self.own.iter().map(|it| size_of_val(it) + it.1.weight()).sum()
+    }
+}
+
+impl Report {
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        let (one, many) = match self {
+            Self::Next(.., value) | Self::Item(value) => (Some(value), &[][..]),
+            Self::Page(jobs, _) => (None, &jobs[..]),
+            Self::Nothing | Self::Counts(_) => (None, &[][..]),
+        };
+        one.into_iter().chain(many.iter().map(|(_, record)| record))
+    }
+}
