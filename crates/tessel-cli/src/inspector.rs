@@ -11,6 +11,7 @@ use tessel::binding::RecordLayout;
 use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
+use tessel_wire::jobs::{About, Counts, Question, Report};
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{
     Answer, Ask, Found, HostId, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
@@ -96,6 +97,17 @@ impl Inspector {
             self.query(vec![(var.host, Query::Read { asks, at: Timestamp::NEVER })]);
             outline(self)
         })
+    }
+
+    /// The counts of the work queue with this bag. A cluster of format 0.2 gives none.
+    pub fn count_jobs(&mut self, bag: VarId) -> Option<Counts> {
+        let want = Want::Jobs(Question { about: About::Glance, own: Vec::new() }.into());
+        let asks = vec![Ask { key: bag.head(), want, lock: Lock::None }];
+        let answer =
+            self.query(vec![(bag.host, Query::Read { asks, at: Timestamp::NEVER })]).pop()?;
+        let Answer::Read { mut seen, .. } = answer else { return None };
+        let Found::Jobs(report) = seen.pop()?.found else { return None };
+        if let Report::Counts(counts) = *report { Some(counts) } else { None }
     }
 
     fn query(&mut self, queries: Vec<(HostId, Query)>) -> Vec<Answer> {

@@ -12,6 +12,7 @@ mod handover;
 mod health;
 mod init;
 mod inspector;
+mod jobs;
 mod json;
 mod logging;
 mod membership;
@@ -78,6 +79,9 @@ enum Command {
     Watch(variables::Watch),
     /// List the registered names
     Names(variables::Names),
+    /// Count, list, show, cancel and retry the jobs of a work queue
+    #[command(subcommand)]
+    Jobs(jobs::Jobs),
     /// Show whether a variable is live, dormant or gone, and what keeps it
     Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
@@ -150,6 +154,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Set(set) => set.run(),
         Command::Watch(watch) => watch.run(),
         Command::Names(names) => names.run(),
+        Command::Jobs(jobs) => jobs.run(),
         Command::Why(why) => why.run(),
         Command::Gone(gone) => gone.run(),
         Command::Resolve(resolve) => resolve.run(),

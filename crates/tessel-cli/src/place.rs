@@ -5,10 +5,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, Range, TArray, TBag, TBoundedBag,
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, JobCursor, JobState, Kind, Lease, Range, TArray, TBag, TBoundedBag,
     TCounter, TMap, TOrderedMap, TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar,
     TWorkQueue, Tessel, Tx, binding,
 };
+use tessel_wire::jobs::PAGE_JOBS;
 use tessel_wire::{ClusterMap, Shape, frame};
 
 use crate::inspector::{entries_in, parts_in, parts_of_work_queue};
@@ -150,9 +151,14 @@ async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) 
         binding::adopt(tessel, parts_of_work_queue(handle.id()).0),
         jobs.dead_letters::<Dynamic>(),
     );
+    let first = match tx.catch(async |tx| ready_jobs(tx, &jobs, limit).await).await? {
+        // A cluster of format 0.2 has only plain items.
+        Err(tessel::Error::Invalid(_)) => items(tx, &ready, limit).await?,
+        first => first?,
+    };
     Ok(json!({
         "ready": jobs.len(tx).await?,
-        "first": items(tx, &ready, limit).await?,
+        "first": first,
         DEAD_LETTERS: dead.len(tx).await?,
         "dead_letters_id": dead.id().to_string(),
     }))
@@ -170,6 +176,17 @@ async fn ordered_map(tx: &Tx, map: AnyOrderedMap, limit: usize) -> Attempt<Value
         shown["indexes"][&index.name] = json!({ "fields": index.fields, "first_keys": keys });
     }
     Ok(shown)
+}
+
+async fn ready_jobs(tx: &Tx, queue: &TWorkQueue<Dynamic>, limit: usize) -> Attempt<Value> {
+    let (mut first, mut next) = (Vec::new(), Some(JobCursor::default()));
+    while let Some(from) = next.filter(|_| first.len() < limit) {
+        let page;
+        (page, next) =
+            queue.page(tx, JobState::Ready, from, PAGE_JOBS.min(limit - first.len())).await?;
+        first.extend(page.iter().map(|it| it.job.as_ref().map_or(Value::Null, to_json)));
+    }
+    Ok(first.into())
 }
 
 /// What a variable that is no collection holds.

@@ -79,7 +79,7 @@ impl<'a> QueueView<'a> {
             About::Item(index) => {
                 self.bag.items.get(&index).cloned().map_or(Report::Nothing, Report::Item)
             }
-            About::Counts => Report::Counts(self.counts(around)),
+            About::Counts | About::Glance => Report::Counts(self.counts(around)),
             About::Page(state, from, most) => self.page(state, from, most.into(), around),
         };
         Found::Jobs(report.into())
@@ -87,8 +87,14 @@ impl<'a> QueueView<'a> {
 
     fn counts(&self, around: Surroundings) -> Counts {
         let (mut counts, dead) = (self.bag.jobs().order().counts(), dead_letters_of(self.var));
+        // The attempt's own jobs have no age.
+        let stored = self.stored.jobs().order().counts().ready_since;
         let oldest_item = self.bag.items.get_min().map(|it| Timestamp(it.0));
-        counts.ready_since = counts.ready_since.into_iter().chain(oldest_item).min();
+        counts.ready_since = stored
+            .into_iter()
+            .chain(oldest_item)
+            .min()
+            .filter(|_| counts.ready > 0 || oldest_item.is_some());
         counts.ready += self.bag.items.len() as u64;
         counts.claimable += self.bag.items.len() as u64;
         let [untried, tried] = around.timers.count_of_target(self.var);

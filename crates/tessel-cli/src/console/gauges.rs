@@ -9,7 +9,8 @@ use std::{cmp::Reverse, fs};
 use tessel::Kind;
 use tessel_launch::Probe;
 use tessel_wire::inspect::Outline;
-use tessel_wire::status::NodeStatus;
+use tessel_wire::jobs::Counts;
+use tessel_wire::{HostId, VarId};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
@@ -69,15 +70,15 @@ pub struct Queue {
     pub path: String,
     pub kind: Kind,
     pub depth: u64,
+    /// Its variable, which for a work queue is the bag.
+    pub var: VarId,
 }
 
-/// The deepest bags and queues that can be reached from the names that this node's leaders keep.
-/// Each name is kept by one host, so the nodes share the work.
-pub fn queues(probe: Probe, status: &NodeStatus) -> Vec<Queue> {
+/// The deepest bags and queues that can be reached from the names that `hosts` keep.
+pub fn queues(probe: Probe, hosts: impl Iterator<Item = HostId>) -> Vec<Queue> {
     let Some(mut inspector) = Inspector::open(probe) else { return Vec::new() };
-    let led = status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host);
     let mut found = Vec::new();
-    inspector.search(led, |reached| {
+    inspector.search(hosts, |reached| {
         if matches!(reached.id.kind(), Kind::Bag | Kind::BoundedBag | Kind::Queue) {
             found.push(reached.clone());
         }
@@ -92,10 +93,36 @@ pub fn queues(probe: Probe, status: &NodeStatus) -> Vec<Queue> {
         if let Some(Outline::Bag { len, .. } | Outline::Queue { len, .. }) =
             inspection.map(|it| it.outline)
         {
-            queues.push(Queue { path: reached.path.to_string(), kind: reached.kind, depth: len });
+            queues.push(Queue {
+                path: reached.path.to_string(),
+                kind: reached.kind,
+                depth: len,
+                var: reached.id.variable(),
+            });
         }
     }
     queues.sort_by_key(|queue| Reverse(queue.depth));
     queues.truncate(MAX_QUEUES);
     queues
+}
+
+/// The path and the counts of each work queue among `queues`.
+pub fn jobs(probe: Probe, queues: &[Queue]) -> Vec<(String, Counts)> {
+    let mut work_queues = queues.iter().filter(|queue| queue.kind == Kind::WorkQueue).peekable();
+    let Some(mut inspector) = work_queues.peek().and_then(|_| Inspector::open(probe)) else {
+        return Vec::new();
+    };
+    work_queues.filter_map(|it| Some((it.path.clone(), inspector.count_jobs(it.var)?))).collect()
+}
+
+/// A row of the live page's table of work queues.
+pub fn jobs_to_json((path, it): &(String, Counts)) -> serde_json::Value {
+    serde_json::json!({
+        "variable": path,
+        "ready": it.ready,
+        "delayed": it.delayed,
+        "leased": it.leased,
+        "dead": it.dead,
+        "oldest_ms": it.oldest().as_millis(),
+    })
 }

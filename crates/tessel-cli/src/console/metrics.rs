@@ -8,6 +8,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tessel_wire::activity::Histogram;
 use tessel_wire::capacity::Headroom;
+use tessel_wire::jobs::{Counts, State};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
 
 use super::gauges::{Disk, Queue};
@@ -66,6 +67,7 @@ const HEADROOM_GAUGES: [Metric<Headroom>; 2] = [
 pub struct Report {
     pub status: NodeStatus,
     pub queues: Vec<Queue>,
+    pub jobs: Vec<(String, Counts)>,
     pub disk: Option<Disk>,
     pub expiries: Vec<(&'static str, u64)>,
 }
@@ -104,10 +106,28 @@ impl Report {
     fn encode_surroundings(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         let build = [("version", env!("CARGO_PKG_VERSION")), ("commit", tessel_cli::COMMIT)];
         family(out, "tessel_build_info", "The release that this node runs", [(build, 1)])?;
-        let queues = self.queues.iter().map(|Queue { path, kind, depth }| {
+        let queues = self.queues.iter().map(|Queue { path, kind, depth, .. }| {
             ([("queue", escaped(path)), ("kind", kind.to_string())], *depth)
         });
         family(out, "tessel_queue_depth", "Items in a bag or queue that a name leads to", queues)?;
+        let jobs = self.jobs.iter().flat_map(|(path, it)| {
+            let labels = |state: State| [("queue", escaped(path)), ("state", state.word().into())];
+            State::LISTED.map(labels).into_iter().zip([it.ready, it.delayed, it.leased, it.dead])
+        });
+        family(
+            out,
+            "tessel_jobs",
+            "The jobs in each state, in a work queue that a name leads to",
+            jobs,
+        )?;
+        let ages =
+            self.jobs.iter().map(|(path, it)| ([("queue", escaped(path))], it.oldest().as_secs()));
+        family(
+            out,
+            "tessel_oldest_job_seconds",
+            "For how long its oldest ready job has waited",
+            ages,
+        )?;
         let expiries = self.expiries.iter().map(|&(which, at)| ([("certificate", which)], at));
         let name = "tessel_certificate_expiry_timestamp_seconds";
         family(out, name, "When the certificate that this node has read expires", expiries)?;

@@ -34,6 +34,8 @@ const SURVEY_EVERY: Duration = Duration::from_millis(500);
 const NAMES_EVERY: Duration = Duration::from_secs(5);
 /// The names are read again sooner if a variable is listed that has none yet.
 const NEW_NAMES_EVERY: Duration = Duration::from_secs(1);
+/// How often the page looks for work queues. It counts their jobs each time.
+const QUEUES_EVERY: Duration = Duration::from_secs(10);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const FILES: [(&str, &str, &str); 3] = [
@@ -56,6 +58,7 @@ pub struct Console {
 
 #[derive(Default)]
 struct Cache {
+    queues: Option<(Instant, Vec<gauges::Queue>)>,
     state: Option<(Instant, String)>,
     names: Option<(Instant, Names)>,
 }
@@ -115,13 +118,16 @@ impl Console {
     fn metrics(&self) -> Result<String, String> {
         let (status, (cluster, node)) = (self.own_status()?, self.member()?);
         let probe = Probe { address: &self.address, cluster, node, timeout: SURVEY_TIMEOUT };
-        let (queues, disk) = (gauges::queues(probe, &status), gauges::Disk::of(&self.folder));
-        Ok(metrics::Report { status, queues, disk, expiries: gauges::expiries() }.into_text())
+        // Each name is kept by one host, so the nodes share the work.
+        let led = status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host);
+        let (queues, disk) = (gauges::queues(probe, led), gauges::Disk::of(&self.folder));
+        let jobs = gauges::jobs(probe, &queues);
+        Ok(metrics::Report { status, queues, jobs, disk, expiries: gauges::expiries() }.into_text())
     }
 
     /// What `tessel status --json` prints, and the counters that the page draws its plots from.
     fn state(&self) -> Result<String, String> {
-        let (_, node) = self.member()?;
+        let (cluster, node) = self.member()?;
         let mut cache = self.cache.lock().expect("surveying does not panic");
         if let Some((_, state)) = cache.state.as_ref().filter(|it| it.0.elapsed() < SURVEY_EVERY) {
             return Ok(state.clone());
@@ -140,6 +146,14 @@ impl Console {
 
         let mut state = status::to_json(&survey);
         activity.add_to(&mut state, names);
+        let probe = Probe { address: &self.address, cluster, node, timeout: SURVEY_TIMEOUT };
+        let served = survey.map.hosts.keys().copied().filter(|&it| survey.leader(it).is_some());
+        cache.queues.take_if(|(found, _)| found.elapsed() > QUEUES_EVERY);
+        let (_, queues) =
+            cache.queues.get_or_insert_with(|| (Instant::now(), gauges::queues(probe, served)));
+        queues.retain(|queue| survey.leader(queue.var.host).is_some());
+        state["work_queues"] =
+            gauges::jobs(probe, queues).iter().map(gauges::jobs_to_json).collect();
         state["seen_from"] = json!(node);
         state["at_ms"] = json!(at.as_millis());
         state["bounds_us"] = (0..Histogram::BOUNDS).map(Histogram::bound_us).collect();

@@ -1,5 +1,7 @@
 //! The questions about a work queue that no single cell can answer.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::Rank;
@@ -64,6 +66,8 @@ pub enum About {
     Counts,
     /// Likewise: at most this many of the jobs in a state, from a cursor on.
     Page(State, Cursor, u16),
+    /// At the head: the counts as an [inspection](crate::inspect), which is no part of any transaction.
+    Glance,
 }
 
 /// Where a page starts.
@@ -114,6 +118,15 @@ pub struct Counts {
     pub dead: u64,
     /// When the job that has been ready for longest became so, to within a second.
     pub ready_since: Option<Timestamp>,
+    /// The cluster's time, if a leader has answered.
+    pub now: Timestamp,
+}
+
+impl Counts {
+    /// For how long the oldest ready job has been ready.
+    pub fn oldest(&self) -> Duration {
+        Duration::from_micros(self.ready_since.map_or(0, |it| self.now.0.saturating_sub(it.0)))
+    }
 }
 
 impl Question {
@@ -123,6 +136,16 @@ impl Question {
 }
 
 impl Report {
+    /// Whether the two are the same, but for the ages in them.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Counts(this), &Self::Counts(it @ Counts { ready_since, now, .. })) => {
+                it == Counts { ready_since, now, ..*this }
+            }
+            _ => self == other,
+        }
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &Value> {
         let (one, many) = match self {
             Self::Next(.., value) | Self::Item(value) => (Some(value), &[][..]),

@@ -304,6 +304,9 @@ impl Participant {
             }
             (Want::Exact | Want::Listing(_), _) => Ok(None),
             (_, Content::Value(_)) => wrong_kind,
+            (Want::Jobs(question), _) if question.about == jobs::About::Glance => {
+                Ok(Some((self.answer_question(ask.key.var, question, view), Timestamp::NEVER)))
+            }
             (Want::Jobs(question), _) => {
                 let variable = view.state.variable(ask.key.var).filter(|_| ask.want.is_claim());
                 let queue = variable.and_then(|it| QueueView::new(ask.key.var, it, question));
@@ -348,16 +351,28 @@ impl Participant {
                 let listing = view.state.variable(ask.key.var).and_then(|it| it.list(from));
                 listing.map_or(Found::WrongKind, |it| Found::Listing(it.into()))
             }
-            (Want::Jobs(question), _) => {
-                let (state, var) = (view.state, ask.key.var);
-                let queue = state.variable(var).and_then(|it| QueueView::new(var, it, question));
-                let variable = &|var| state.variable(var).cloned();
-                let around = Surroundings { variable, timers: state.timers() };
-                queue.map_or(Found::WrongKind, |queue| queue.answer(around))
-            }
+            (Want::Jobs(question), _) => self.answer_question(ask.key.var, question, view),
             (_, Content::Value(value)) => Found::Value(value.clone()),
             (_, Content::Count(count)) => Found::Count(*count),
         })
+    }
+
+    fn answer_question(
+        &self,
+        var: VarId,
+        question: &jobs::Question,
+        View { state, now, .. }: View,
+    ) -> Found {
+        let queue = state.variable(var).and_then(|it| QueueView::new(var, it, question));
+        let around =
+            Surroundings { variable: &|var| state.variable(var).cloned(), timers: state.timers() };
+        let mut found = queue.map_or(Found::WrongKind, |queue| queue.answer(around));
+        if let Found::Jobs(report) = &mut found
+            && let jobs::Report::Counts(counts) = &mut **report
+        {
+            counts.now = self.clock.cluster_time(now);
+        }
+        found
     }
 }
 

@@ -206,7 +206,14 @@ impl Order {
     pub fn counts(&self) -> Counts {
         let [ready, delayed, leased, ..] = self.counts;
         let ready_since = self.ready_since.get_min().map(|it| Timestamp(it.0 * AGE_STEP_US));
-        Counts { ready, claimable: self.claimable(), delayed, leased, dead: 0, ready_since }
+        Counts {
+            ready,
+            claimable: self.claimable(),
+            delayed,
+            leased,
+            ready_since,
+            ..Counts::default()
+        }
     }
 
     fn deadlines(&self, clock: TimerClock) -> impl Iterator<Item = &Deadlines> {

@@ -111,7 +111,7 @@ fn agrees(known: &Known, want: &Want, found: &Found) -> bool {
         (_, Found::Value(value), Some(Some(Content::Value(old)))) => value == old,
         (_, Found::Count(count), Some(Some(Content::Count(old)))) => count == old,
         (Want::Jobs(question), Found::Jobs(report), _) => {
-            known.reports.iter().any(|old| (&old.0, &old.1) == (question, report))
+            known.reports.iter().any(|(asked, old)| asked == question && old.agrees_with(report))
         }
         (Want::Listing(from), Found::Listing(page), _) => {
             known.listings.get(from).is_some_and(|old| {

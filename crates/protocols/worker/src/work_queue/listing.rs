@@ -108,11 +108,10 @@ impl WorkQueue {
     pub async fn counts(self, tx: &Tx) -> Result<JobCounts, Stop> {
         tx.require_job_records().await?;
         tx.record_own_puts(self.ready())?;
-        let Counts { ready, delayed, leased, dead, ready_since, .. } =
-            tx.run(|attempt| attempt.count_jobs(self)).await?;
-        let now = tx.worker().drive(|session, now| session.names.clock.draw(now));
-        let oldest = Duration::from_micros(ready_since.map_or(0, |it| now.0.saturating_sub(it.0)));
-        Ok(JobCounts { ready, delayed, leased, dead, oldest })
+        let mut counts = tx.run(|attempt| attempt.count_jobs(self)).await?;
+        counts.now = counts.now.max(tx.priority().drawn);
+        let Counts { ready, delayed, leased, dead, .. } = counts;
+        Ok(JobCounts { ready, delayed, leased, dead, oldest: counts.oldest() })
     }
 
     /// At most `most` of the jobs in a state, and where the next page starts if there may be more.

@@ -219,6 +219,11 @@ function drawActivity(state) {
     ["longest", (it) => span(it.longest_ms), "number"],
     ["whose", (it) => it.worker],
   ]);
+  table("work_queues", state.work_queues, "No name leads to a work queue.", [
+    ["queue", variable],
+    ...["ready", "delayed", "leased", "dead"].map((name) => [name, (it) => whole(it[name]), "number"]),
+    ["oldest", (it) => span(it.ready ? it.oldest_ms : null), "number"],
+  ]);
 }
 
 function take(state) {
