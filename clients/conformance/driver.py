@@ -173,6 +173,29 @@ async def claim(tx, queue, seconds):
     return plain(await queue.claim(tx, seconds))
 
 
+async def claim_id(tx, queue, seconds):
+    return (await queue.claim(tx, seconds)).id
+
+
+def plain_job(it):
+    job = None if it.error else it.job
+    return [it.id, it.state, job, it.priority, it.group, it.tries, it.due is not None, it.reason]
+
+
+async def job_by_id(tx, queue, id):
+    return (job := await queue.job(tx, id)) and plain_job(job)
+
+
+async def job_counts(tx, queue):
+    it = await queue.counts(tx)
+    return [it.ready, it.delayed, it.leased, it.dead]
+
+
+async def page_of_jobs(tx, queue, *args):
+    jobs, cursor = await queue.page(tx, *args)
+    return [[plain_job(job) for job in jobs], cursor]
+
+
 async def only_claim(_, queue, seconds, timeout):
     return plain(await Driver.t.atomically(queue.claim, seconds, timeout=timeout))
 
@@ -251,6 +274,12 @@ FUNCTIONS = {
     "lease.expires": lambda tx, lease: found(lease.expires(tx)),
     "work-queue.claim": claim,
     "only_claim": only_claim,
+    "claim_id": claim_id,
+    "result_id": lambda _, later: later.get().id,
+    "work-queue.submit": lambda tx, queue, job, options: queue.submit(tx, job, **options),
+    "work-queue.job": job_by_id,
+    "work-queue.counts": job_counts,
+    "work-queue.page": page_of_jobs,
     "take_later": lambda tx, *sources: tx.take_later(*sources),
     "take_stock_later": lambda tx, bag: tx.take_later(bag.of(Stock)),
     "claim_later": lambda tx, seconds, *queues: tx.claim_later(*queues, seconds=seconds),

@@ -80,7 +80,7 @@ func NewWorkQueue[T any](tx *Tx, maxTries int) (WorkQueue[T], error) {
 	return create[WorkQueue[T]](tx, "work_queue", maxTries)
 }
 
-// Put adds a job.
+// Put adds a job that has no options. See [WorkQueue.Submit].
 func (q WorkQueue[T]) Put(tx *Tx, job T) error {
 	return tx.do(nil, "work-queue.put", q.Handle, job)
 }
@@ -90,10 +90,10 @@ func (q WorkQueue[T]) PutLater(tx *Tx, job T, due Due) (Timer, error) {
 	return get[Timer](tx, "work-queue.put_later", q.Handle, job, due.argument())
 }
 
-// Claim claims the oldest free job until duration after the commit, or retries if there is none.
+// Claim claims the next job until duration after the commit, or retries if there is none.
 func (q WorkQueue[T]) Claim(tx *Tx, duration time.Duration) (claim Claim[T], err error) {
 	var job []byte
-	err = tx.do(tuple{&claim.Lease, &claim.Tries, &job}, "work-queue.claim", q.Handle, duration.Seconds())
+	err = tx.do(tuple{&claim.Lease, &claim.Tries, &job, &claim.ID}, "work-queue.claim", q.Handle, duration.Seconds())
 	if err == nil {
 		claim.err = tx.readReply(job, &claim.job)
 	}
@@ -120,6 +120,8 @@ type Claim[T any] struct {
 	Lease Lease
 	// Tries is how many times the job has been claimed, this time included.
 	Tries int
+	// ID is the job's id.
+	ID string
 
 	job T
 	err error
@@ -154,16 +156,32 @@ func (l Lease) PutBack(tx *Tx, delay time.Duration) error {
 	return tx.do(nil, "lease.put_back", l.Handle, delay.Seconds())
 }
 
+// Fail is like [Lease.PutBack], but the job keeps the reason. Its delay is backoff after its first
+// try, and doubles after each further one, up to an hour.
+func (l Lease) Fail(tx *Tx, reason string, backoff time.Duration) error {
+	return tx.do(nil, "lease.fail", l.Handle, reason, backoff.Seconds())
+}
+
+// PutOff ends the lease without using a try, and has the job come again when it is due.
+func (l Lease) PutOff(tx *Tx, due Due) error {
+	return tx.do(nil, "lease.put_off", l.Handle, due.argument())
+}
+
 // Expires returns when it runs out, and whether it is still held.
 func (l Lease) Expires(tx *Tx) (time.Time, bool, error) {
 	return getTime(tx, "lease.expires", l.Handle)
 }
 
 func getTime(tx *Tx, verb string, h Handle) (time.Time, bool, error) {
-	seconds, ok, err := optional(get[[]float64](tx, verb, h))
-	if !ok {
-		return time.Time{}, false, err
+	found, err := get[[]float64](tx, verb, h)
+	at, ok := timeIn(found)
+	return at, ok, err
+}
+
+func timeIn(seconds []float64) (time.Time, bool) {
+	if len(seconds) == 0 {
+		return time.Time{}, false
 	}
-	whole, fraction := math.Modf(seconds)
-	return time.Unix(int64(whole), int64(fraction*1e9)).Round(time.Microsecond), true, nil
+	whole, fraction := math.Modf(seconds[0])
+	return time.Unix(int64(whole), int64(fraction*1e9)).Round(time.Microsecond), true
 }

@@ -58,7 +58,7 @@ func TakeLater[T any](tx *Tx, sources ...Target[T]) (Later[T], error) {
 func ClaimLater[T any](tx *Tx, duration time.Duration, queues ...WorkQueue[T]) (Later[Claim[T]], error) {
 	claimOf := func(result Result) (Claim[T], error) {
 		job, err := itemOf[T](result)
-		return Claim[T]{result.Lease, result.Tries, job, err}, nil
+		return Claim[T]{result.Lease, result.Tries, result.ID, job, err}, nil
 	}
 	return later(tx, claimOf, "claim_later", append([]any{duration.Seconds()}, spread(queues)...)...)
 }

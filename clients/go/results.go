@@ -11,9 +11,10 @@ import (
 
 // A Result is what one operation of a committed transaction gave, of whatever type. See [Later].
 type Result struct {
-	// Lease and Tries are as in a [Claim]. Tries is zero unless it is a claimed job.
+	// Lease, Tries and ID are as in a [Claim]. Tries is zero unless it is a claimed job.
 	Lease Lease
 	Tries int
+	ID    string
 
 	number  uint64
 	cluster int64
@@ -57,7 +58,7 @@ func (r *results) decode(e *exchange) error {
 	*r = make(results, count)
 	for i := 0; i < count && err == nil; i++ {
 		it := &(*r)[i]
-		if err = e.decode(tuple{&it.number, &it.item, &it.Tries, &it.handles}); err == nil && it.Tries > 0 {
+		if err = e.decode(tuple{&it.number, &it.item, &it.Tries, &it.handles, &it.ID}); err == nil && it.Tries > 0 {
 			it.Lease = Lease{it.handles[0]}
 		}
 	}

@@ -44,7 +44,7 @@ from ._errors import (
     WrongType,
 )
 from ._handle import Handle
-from ._jobs import Claim, Lease, TTimer, TWorkQueue
+from ._jobs import Claim, JobCounts, JobInfo, Lease, TTimer, TWorkQueue
 from ._kinds import (
     Delay,
     TArray,
@@ -70,6 +70,8 @@ __all__ = [
     "BadValue",
     "Claim",
     "Later",
+    "JobCounts",
+    "JobInfo",
     "Lease",
     "LeaseLost",
     "TBoundedBag",

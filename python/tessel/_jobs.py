@@ -1,4 +1,4 @@
-"""Timers, and the work queue built on them. The Rust library implements each operation."""
+"""Timers and work queues. The Rust library implements each operation."""
 
 from __future__ import annotations
 
@@ -100,12 +100,40 @@ class TWorkQueue(Target[T]):
         return self._reference.dead_letters()
 
     def put(self, tx: Attempt, job: T) -> Any:
-        """Adds a job."""
+        """Adds a job that has no options."""
         return tx._do(self, "put", check_write(job, self._type()))
 
     @operation
+    def submit(
+        self,
+        tx: Attempt,
+        job: T,
+        *,
+        id: str | None = None,
+        remember: Span = 0,
+        priority: int = 0,
+        group: str | None = None,
+        limit: int = 1,
+        due: Due | None = None,
+    ) -> str | None:
+        """Adds a job and returns its id, or does nothing and returns None if `id` is taken.
+
+        An id stays taken for `remember` after its job has ended. Jobs with a higher `priority` go
+        first. A job is claimed only while fewer than `limit` of its `group` are out.
+        """
+        options = {
+            "id": id,
+            "remember": _seconds(remember),
+            "priority": priority,
+            "group": group,
+            "limit": limit,
+            "due": None if due is None else _due_argument(due),
+        }
+        return tx._ask(self, "submit", check_write(job, self._type()), options)
+
+    @operation
     def claim(self, tx: Attempt, seconds: Span) -> Claim[T]:
-        """Claims the oldest free job until `seconds` after the commit, or retries if none is."""
+        """Claims the next job until `seconds` after the commit, or retries if there is none."""
         return tx._ask(self, "claim", _seconds(seconds), then=lambda it: Claim(self._type(), *it))
 
     @operation
@@ -113,16 +141,79 @@ class TWorkQueue(Target[T]):
         """How many jobs can be claimed now. This conflicts with every put and claim."""
         return tx._ask(self, "len")
 
+    @operation
+    def job(self, tx: Attempt, id: str) -> JobInfo[T] | None:
+        """The job with this id, or None unless the queue has it or still remembers it."""
+        return tx._ask(
+            self, "job", id, then=lambda it: JobInfo(self._type(), it[0]) if it else None
+        )
 
-class Claim(Generic[T]):
-    """A job that has been claimed."""
+    @operation
+    def cancel(self, tx: Attempt, id: str) -> bool:
+        """Ends a job, whatever its state. Returns whether there was one."""
+        return tx._ask(self, "cancel", id)
 
-    __slots__ = ("_job", "error", "lease", "tries")
+    @operation
+    def set_priority(self, tx: Attempt, id: str, priority: int) -> bool:
+        """Gives a job another priority. Returns whether there was one."""
+        return tx._ask(self, "set_priority", id, priority)
 
-    def __init__(self, kind: Any, lease: Lease, tries: int, encoded: bytes) -> None:
-        #: The right to finish it.
-        self.lease = lease
-        #: How many times the job has been claimed, this time included.
+    @operation
+    def reschedule(self, tx: Attempt, id: str, due: Due) -> bool:
+        """Gives a ready or delayed job another due time. Returns whether there was one."""
+        return tx._ask(self, "reschedule", id, _due_argument(due))
+
+    @operation
+    def revive(self, tx: Attempt, id: str) -> bool:
+        """Queues a dead job again, with all its tries. Returns whether it was dead."""
+        return tx._ask(self, "revive", id)
+
+    @operation
+    def counts(self, tx: Attempt) -> JobCounts:
+        """How many jobs are in each state.
+
+        This holds up no claim if it is a whole body, or is read in a snapshot. A transaction that
+        does more conflicts with every change to the queue.
+        """
+        return tx._ask(self, "counts", then=lambda it: JobCounts(*it))
+
+    @operation
+    def page(
+        self, tx: Attempt, state: str, cursor: str | None = None, limit: int = 100
+    ) -> tuple[list[JobInfo[T]], str | None]:
+        """Some of the "ready", "delayed", "leased" or "dead" jobs, and the next page's cursor.
+
+        That is None after the last page. This conflicts as `counts` does.
+        """
+
+        def described(reply: list[Any]) -> tuple[list[JobInfo[T]], str | None]:
+            return [JobInfo(self._type(), job) for job in reply[0]], reply[1]
+
+        return tx._ask(self, "page", state, cursor, limit, then=described)
+
+
+class JobCounts:
+    """How many jobs are in each state, and for how many seconds the oldest has been ready."""
+
+    __slots__ = ("dead", "delayed", "leased", "oldest", "ready")
+
+    def __init__(self, ready: int, delayed: int, leased: int, dead: int, oldest: float) -> None:
+        self.ready, self.delayed, self.leased, self.dead = ready, delayed, leased, dead
+        self.oldest = oldest
+
+    def __repr__(self) -> str:
+        return _shown(self, "ready", "delayed", "leased", "dead", "oldest")
+
+
+class WithJob(Generic[T]):
+    """Something that has a job, which may not be of its queue's type."""
+
+    __slots__ = ("_job", "error", "id", "tries")
+
+    def __init__(self, kind: Any, id: str, tries: int, encoded: bytes) -> None:
+        #: The id that the job was given, or else one that begins with "#".
+        self.id = id
+        #: How many tries the job has used, including one that is under way.
         self.tries = tries
         #: Why the job could not be read as the queue's type, or None. It is claimed all the same:
         #: leave its lease to run out, and it goes to another worker or the dead letters.
@@ -142,6 +233,38 @@ class Claim(Generic[T]):
         if self.error is not None:
             raise WrongType(f"the job could not be decoded: {self.error}") from self.error
         return self._job
+
+
+class Claim(WithJob[T]):
+    """A job that has been claimed."""
+
+    __slots__ = ("lease",)
+
+    def __init__(self, kind: Any, lease: Lease, tries: int, encoded: bytes, id: str) -> None:
+        super().__init__(kind, id, tries, encoded)
+        #: The right to finish it.
+        self.lease = lease
+
+
+class JobInfo(WithJob[T]):
+    """All that a work queue knows of one job. An ended job has no `job`."""
+
+    __slots__ = ("due", "group", "priority", "reason", "state")
+
+    def __init__(self, kind: Any, parts: list[Any]) -> None:
+        id, state, encoded, priority, group, tries, due, reason = parts
+        super().__init__(kind, id, tries, encoded)
+        #: "ready", "delayed", "leased", "dead" or "ended".
+        self.state: str = state
+        self.priority: int = priority
+        self.group: str | None = group
+        #: When its delay or its lease ends, in UTC.
+        self.due = _time(due)
+        #: Why its last try failed.
+        self.reason: str | None = reason
+
+    def __repr__(self) -> str:
+        return _shown(self, "id", "state", "priority", "group", "tries", "due", "reason")
 
 
 class Lease(Handle):
@@ -169,9 +292,24 @@ class Lease(Handle):
         return tx._ask(self, "put_back", _seconds(delay))
 
     @operation
+    def fail(self, tx: Attempt, reason: str, backoff: Span = 1) -> None:
+        """As `put_back`, but the job keeps the `reason`, and the delay doubles with each try."""
+        return tx._ask(self, "fail", reason, _seconds(backoff))
+
+    @operation
+    def put_off(self, tx: Attempt, due: Due) -> None:
+        """Ends the lease without using a try. The job comes again when it is `due`."""
+        return tx._ask(self, "put_off", _due_argument(due))
+
+    @operation
     def expires(self, tx: Attempt) -> datetime | None:
         """When it runs out, in UTC, or None if it is no longer held."""
         return tx._ask(self, "expires", then=_time)
+
+
+def _shown(it: object, *names: str) -> str:
+    fields = ", ".join(f"{name}={getattr(it, name)!r}" for name in names)
+    return f"{type(it).__name__}({fields})"
 
 
 # These avoid importing `datetime` until they must, which would add to every worker's memory.

@@ -42,7 +42,7 @@ class Later(Generic[T]):
 
     def __init__(self, number: int, kind: Any, result: list[Any] | None = None) -> None:
         self._number, self._kind = number, kind
-        #: The native `[number, item, tries, handles]`. A claim's lease is the first handle.
+        #: The native `[number, item, tries, handles, id]`. A claim's lease is the first handle.
         self._result = result
 
     def get(self) -> T:
@@ -56,9 +56,9 @@ class Later(Generic[T]):
                 "a `Later` has no result until its transaction has committed; "
                 "return it from the body"
             )
-        _, item, tries, handles = self._result
+        _, item, tries, handles, id = self._result
         result: Any = (
-            Claim(self._kind, handles[0], tries, item)
+            Claim(self._kind, handles[0], tries, item, id)
             if tries
             else revive(_native.decode_job(item), self._kind)
         )

@@ -253,6 +253,18 @@ impl<'a> Place<'a> {
                 let job = reply::decode_job(claim[2].as_slice().unwrap())?;
                 Dynamic::Array(vec![claim[0].clone(), claim[1].clone(), job])
             }
+            "claim_id" => {
+                operations::apply(self.tx(), &args.handle()?, "claim", args).await?[3].clone()
+            }
+            "result_id" => {
+                let result = driver(|it| it.results[&values[0].as_u64().unwrap()].untyped())?;
+                result.job_id().unwrap().into()
+            }
+            "work-queue.submit" | "work-queue.job" | "work-queue.counts" | "work-queue.page" => {
+                let (queue, verb) = (args.handle()?, name.trim_start_matches("work-queue."));
+                let args = if verb == "submit" { with_delay(args) } else { args };
+                plain_jobs(verb, operations::apply(self.tx(), &queue, verb, args).await?)
+            }
             "only_claim" => {
                 let queue: tessel::TWorkQueue<Dynamic> = args.handle()?.cast()?;
                 let (duration, timeout) = (args.seconds()?, args.seconds()?);
@@ -497,4 +509,30 @@ async fn main() {
     };
     LocalSet::new().run_until(serve).await;
     drop(DRIVER.take());
+}
+
+/// The arguments of `submit`, with its `due` option as the ABI takes it.
+fn with_delay(mut args: Arguments) -> Arguments {
+    let (job, mut options) = (args.value(), args.value().as_map().unwrap().clone());
+    for (_, due) in options.iter_mut().filter(|(name, _)| name.as_str() == Some("due")) {
+        *due = vec!["after".into(), due.clone()].into();
+    }
+    vec![job, options.into()].into()
+}
+
+fn plain_jobs(verb: &str, reply: Dynamic) -> Dynamic {
+    let plain = |job: &Dynamic| {
+        let mut parts = job.as_array().unwrap().clone();
+        parts[2] = reply::decode_job(parts[2].as_slice().unwrap()).unwrap_or(NIL);
+        parts[6] = (!parts[6][0].is_nil()).into();
+        Dynamic::from(parts)
+    };
+    match verb {
+        "job" => reply.as_array().unwrap().first().map_or(NIL, plain),
+        "counts" => reply.as_array().unwrap()[..4].to_vec().into(),
+        "page" => {
+            vec![reply[0].as_array().unwrap().iter().map(plain).collect(), reply[1].clone()].into()
+        }
+        _ => reply,
+    }
 }

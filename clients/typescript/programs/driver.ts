@@ -3,6 +3,7 @@
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
+import type { JobInfo } from "../src/index.js";
 import { Claim, Delay, Handle, Later, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
 
 /** An error that a body throws itself. */
@@ -66,6 +67,11 @@ const forms: Table = {
 const found = async (value: Promise<unknown>) => [await value].filter((it) => it !== undefined);
 
 const plain = (it: unknown) => (it instanceof Claim ? [it.lease, it.tries, it.job] : it);
+
+function plainJob(it: JobInfo<unknown>): unknown[] {
+  const { id, state, priority, group = null, tries, due, reason = null } = it;
+  return [id, state, it.error ? null : it.job, priority, group, tries, due !== undefined, reason];
+}
 
 const functions: Table = {
   do: (_, ...values) => values.at(-1),
@@ -150,6 +156,21 @@ const functions: Table = {
   "timer.due": ({ tx }, timer) => found(timer.due(tx)),
   "lease.expires": ({ tx }, lease) => found(lease.expires(tx)),
   "work-queue.claim": ({ tx }, queue, duration) => queue.claim(tx, duration).then(plain),
+  claim_id: async ({ tx }, queue, duration) => (await queue.claim(tx, duration)).id,
+  result_id: (_, later) => later.get().id,
+  "work-queue.submit": async ({ tx }, queue, job, { due, remember, ...rest }) => {
+    const spans = { due: due && 1000 * due, remember: remember && 1000 * remember };
+    return (await queue.submit(tx, job, { ...rest, ...spans })) ?? null;
+  },
+  "work-queue.job": async ({ tx }, queue, id) => {
+    const job = await queue.job(tx, id);
+    return job ? plainJob(job) : null;
+  },
+  "work-queue.counts": async ({ tx }, queue) => Object.values(await queue.counts(tx)).slice(0, 4),
+  "work-queue.page": async ({ tx }, queue, ...rest) => {
+    const { jobs, next } = await queue.page(tx, ...rest);
+    return [jobs.map(plainJob), next ?? null];
+  },
   only_claim: ({ signal }, queue, duration, timeout) =>
     tessel.atomically((tx) => queue.claim(tx, duration), { signal, timeout }).then(plain),
   take_later: ({ tx }, ...sources) => tx.takeLater(sources),

@@ -1,8 +1,8 @@
 // Tells the decoder which class each kind of handle has.
 
-import { type Handle, Lease, TArray, TBag, TBoundedBag, TChan, TCopied } from "./kinds.js";
-import { TCounter, TMVar, TMap, TQueue, TRecordMap, TSem, TSpreadArray } from "./kinds.js";
-import { TTimer, TVar, TWorkQueue } from "./kinds.js";
+import { Lease, TWorkQueue } from "./jobs.js";
+import { type Handle, TArray, TBag, TBoundedBag, TChan, TCopied, TCounter } from "./kinds.js";
+import { TMVar, TMap, TQueue, TRecordMap, TSem, TSpreadArray, TTimer, TVar } from "./kinds.js";
 import { decoding } from "./native.js";
 import { TOrderedMap } from "./ordered.js";
 

@@ -1,7 +1,9 @@
 import { Call, refuseNesting } from "./call.js";
 import { TesselError } from "./errors.js";
+import "./classes.js";
 import { FloatsRead } from "./floats.js";
-import { type Handle, type Kind, type TMap, claimOf, ofKind } from "./kinds.js";
+import { claimOf } from "./jobs.js";
+import { type Handle, type Kind, type TMap, ofKind } from "./kinds.js";
 import { Later, type Results, itemOf, received } from "./later.js";
 import { load } from "./load.js";
 import { Connection, askProcess } from "./native.js";

@@ -4,8 +4,10 @@ import "./classes.js";
 
 export { type Options, Tessel } from "./client.js";
 export { type ErrorCode, ForgottenError, InDoubtError, Retry, TesselError } from "./errors.js";
+export { Claim, JobInfo, Lease, TWorkQueue } from "./jobs.js";
+export type { JobCounts, JobOptions, JobState } from "./jobs.js";
 export { Handle, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar } from "./kinds.js";
-export { Claim, Lease, TBoundedBag, TSpreadArray, TTimer, TWorkQueue } from "./kinds.js";
+export { TBoundedBag, TSpreadArray, TTimer } from "./kinds.js";
 export { TCopied, TRecordMap } from "./kinds.js";
 export type { CounterOf, Cursor, Due, Kind, Target } from "./kinds.js";
 export { type Guard, Later } from "./later.js";

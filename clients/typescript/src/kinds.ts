@@ -3,10 +3,11 @@
 // An operation that returns a promise must be awaited. Any other takes effect when it is called.
 
 import { TesselError } from "./errors.js";
-import { type Guard, type Later, type Result, askLater, itemOf, numberOf } from "./later.js";
+import type { Claim } from "./jobs.js";
+import { type Guard, type Later, askLater, itemOf, numberOf } from "./later.js";
 import { keysAndValues } from "./load.js";
 import { packed } from "./msgpack.js";
-import { askProcess, readReply } from "./native.js";
+import { askProcess } from "./native.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 
@@ -594,121 +595,6 @@ export class TTimer extends Handle {
   }
 }
 
-/**
- * Jobs that outlive their workers.
- *
- * A worker claims a job in one transaction, works on it outside any, and finishes it in another,
- * together with the job's effects. If the claim's lease runs out first, the job comes again and the
- * late worker's `finish` fails, so the effects apply once.
- */
-export class TWorkQueue<T> extends Handle {
-  readonly kind = "work-queue";
-
-  /** Adds a job. */
-  put(tx: Tx, job: T): void {
-    scopeOf(tx).now("work-queue.put", this, job);
-  }
-
-  /** Adds a job when it is due, by a new timer. */
-  putLater(tx: Tx, job: T, due: Due): TTimer {
-    return scopeOf(tx).now("work-queue.put_later", this, job, dueArgument(due));
-  }
-
-  /** Claims the oldest free job until `milliseconds` after the commit, or retries if there is none. */
-  claim(tx: Tx, milliseconds: number): Promise<Claim<T>> {
-    const [scope, claim, seconds] = [scopeOf(tx), new Claim<T>(), milliseconds / 1000];
-    const fill = (reply: [Lease, number, Uint8Array]) => claim.fill(...reply);
-    const fillLater = (number: number) => (scope.expect(number, (it) => claimOf(it, claim)), claim);
-    return scope.askEither(
-      ["work-queue.claim", [this, seconds], fill],
-      ["claim_later", [seconds, this], fillLater],
-    );
-  }
-
-  /** How many jobs can be claimed now. This conflicts with every put and claim. */
-  size(tx: Tx): Promise<number> {
-    return scopeOf(tx).ask("work-queue.len", [this]);
-  }
-
-  /** How many times a job may be claimed. */
-  get maxTries(): number {
-    return this.describe()[3];
-  }
-
-  /** The jobs that have had all their tries, oldest first. This sends no message. */
-  deadLetters(): TQueue<unknown> {
-    return askProcess("dead_letters", this);
-  }
-}
-
-/** A job that has been claimed. */
-export class Claim<T> {
-  /** The right to finish it. */
-  readonly lease!: Lease;
-  /** How many times the job has been claimed, this time included. */
-  readonly tries!: number;
-  /**
-   * Why the job could not be decoded, if it could not. It is claimed all the same: leave its lease
-   * to run out, and it goes to another worker or the dead letters.
-   */
-  readonly error?: TesselError;
-  #job?: T;
-
-  /** @internal */
-  fill(lease: Lease, tries: number, job: Uint8Array): this {
-    try {
-      this.#job = readReply(Buffer.from(job), 0) as T;
-    } catch (error) {
-      Object.assign(this, { error });
-    }
-    return Object.assign(this, { lease, tries });
-  }
-
-  /**
-   * The job, or else this throws `error`. In the claiming body, test `error` first: to throw there
-   * would undo the claim, and leave the job at the front for every worker to fail on.
-   */
-  get job(): T {
-    if (this.error) throw this.error;
-    return this.#job as T;
-  }
-}
-
-/** @internal */
-export function claimOf<T>([, job, tries, [lease]]: Result, claim = new Claim<T>()): Claim<T> {
-  return claim.fill(lease as Lease, tries, job);
-}
-
-/**
- * The right to finish one claim of a job. Like any handle, it can be stored and passed on.
- *
- * Each operation that changes it fails with `LeaseLost` once it has run out or been ended. Closing
- * it does not end it: the job comes again when the lease runs out.
- */
-export class Lease extends Handle {
-  readonly kind = "lease";
-
-  /** Ends the job. Make its effects in the same transaction, and they apply exactly once. */
-  finish(tx: Tx): Promise<void> {
-    return scopeOf(tx).ask("lease.finish", [this]);
-  }
-
-  /** Has the lease run out `milliseconds` after the commit. */
-  extend(tx: Tx, milliseconds: number): Promise<void> {
-    return scopeOf(tx).ask("lease.extend", [this, milliseconds / 1000]);
-  }
-
-  /** Ends the lease, and has the job come again after `milliseconds`. It still counts as a try. */
-  putBack(tx: Tx, milliseconds = 0): Promise<void> {
-    return scopeOf(tx).ask("lease.put_back", [this, milliseconds / 1000]);
-  }
-
-  /** When it runs out, if it is still held. */
-  expires(tx: Tx): Promise<Date | undefined> {
-    return scopeOf(tx).ask("lease.expires", [this], firstDate);
-  }
-}
-
 /** The class of a kind of handle, such as `TBag<Job>`. */
 export type Kind<H extends Handle> = abstract new (...args: never[]) => H;
 
@@ -728,10 +614,12 @@ function first<V>(found: V[]): V | undefined {
   return found[0];
 }
 
-function firstDate([seconds]: number[]): Date | undefined {
+/** @internal */
+export function firstDate([seconds]: number[]): Date | undefined {
   return seconds === undefined ? undefined : new Date(Math.round(1000 * seconds));
 }
 
-function dueArgument(due: Due): [base: string, seconds: number] {
+/** @internal */
+export function dueArgument(due: Due): [base: string, seconds: number] {
   return due instanceof Date ? ["at", due.getTime() / 1000] : ["after", due / 1000];
 }

@@ -1,8 +1,9 @@
 import { Retry, TesselError } from "./errors.js";
-import { TCounter, claimOf, ofKind, safeCount } from "./kinds.js";
-import type { Claim, CounterOf, TCopied, TRecordMap, Target } from "./kinds.js";
+import { type Claim, type TWorkQueue, claimOf } from "./jobs.js";
+import { TCounter, ofKind, safeCount } from "./kinds.js";
+import type { CounterOf, TCopied, TRecordMap, Target } from "./kinds.js";
 import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } from "./kinds.js";
-import type { TBoundedBag, TSpreadArray, TTimer, TVar, TWorkQueue } from "./kinds.js";
+import type { TBoundedBag, TSpreadArray, TTimer, TVar } from "./kinds.js";
 import { type Later, askLater } from "./later.js";
 import { askProcess } from "./native.js";
 import type { Schema, TOrderedMap } from "./ordered.js";

@@ -256,6 +256,23 @@ func (p place) functions() map[string]any {
 		"work-queue.claim": func(queue tessel.WorkQueue[any], duration time.Duration) (any, error) {
 			return plain(queue.Claim(p.tx, duration))
 		},
+		"claim_id": func(queue workQueue, duration time.Duration) (any, error) {
+			claim, err := queue.Claim(p.tx, duration)
+			return claim.ID, err
+		},
+		"result_id": func(later tessel.Later[tessel.Claim[any]]) (any, error) {
+			claim, err := later.Get()
+			return claim.ID, err
+		},
+		"work-queue.submit": func(queue workQueue, job, options any) (any, error) { return submit(p.tx, queue, job, options) },
+		"work-queue.job":    func(queue workQueue, id string) (any, error) { return jobByID(p.tx, queue, id) },
+		"work-queue.counts": func(queue workQueue) (any, error) {
+			counts, err := queue.Counts(p.tx)
+			return []any{counts.Ready, counts.Delayed, counts.Leased, counts.Dead}, err
+		},
+		"work-queue.page": func(queue workQueue, state string, from any, limit int64) (any, error) {
+			return pageOfJobs(p.tx, queue, state, from, limit)
+		},
 		"only_claim": func(queue tessel.WorkQueue[any], duration, timeout time.Duration) (any, error) {
 			ctx, cancel := context.WithTimeout(p.ctx, timeout)
 			defer cancel()

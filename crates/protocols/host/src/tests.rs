@@ -741,7 +741,12 @@ fn a_full_wait_queue_turns_away_more_waiters_but_not_the_commit_that_they_wait_f
 struct Careless;
 
 impl participant::ReadPolicy for Careless {
-    fn choose_job(&mut self, _: &Ask, _: &tessel_state::Items, _: participant::View) -> Result<u64, Wait> {
+    fn choose_job(
+        &mut self,
+        _: &Ask,
+        _: &tessel_state::Items,
+        _: participant::View,
+    ) -> Result<u64, Wait> {
         unreachable!("these tests have no work queue")
     }
 

@@ -10,17 +10,19 @@ import java.util.function.Supplier;
 public final class Claim<T> {
   private final Lease lease;
   private final int tries;
-  private T job;
-  private TesselException undecodable;
+  private final String id;
+  private final Decoded<T> job;
 
-  Claim(Lease lease, long tries, Supplier<T> decode) {
+  Claim(Lease lease, long tries, String id, Supplier<T> decode) {
     this.lease = lease;
     this.tries = (int) Math.min(tries, Integer.MAX_VALUE);
-    try {
-      job = decode.get();
-    } catch (TesselException e) {
-      undecodable = e;
-    }
+    this.id = id;
+    job = Decoded.by(decode);
+  }
+
+  /** The job's id. */
+  public String id() {
+    return id;
   }
 
   /**
@@ -31,15 +33,12 @@ public final class Claim<T> {
    * and leave the job at the front for every worker to fail on.
    */
   public T job() {
-    if (undecodable != null) {
-      throw undecodable;
-    }
-    return job;
+    return job.get();
   }
 
   /** Whether the job is a {@code T}. */
   public boolean isDecoded() {
-    return undecodable == null;
+    return job.failure() == null;
   }
 
   /** How many times the job has been claimed, this time included. */

@@ -32,6 +32,19 @@ public final class Lease extends Handle {
     tx.ask(Object.class, "lease.put_back", this, Tessel.seconds(delay));
   }
 
+  /**
+   * As {@link #putBack}, but the job keeps the {@code reason}. Its delay is {@code backoff} after its
+   * first try, and doubles after each further one, up to an hour.
+   */
+  public void fail(Tx tx, String reason, Duration backoff) {
+    tx.ask(Object.class, "lease.fail", this, reason, Tessel.seconds(backoff));
+  }
+
+  /** Ends the lease without using a try, and has the job come again when it is due. */
+  public void putOff(Tx tx, Due due) {
+    tx.ask(Object.class, "lease.put_off", this, due.argument);
+  }
+
   /** When it runs out, if it is still held. */
   public Optional<Instant> expires(Tx tx) {
     return Due.instant(tx.ask(List.class, "lease.expires", this));

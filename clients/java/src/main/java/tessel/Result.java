@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** What one operation of a committed transaction gave, of whatever type. See {@link Later}. */
 public final class Result {
   final long number;
+  final String jobId;
   private final byte[] item;
   private final long tries;
   private final Object cluster;
@@ -23,6 +24,7 @@ public final class Result {
     item = (byte[]) parts.get(1);
     tries = (Long) parts.get(2);
     handles = (List<?>) parts.get(3);
+    jobId = (String) parts.get(4);
     this.cluster = cluster;
   }
 
