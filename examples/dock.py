@@ -16,7 +16,7 @@ def pick(tx, claim):
         claim.job["from"].take(tx, claim.job["count"])
         claim.job["to"].add(tx, claim.job["count"])
 
-    tx.or_else(move, lambda tx: claim.lease.put_back(tx, 60))
+    tx.or_else(move, lambda tx: claim.lease.put_off(tx, 60))
 
 
 t.atomically(pick, t.atomically(claim_one).get())

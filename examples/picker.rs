@@ -1,10 +1,14 @@
-//! A picker for `warehouse.py`, in Rust. It shares its bags and bins with those in Python.
+//! A picker for `warehouse.py`, in Rust. It shares its jobs and bins with those in Python.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Result, TBag, TCounter, TVar, Tessel, Tx};
+use tessel::{Attempt, Claim, Error, Lease, Result, TBag, TCounter, TVar, TWorkQueue, Tessel, Tx};
+
+const LEASE: Duration = Duration::from_secs(2);
 
 /// Python's dataclasses of the same names.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Job {
     number: u64,
     source: TCounter,
@@ -21,21 +25,16 @@ struct Receipt {
 
 #[derive(Serialize, Deserialize)]
 struct Dock {
-    rush: TBag<Job>,
-    routine: TBag<Job>,
+    jobs: TWorkQueue<Job>,
     receipts: TBag<Receipt>,
     present: TCounter,
     open: TVar<bool>,
 }
 
-/// A rush job, or else a routine one. Parks while there is neither, unless the dock has closed.
-async fn claim(tx: &Tx, dock: &Dock) -> Attempt<Option<Job>> {
-    let job = async |tx: &Tx| {
-        tx.or_else(async |tx| dock.rush.take(tx).await, async |tx| dock.routine.take(tx).await)
-            .await
-            .map(Some)
-    };
-    tx.or_else(job, async |tx| tx.check(!dock.open.read(tx).await?).map(|()| None)).await
+/// Parks while there is no job, unless the dock has closed.
+async fn claim(tx: &Tx, dock: &Dock) -> Attempt<Option<Claim<Job>>> {
+    let next = async |tx: &Tx| dock.jobs.claim(tx, LEASE).await.map(Some);
+    tx.or_else(next, async |tx| tx.check(!dock.open.read(tx).await?).map(|()| None)).await
 }
 
 async fn fill(tx: &Tx, job: &Job) -> Attempt<bool> {
@@ -44,12 +43,10 @@ async fn fill(tx: &Tx, job: &Job) -> Attempt<bool> {
     Ok(true)
 }
 
-/// Returns whether there may be more to do.
-async fn pick(tx: &Tx, dock: &Dock) -> Attempt<bool> {
-    let Some(job) = claim(tx, dock).await? else { return Ok(false) };
-    let filled = tx.or_else(async |tx| fill(tx, &job).await, async |_| Ok(false)).await?;
-    dock.receipts.put(tx, Receipt { job, picker: "Rust".into(), filled })?;
-    Ok(true)
+async fn pick(tx: &Tx, dock: &Dock, job: &Job, lease: &Lease) -> Attempt<()> {
+    lease.finish(tx).await?;
+    let filled = tx.or_else(async |tx| fill(tx, job).await, async |_| Ok(false)).await?;
+    dock.receipts.put(tx, Receipt { job: job.clone(), picker: "Rust".into(), filled })
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -58,7 +55,13 @@ async fn main() -> Result<()> {
     let dock: TVar<Dock> = tessel.wait_for("warehouse/dock").await?;
     let dock = tessel.atomically(async |tx| dock.read(tx).await).await?;
     tessel.atomically(async |tx| dock.present.add(tx, 1)).await?;
-    while tessel.atomically(async |tx| pick(tx, &dock).await).await? {}
+    while let Some(claim) = tessel.atomically(async |tx| claim(tx, &dock).await).await? {
+        let Ok(job) = claim.job else { continue };
+        match tessel.atomically(async |tx| pick(tx, &dock, &job, &claim.lease).await).await {
+            Err(Error::LeaseLost) => {} // The job is another picker's by now.
+            other => other?,
+        }
+    }
     tessel.close().await;
     Ok(())
 }

@@ -1,11 +1,12 @@
-"""A warehouse. Pickers in Python and Rust take jobs from the same bags, and move the same stock.
+"""A warehouse. Pickers in Python and Rust claim jobs from one work queue, and move the same stock.
 
-Claiming a job, moving its stock and writing its receipt are one transaction. So when a picker is
-killed, as one is here, no job is lost or done twice. A picker must look at its job in that
-transaction, so it uses bags. For queues in a strict order, see `take_later` in the guide.
+Rush jobs go first, and at most two pickers work at one bin. Finishing a job, moving its stock and
+writing its receipt are one transaction. So when a picker is killed, as one is here, its job comes
+again once its lease has run out, and no job is lost or done twice.
 """
 
 import collections
+import contextlib
 import multiprocessing
 import os
 import random
@@ -13,9 +14,9 @@ import subprocess
 from dataclasses import dataclass
 
 import tessel
-from tessel import TBag, TCounter, TVar
+from tessel import TBag, TCounter, TVar, TWorkQueue
 
-JOBS, BINS_PER_HOST, STOCK = 600, 10, 20
+JOBS, BINS_PER_HOST, STOCK, LEASE = 600, 10, 20, 2
 RUST_PICKER = os.environ.get("PICKER") or "cargo run -q --release -p tessel-examples --bin picker"
 
 
@@ -36,18 +37,21 @@ class Receipt:
 
 @dataclass
 class Dock:
-    rush: TBag[Job]
-    routine: TBag[Job]
+    jobs: TWorkQueue[Job]
     receipts: TBag[Receipt]
     present: TCounter
     open: TVar[bool]
 
 
-def claim(tx, dock):
-    """A rush job, or else a routine one. Parks while there is neither, unless the dock closes."""
-    return tx.or_else(
-        dock.rush.take, dock.routine.take, lambda tx: tx.check(not tx.read(dock.open))
-    )
+def submit(tx, dock, job):
+    """Every fifth job is a rush job. A job that is submitted twice is queued once."""
+    priority = 1 if job.number % 5 == 0 else 0
+    dock.jobs.submit(tx, job, id=f"job-{job.number}", priority=priority, group=job.source.id, limit=2)
+
+
+def claim_next(tx, dock):
+    """Parks while there is no job, unless the dock closes."""
+    return tx.or_else(lambda tx: dock.jobs.claim(tx, LEASE), lambda tx: tx.check(not tx.read(dock.open)))
 
 
 def fill(tx, job):
@@ -56,27 +60,25 @@ def fill(tx, job):
     return True
 
 
-def pick(tx, dock):
-    """Returns whether there may be more to do."""
-    job = claim(tx, dock)
-    if job:
-        filled = tx.or_else(lambda tx: fill(tx, job), lambda tx: False)
-        dock.receipts.put(tx, Receipt(job, "Python", filled))
-    return bool(job)
+def pick(tx, dock, claim):
+    claim.lease.finish(tx)
+    filled = tx.or_else(lambda tx: fill(tx, claim.job), lambda tx: False)
+    dock.receipts.put(tx, Receipt(claim.job, "Python", filled))
 
 
 def picker():
     t = tessel.connect()
     dock = t.atomically(t.wait_for("warehouse/dock", Dock).read)
     t.atomically(dock.present.add)
-    while t.atomically(pick, dock):
-        pass
+    while claim := t.atomically(claim_next, dock):
+        with contextlib.suppress(tessel.LeaseLost):  # The job is another picker's by now.
+            t.atomically(pick, dock, claim)
 
 
 def main():
     t = tessel.connect()
     bins = [bin for host in t.hosts() for bin in t.counters(BINS_PER_HOST, STOCK, host=host)]
-    dock = Dock(t.bag(of=Job), t.bag(of=Job), t.bag(of=Receipt), t.counter(), t.var(True))
+    dock = Dock(t.work_queue(100, of=Job), t.bag(of=Receipt), t.counter(), t.var(True))
     t.replace("warehouse/dock", t.var(dock))
 
     python = [multiprocessing.Process(target=picker, daemon=True) for _ in range(3)]
@@ -87,7 +89,7 @@ def main():
         t.atomically(dock.present.take, len(python) + len(rust))  # Parks until all have come.
         for number in range(JOBS):
             job = Job(number, *random.sample(bins, 2), count=random.randint(1, 8))
-            t.atomically((dock.rush if number % 5 == 0 else dock.routine).put, job)
+            t.atomically(submit, dock, job)
             if number == JOBS // 2:
                 python[0].kill()
         receipts = [

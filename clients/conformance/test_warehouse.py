@@ -29,10 +29,11 @@ class Manager:
         self.t, self.jobs, self.receipts = t, 0, []
         arrays = [t.counters(warehouse.BINS_PER_HOST, warehouse.STOCK, host=h) for h in t.hosts()]
         self.bins = [bin for array in arrays for bin in array]
-        # The bags are on the first node's host, so its death also moves their leader.
+        # The jobs are on the first node's host, so its death also moves their leader.
         first = {"host": t.hosts()[0]}
-        bags = [t.bag(of=of, **first) for of in (warehouse.Job, warehouse.Job, warehouse.Receipt)]
-        self.dock = warehouse.Dock(*bags, t.counter(), t.var(True))
+        jobs = t.work_queue(100, of=warehouse.Job, **first)
+        receipts = t.bag(of=warehouse.Receipt, **first)
+        self.dock = warehouse.Dock(jobs, receipts, t.counter(), t.var(True))
         t.register("warehouse/dock", t.var(self.dock))
 
     def add_jobs(self):
@@ -41,7 +42,7 @@ class Manager:
 
         def put(tx, jobs):
             for job in jobs:
-                tx.put(self.dock.rush if job.number % 5 == 0 else self.dock.routine, job)
+                warehouse.submit(tx, self.dock, job)
 
         self.t.atomically(put, [job(self.jobs + i) for i in range(BATCH)])
         self.jobs += BATCH

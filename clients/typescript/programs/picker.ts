@@ -1,23 +1,22 @@
-// A picker for examples/warehouse.py. It shares its bags and bins with those in other languages.
+// A picker for examples/warehouse.py. It shares its jobs and bins with those in other languages.
 
-import { type TBag, type TCounter, TVar, Tessel, type Tx } from "../src/index.js";
+import type { Claim, TBag, TCounter, TWorkQueue, Tx } from "../src/index.js";
+import { TVar, Tessel, TesselError } from "../src/index.js";
 
 // Python's dataclasses of the same names.
 type Job = { number: number; source: TCounter; target: TCounter; count: number };
 type Receipt = { job: Job; picker: string; filled: boolean };
 type Dock = {
-  rush: TBag<Job>;
-  routine: TBag<Job>;
+  jobs: TWorkQueue<Job>;
   receipts: TBag<Receipt>;
   present: TCounter;
   open: TVar<boolean>;
 };
 
-/** A rush job, or else a routine one. Parks while there is neither, unless the dock has closed. */
-function claim(tx: Tx, dock: Dock) {
+/** Parks while there is no job, unless the dock has closed. */
+function claimNext(tx: Tx, dock: Dock) {
   return tx.orElse(
-    (tx) => dock.rush.take(tx),
-    (tx) => dock.routine.take(tx),
+    (tx) => dock.jobs.claim(tx, 2000),
     async (tx) => tx.check(!(await dock.open.read(tx))),
   );
 }
@@ -28,16 +27,13 @@ async function fill(tx: Tx, job: Job) {
   return true;
 }
 
-/** Returns whether there may be more to do. */
-async function pick(tx: Tx, dock: Dock) {
-  const job = await claim(tx, dock);
-  if (!job) return false;
+async function pick(tx: Tx, dock: Dock, { lease, job }: Claim<Job>) {
+  await lease.finish(tx);
   const filled = await tx.orElse(
     (tx) => fill(tx, job),
     () => false,
   );
   dock.receipts.put(tx, { job, picker: "TypeScript", filled });
-  return true;
 }
 
 const tessel = await Tessel.connect();
@@ -46,5 +42,14 @@ const dock = await tessel.atomically(async (tx) => {
   dock.present.add(tx);
   return dock;
 });
-while (await tessel.atomically((tx) => pick(tx, dock)));
+for (;;) {
+  const claim = await tessel.atomically((tx) => claimNext(tx, dock));
+  if (!claim) break;
+  try {
+    await tessel.atomically((tx) => pick(tx, dock, claim));
+  } catch (error) {
+    // If the lease is lost, the job is another picker's by now.
+    if (!(error instanceof TesselError && error.code === "LeaseLost")) throw error;
+  }
+}
 await tessel.close();

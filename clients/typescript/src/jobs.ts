@@ -61,7 +61,11 @@ export class TWorkQueue<T> extends Handle {
     const native: Record<string, unknown> = Object.fromEntries(given);
     if (options.due !== undefined) native.due = dueArgument(options.due);
     if (options.remember !== undefined) native.remember = options.remember / 1000;
-    return scopeOf(tx).ask("work-queue.submit", [this, job, native], (id: string | null) => id ?? undefined);
+    return scopeOf(tx).ask(
+      "work-queue.submit",
+      [this, job, native],
+      (id: string | null) => id ?? undefined,
+    );
   }
 
   /** Adds a job when it is due, by a new timer. */
@@ -87,7 +91,11 @@ export class TWorkQueue<T> extends Handle {
 
   /** The job with this id, if the queue has it or still remembers it. */
   job(tx: Tx, id: string): Promise<JobInfo<T> | undefined> {
-    return scopeOf(tx).ask("work-queue.job", [this, id], ([it]: Described[]) => it && new JobInfo<T>(it));
+    return scopeOf(tx).ask(
+      "work-queue.job",
+      [this, id],
+      ([it]: Described[]) => it && new JobInfo<T>(it),
+    );
   }
 
   /** Ends a job, whatever its state. Gives whether there was one. */
@@ -126,11 +134,20 @@ export class TWorkQueue<T> extends Handle {
    * Up to `limit` of the jobs in a state, which may be 1,000 at most. Unless that is the last page,
    * `next` is the cursor of the one after it. This conflicts as `counts` does.
    */
-  page(tx: Tx, state: JobState, cursor?: string, limit?: number): Promise<{ jobs: JobInfo<T>[]; next: string | undefined }> {
+  page(
+    tx: Tx,
+    state: JobState,
+    cursor?: string,
+    limit?: number,
+  ): Promise<{ jobs: JobInfo<T>[]; next: string | undefined }> {
     const described = ([jobs, next]: [Described[], string | null]) => {
       return { jobs: jobs.map((it) => new JobInfo<T>(it)), next: next ?? undefined };
     };
-    return scopeOf(tx).ask("work-queue.page", [this, state, cursor ?? null, limit ?? null], described);
+    return scopeOf(tx).ask(
+      "work-queue.page",
+      [this, state, cursor ?? null, limit ?? null],
+      described,
+    );
   }
 
   /** How many times a job may be claimed. */

@@ -9,7 +9,13 @@ import type { Scope } from "./scope.js";
  * @internal One result, as the native library gives it. The handles keep the item's variables until
  * it is decoded. A claim has tries, and its lease is the first handle.
  */
-export type Result = [number: number, item: Uint8Array, tries: number, handles: Handle[], id: string];
+export type Result = [
+  number: number,
+  item: Uint8Array,
+  tries: number,
+  handles: Handle[],
+  id: string,
+];
 
 /** @internal The results of one commit. */
 export type Results = [results: Result[], cluster: unknown, hold: number];

@@ -9,6 +9,7 @@ pub mod churn;
 pub mod dispatch;
 pub mod heap;
 pub mod hot;
+pub mod jobs;
 pub mod long;
 pub mod storm;
 pub mod transfer;
@@ -56,6 +57,8 @@ pub enum Command {
     Transfer(transfer::Options),
     /// Every worker uses one variable
     Hot(hot::Options),
+    /// Every worker claims and finishes the jobs of one work queue
+    Jobs(jobs::Options),
     /// Long transactions among the short ones of dispatch
     Long(long::Options),
     /// Wakes many workers that are parked on one variable
@@ -84,6 +87,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Dispatch(options) => control(&options.common, dispatch::run(options, show)),
         Command::Transfer(options) => control(&options.common, transfer::run(options, show)),
         Command::Hot(options) => control(&options.common, hot::run(options, show)),
+        Command::Jobs(options) => control(&options.common, jobs::run(options, show)),
         Command::Long(options) => control(&options.common, long::run(options, show)),
         Command::Storm(options) if options.common.place != 0 => {
             options.common.validate()?;

@@ -107,6 +107,7 @@ pub enum Scenario {
     Dispatch,
     Transfer,
     Hot,
+    Jobs,
 }
 
 /// A scenario's settings, and the ids of the variables that its controller made. They are encoded,

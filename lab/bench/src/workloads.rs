@@ -6,12 +6,13 @@ use anyhow::Result;
 
 use crate::plan::{EncodedWork, Scenario};
 use crate::worker::{Worker, Workload};
-use crate::{bystander, dispatch, hot, transfer};
+use crate::{bystander, dispatch, hot, jobs, transfer};
 
 pub enum AnyWorkload {
     Dispatch(dispatch::Work),
     Transfer(transfer::Work),
     Hot(hot::Work),
+    Jobs(jobs::Work),
 }
 
 impl Workload for AnyWorkload {
@@ -20,6 +21,7 @@ impl Workload for AnyWorkload {
             Scenario::Dispatch => work.decode().map(Self::Dispatch),
             Scenario::Transfer => work.decode().map(Self::Transfer),
             Scenario::Hot => work.decode().map(Self::Hot),
+            Scenario::Jobs => work.decode().map(Self::Jobs),
         }
     }
 
@@ -28,6 +30,7 @@ impl Workload for AnyWorkload {
             _ if worker.number >= worker.configuration().workers => bystander::run(worker).await,
             Self::Dispatch(work) => work.run(worker).await,
             Self::Transfer(work) => work.run(worker).await,
+            Self::Jobs(work) => work.run(worker).await,
             Self::Hot(work) => work.run(worker).await,
         }
     }

@@ -173,7 +173,7 @@ fn real_dispatch_across_a_kill() {
 
 #[test]
 fn variants_that_cannot_be_combined_are_refused_by_name() {
-    for pair in ["--real --leases", "--real --plain", "--records --ask-first"] {
+    for pair in ["--ordered --leases", "--real --plain", "--records --ask-first"] {
         let run = start(Command::new(built::tessel()).args(["bench", "dispatch"]), pair);
         let output = run.wait_with_output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
@@ -232,6 +232,22 @@ fn dispatch_with_a_flood_from_one_worker() {
 fn transfer() {
     for flags in ["--nodes 1", "--counters --skew none"] {
         passes_alone(&format!("transfer --bins 5000 --seconds 2 {flags}"), "");
+    }
+}
+
+#[test]
+fn real_dispatch_with_leases() {
+    let flags = "dispatch --bins 5000 --seconds 2 --real --leases";
+    passes_alone(flags, "setting_write_max_ms rush_p99_ms redelivered");
+}
+
+#[test]
+fn jobs() {
+    for flags in ["--groups 5 --limit 2", "--groups 0 --rate 200 --drain"] {
+        passes_alone(
+            &format!("jobs --seconds 2 --backlog 5000 {flags}"),
+            "jobs_per_s loaded_per_s",
+        );
     }
 }
 

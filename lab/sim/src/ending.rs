@@ -258,6 +258,7 @@ impl World {
                 TimerEvent::Received(_) => Some("timer: fired"),
                 TimerEvent::Lost(_) => Some("lease: lost"),
                 TimerEvent::DeadLetter(_) => Some("lease: dead letter"),
+                TimerEvent::Job(event) => event.path(),
                 _ => None,
             }
         }));

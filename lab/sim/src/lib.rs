@@ -12,6 +12,8 @@ mod dice;
 mod ending;
 mod hazard;
 pub mod history;
+mod job_events;
+mod job_load;
 mod mix;
 pub mod model;
 mod nemesis;

@@ -6,6 +6,7 @@ use tessel_host::RandomScheduler;
 
 use crate::check::residue::Fences;
 use crate::dice::Dice;
+use crate::job_load::JobLoad;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
 use crate::plan::{Plan, Theme};
@@ -25,6 +26,7 @@ pub fn play(
     let defers = plan.themes.contains(&Theme::Deferred);
     let timer_load = plan.has_timers.then(|| TimerLoad::create(world, defers, dice)).transpose()?;
     let tree_load = plan.has_trees.then(|| TreeLoad::create(world, dice)).transpose()?;
+    let job_load = plan.has_timers.then(|| JobLoad::create(world, dice)).transpose()?;
     let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
@@ -40,6 +42,9 @@ pub fn play(
         }
         for timer_load in [&timer_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
+        }
+        for job_load in [&job_load; 2].into_iter().flatten() {
+            world.spawn(worker, |context| job_load.clone().task(context, dice.fork(), end));
         }
     };
     world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
@@ -80,6 +85,7 @@ pub fn play(
     if let Some(timer_load) = timer_load {
         let auditor = world.conclude()?;
         timer_load.drain(world, auditor)?;
+        job_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
     }
     world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
 }

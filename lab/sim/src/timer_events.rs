@@ -5,6 +5,8 @@ use std::time::Duration;
 use tessel_wire::Value;
 use tessel_worker::Claim;
 
+use crate::job_events::{FIRST_JOB, JobEvent};
+
 /// How many times a job may be claimed.
 pub const MAX_TRIES: u32 = 3;
 
@@ -37,6 +39,8 @@ pub enum TimerEvent {
     Lost(Payload),
     /// Took this job from the dead letters.
     DeadLetter(u64),
+    /// An event of the work queues whose jobs have options. Those have a checker of their own.
+    Job(JobEvent),
 }
 
 impl Payload {
@@ -50,6 +54,9 @@ impl TimerEvent {
     /// A claim receives what the job's last lease delivered, if it had one, and arms the next.
     pub(crate) fn of_claim(claim: &Claim, delay: Duration) -> impl Iterator<Item = Self> {
         let payload = Payload::of_claim(claim);
+        if payload.number >= FIRST_JOB {
+            return None.into_iter().chain([Self::Job(JobEvent::of_claim(claim, delay))]);
+        }
         let last = Payload { tries: payload.tries - 1, ..payload };
         let received = (last.tries > 0).then_some(Self::Received(last));
         received.into_iter().chain([Self::Armed { payload, delay, may_wait: false }])

@@ -271,12 +271,12 @@ fn name(host: HostId) -> Key {
     VarId::root(host).at(NAME)
 }
 
-fn value(number: u64) -> Value {
+pub fn value(number: u64) -> Value {
     Value::from(&number.to_be_bytes()[..])
 }
 
 /// Has `worker` run a transaction that must succeed.
-fn complete<T: 'static>(
+pub fn complete<T: 'static>(
     world: &mut World,
     worker: usize,
     body: impl AsyncFn(&Tx, &RefCell<Vec<TimerEvent>>) -> Result<T, Stop> + 'static,

@@ -28,9 +28,18 @@ fn seeds_with_timers_and_leases_keep_every_promise() {
         report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         probes.merge(report.probes);
     }
-    for path in
-        ["timer: cancelled", "timer: fired", "lease: finished", "lease: lost", "lease: dead letter"]
-    {
+    for path in [
+        "timer: cancelled",
+        "timer: fired",
+        "lease: finished",
+        "lease: lost",
+        "lease: dead letter",
+        "job: left out as a duplicate",
+        "job: put off",
+        "job: failed",
+        "job: cancelled",
+        "job: revived",
+    ] {
         assert!(probes.0.contains_key(path), "no seed reached {path:?}");
     }
 }
@@ -70,6 +79,16 @@ fn timers_are_inherited() {
 #[test]
 fn armed_timers_are_roots() {
     seeds_need(rules::ArmedTimersAreRoots, LOST);
+}
+
+#[test]
+fn groups_use_escrow() {
+    seeds_need(rules::GroupsUseEscrow, "its group was at its limit");
+}
+
+#[test]
+fn groups_await_earlier_jobs() {
+    seeds_need(rules::GroupsAwaitEarlierJobs, "an earlier job of its group was ready");
 }
 
 #[test]

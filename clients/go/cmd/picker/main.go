@@ -1,10 +1,12 @@
-// Picker is a picker for examples/warehouse.py. It shares its bags and bins with those in other
+// Picker is a picker for examples/warehouse.py. It shares its jobs and bins with those in other
 // languages.
 package main
 
 import (
 	"context"
+	"errors"
 	"log"
+	"time"
 
 	tessel "tessel/clients/go"
 )
@@ -24,8 +26,7 @@ type Receipt struct {
 }
 
 type Dock struct {
-	Rush     tessel.Bag[*Job]    `tessel:"rush"`
-	Routine  tessel.Bag[*Job]    `tessel:"routine"`
+	Jobs tessel.WorkQueue[*Job] `tessel:"jobs"`
 	Receipts tessel.Bag[Receipt] `tessel:"receipts"`
 	Present  tessel.Counter      `tessel:"present"`
 	Open     tessel.Var[bool]    `tessel:"open"`
@@ -43,8 +44,15 @@ func arrive(tx *tessel.Tx) (dock Dock, err error) {
 	return dock, dock.Present.Add(tx, 1)
 }
 
+type Claim = tessel.Claim[*Job]
+
+func (d Dock) next(tx *tessel.Tx) (*Claim, error) {
+	claim, err := d.Jobs.Claim(tx, 2*time.Second)
+	return &claim, err
+}
+
 // closed retries until the dock has closed.
-func (d Dock) closed(tx *tessel.Tx) (*Job, error) {
+func (d Dock) closed(tx *tessel.Tx) (*Claim, error) {
 	open, err := d.Open.Read(tx)
 	if err != nil {
 		return nil, err
@@ -60,17 +68,34 @@ func (j *Job) fill(tx *tessel.Tx) (bool, error) {
 	return true, j.Target.Add(tx, j.Count)
 }
 
-// pick does a rush job or else a routine one, and reports whether there may be more to do.
-func (d Dock) pick(tx *tessel.Tx) (bool, error) {
-	job, err := tessel.OrElse(tx, d.Rush.Take, d.Routine.Take, d.closed)
-	if err != nil || job == nil {
+func (d Dock) pick(tx *tessel.Tx, claim *Claim) (bool, error) {
+	job, err := claim.Job()
+	if err == nil {
+		err = claim.Lease.Finish(tx)
+	}
+	if err != nil {
 		return false, err
 	}
 	filled, err := tessel.OrElse(tx, job.fill, func(*tessel.Tx) (bool, error) { return false, nil })
 	if err != nil {
 		return false, err
 	}
-	return true, d.Receipts.Put(tx, Receipt{job, "Go", filled})
+	return filled, d.Receipts.Put(tx, Receipt{job, "Go", filled})
+}
+
+// work does jobs until the dock has closed.
+func (d Dock) work(ctx context.Context, client *tessel.Client) error {
+	for {
+		claim, err := tessel.Atomically(ctx, client, func(tx *tessel.Tx) (*Claim, error) { return tessel.OrElse(tx, d.next, d.closed) })
+		if claim == nil || err != nil {
+			return err
+		}
+		_, err = tessel.Atomically(ctx, client, func(tx *tessel.Tx) (bool, error) { return d.pick(tx, claim) })
+		// If the lease is lost, the job is another picker's by now.
+		if err != nil && !errors.Is(err, tessel.ErrLeaseLost) {
+			return err
+		}
+	}
 }
 
 func main() {
@@ -81,8 +106,8 @@ func main() {
 	}
 	defer client.Close()
 	dock, err := tessel.Atomically(ctx, client, arrive)
-	for more := true; more && err == nil; {
-		more, err = tessel.Atomically(ctx, client, dock.pick)
+	if err == nil {
+		err = dock.work(ctx, client)
 	}
 	if err != nil {
 		log.Fatal(err)

@@ -177,6 +177,8 @@ tessel_base::rules! {
 
     /// A claim is valid only if its group has room, whichever way the undecided claims go.
     GroupsUseEscrow,
+    /// A job is not claimed while an undecided transaction may have put an earlier job in its group.
+    GroupsAwaitEarlierJobs,
     /// A job's place in its queue is its commit's timestamp, and not the moment at which the host hears of that.
     JobsArePlacedByTimestamp,
 

@@ -190,13 +190,23 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
         (0..3).try_for_each(|job| routine.put(tx, job))?;
         tx.register("rush \"jobs\"", &rush).await?;
         tx.register("dock", &tx.var([routine])?).await?;
+        let picks = tx.work_queue::<u8>(1)?;
+        picks.put_later(tx, 1, std::time::Duration::from_secs(3600))?;
+        tx.register("picks", &picks).await?;
         Ok(rush)
     });
     let rush = create.await.unwrap();
     let all = || cluster.nodes().iter().map(|node| get(node, "/metrics").1).collect::<String>();
     let metrics = eventually("each queue is reported once", || {
-        Some(all()).filter(|it| it.matches("tessel_queue_depth{").count() == 2)
+        Some(all()).filter(|it| {
+            it.matches("tessel_queue_depth{").count() == 3 && it.contains("tessel_jobs{")
+        })
     });
+    assert_eq!(metric(&metrics, r#"tessel_jobs{queue="picks",state="delayed"}"#), 1.0);
+    assert_eq!(metric(&metrics, r#"tessel_oldest_job_seconds{queue="picks"}"#), 0.0);
+    let page: serde_json::Value =
+        serde_json::from_str(&get(&cluster.nodes()[0], "/state").1).unwrap();
+    assert_eq!(page["work_queues"][0]["delayed"], 1);
     let depth = |labels| metric(&metrics, &format!("tessel_queue_depth{{{labels}}}"));
     assert_eq!(depth(r#"queue="\"rush \\\"jobs\\\"\"",kind="queue""#), Some(1.0));
     assert_eq!(depth(r#"queue="dock[0]",kind="bag""#), Some(3.0));

@@ -13,6 +13,7 @@ mod divergence;
 mod edited;
 mod hostile;
 mod inside;
+mod jobs;
 mod joining;
 mod kinds;
 mod large;

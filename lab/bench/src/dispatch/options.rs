@@ -39,8 +39,8 @@ pub struct Options {
     #[arg(long, conflicts_with = "ask_first")]
     pub records: bool,
     /// --records, --setting copied, --ordered and --rush together, and each job holds a handle on
-    /// its order. It goes without --leases, since work queues keep no order
-    #[arg(long, conflicts_with_all = ["plain", "ask_first", "leases"])]
+    /// its order
+    #[arg(long, conflicts_with_all = ["plain", "ask_first"])]
     pub real: bool,
     /// Claim each job under a lease, and kill and replace workers while they hold one
     #[arg(long, conflicts_with_all = ["ordered", "burst", "flood", "workers_per_process"])]
@@ -78,7 +78,8 @@ pub struct Options {
 /// What the flags come to, with those that `--real` implies.
 impl Options {
     pub(super) fn is_ordered(&self) -> bool {
-        self.ordered || self.real
+        // A work queue has no capacity, and a claim may pass a job that another call has reserved.
+        self.ordered || (self.real && !self.leases)
     }
 
     pub(super) fn has_rush(&self) -> bool {

@@ -7,6 +7,7 @@
 
 pub mod backup;
 pub mod consistent;
+pub mod jobs;
 pub mod order;
 pub mod progress;
 pub mod reclaimed;

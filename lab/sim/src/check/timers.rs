@@ -64,7 +64,7 @@ pub fn check(history: &History, events: &[CommittedEvent]) -> Verdict {
     let mut lives = BTreeMap::<Payload, Vec<CommittedEvent>>::new();
     for &event in events {
         let payload = match event.timer_event {
-            TimerEvent::Submitted(_) => continue,
+            TimerEvent::Submitted(_) | TimerEvent::Job(_) => continue,
             TimerEvent::DeadLetter(number) => Payload { number, tries: MAX_TRIES },
             TimerEvent::Armed { payload, .. } | TimerEvent::Moved(payload, _) => payload,
             TimerEvent::Cancelled(payload)

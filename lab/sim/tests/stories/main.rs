@@ -10,6 +10,7 @@ mod deciders;
 mod faults;
 mod filling;
 mod hot_data;
+mod jobs;
 mod large;
 mod late_decisions;
 mod locks;

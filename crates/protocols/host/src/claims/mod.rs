@@ -176,7 +176,7 @@ impl Leader {
     ) -> Result<(Commit, Vec<Returned>), Unmet> {
         let (proposal, view) = (&commit.proposal, self.participant.view(step));
         let is_free = |item| !self.scheduler.is_reserved(item) && !view.intents.any_on(item);
-        let mut done = evaluate(&proposal.part, view.state, is_free, as_of)?;
+        let mut done = evaluate(&proposal.part, view, is_free, as_of)?;
         done.list_referrers(self.participant.host(), &proposal.hosts)?;
         let (hosts, members) = (proposal.hosts.clone(), Default::default());
         let plain = Proposal { part: done.part, hosts, members, ..**proposal };

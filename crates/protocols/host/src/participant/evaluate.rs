@@ -13,6 +13,7 @@ use tessel_wire::jobs::{Job, JobKey, LeaseTerms, Stage};
 use tessel_wire::*;
 
 use super::job_access::Transition;
+use super::{Intents, View, awaits_earlier_job};
 use crate::rules;
 
 /// A part with no deferred operations left, and what they gave.
@@ -20,6 +21,7 @@ pub struct Evaluated<'a> {
     pub part: Part,
     pub results: Vec<Returned>,
     as_of: AsOf<'a>,
+    intents: &'a Intents,
 }
 
 /// For a claim that takes effect as of an earlier moment, the version that each source had then.
@@ -31,7 +33,7 @@ pub const CANDIDATES: usize = 256;
 /// Evaluates `part`. Among a bag's items it prefers those that are `is_free`.
 pub fn evaluate<'a>(
     part: &Part,
-    state: &State,
+    View { state, intents, .. }: View<'a>,
     is_free: impl Fn(Key) -> bool,
     as_of: AsOf<'a>,
 ) -> Result<Evaluated<'a>, Unmet> {
@@ -41,7 +43,7 @@ pub fn evaluate<'a>(
         writes: Default::default(),
         registration: part.registration.clone(),
     };
-    let mut done = Evaluated { part: plain, results: Vec::new(), as_of };
+    let mut done = Evaluated { part: plain, results: Vec::new(), as_of, intents };
     for write in &part.writes {
         match write {
             Write::TakeFirst(take) => done.take(take, state, &is_free)?,
@@ -120,12 +122,15 @@ impl Evaluated<'_> {
         }
         let left = || bag.candidates(&freed).filter(|it| !claimed.contains(&it.index));
         let is_old = |job| (self.as_of)(var).is_none_or(|at| bag.claimable_since(job) <= at);
-        let suits = |&job: &Candidate| is_free(var.at(job.index)) && is_old(job);
+        let must_wait = |job: Candidate| awaits_earlier_job(var.at(job.index), bag, self.intents);
+        let suits = |&job: &Candidate| is_free(var.at(job.index)) && is_old(job) && !must_wait(job);
         let Some(next) = left().take(CANDIDATES).find(suits).or_else(|| left().next()) else {
             return Ok(None);
         };
         if !is_old(next) {
             return Err(Unmet::Disturbed);
+        } else if must_wait(next) {
+            return Err(Unmet::Unfit);
         }
         let (key, job) = match bag.items.get(&next.index) {
             Some(item) => {

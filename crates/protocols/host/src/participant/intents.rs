@@ -92,6 +92,11 @@ impl Intents {
         self.get(self.oldest(key, Access::is_change)?)
     }
 
+    /// Likewise, of those that would append to it.
+    pub fn oldest_appender(&self, key: Key) -> Option<&Prepared> {
+        self.get(self.oldest(key, |access| access.contains(Access::APPEND))?)
+    }
+
     /// Whether a transaction that changes `key` has voted, and so may be committed already.
     pub fn has_voted_writer(&self, key: Key) -> bool {
         match self.by_key.get(&key) {

@@ -6,15 +6,18 @@
 //!   whichever way undecided claims go.
 //! - A write that may make a job claimable counts as adding to the head, though its group may turn out to
 //!   have no room. To others that is the same as an addition that aborts.
+//! - A write that makes a job ready appends to its group. Until it is decided, no later job of that group
+//!   is claimed, since the write may have committed before that job.
 //!
 //! The accesses depend only on the records that the part's own intents keep as they are.
 
 use std::collections::BTreeMap;
 
-use tessel_shapes::{Jobs, KeyAccess};
+use tessel_shapes::{Items, Jobs, KeyAccess};
 use tessel_wire::jobs::{Ending, Job, JobKey, Stage, TALLY, dead_letters_of};
 use tessel_wire::{Access, Bounds, Key, Part, Refusal, Timestamp, Value};
 
+use super::Intents;
 use super::access::{Preview, are_distinct};
 use crate::rules;
 
@@ -88,6 +91,19 @@ impl<'a> Transition<'a> {
     }
 }
 
+/// Whether an undecided transaction may have put a job of the same group ahead of the one at `key`.
+pub fn awaits_earlier_job(key: Key, bag: &Items, intents: &Intents) -> bool {
+    let Some(job) = intents.any_on(key.var.head()).then(|| bag.jobs().job(key.index)).flatten()
+    else {
+        return false;
+    };
+    // A commit's timestamp is above its id, and above the ids of those that were prepared before it. A new
+    // leader does not know in which order its transactions were.
+    let oldest = job.group_index().and_then(|group| intents.oldest_appender(key.var.at(group)));
+    oldest.is_some_and(|it| it.proposal.id.born < job.place.0 || it.since.is_none())
+        && rules::GroupsAwaitEarlierJobs.kept()
+}
+
 /// A part's use of one group.
 #[derive(Default)]
 struct Places {
@@ -119,6 +135,9 @@ impl Preview<'_> {
                 let added = transition.may_offer().into();
                 accesses.push(KeyAccess::adding(head, Access::CHANGE, added));
             }
+            let ready = transition.new.filter(|job| job.stage == Stage::Ready);
+            let joined = ready.and_then(|job| job.group_index());
+            accesses.extend(joined.map(|group| KeyAccess::new(var.at(group), Access::APPEND)));
             let letters = dead_letters_of(var);
             if transition.dies() && self.variable(letters).is_some_and(|it| it.items().is_some()) {
                 accesses.push(KeyAccess::adding(letters.head(), Access::APPEND, 1));

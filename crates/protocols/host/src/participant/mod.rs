@@ -62,6 +62,7 @@ pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
 pub use self::firing::Unfired;
 pub use self::freezing::Frozen;
 pub use self::intents::{Intents, Prepared};
+pub use self::job_access::awaits_earlier_job;
 pub use self::jobs::as_plain_item;
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;

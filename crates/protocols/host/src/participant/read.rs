@@ -14,7 +14,7 @@ use tessel_wire::host::Reply;
 use tessel_wire::*;
 
 use super::jobs::last_vacated;
-use super::{Participant, View, access, escrow};
+use super::{Participant, View, access, awaits_earlier_job, escrow};
 use crate::Step;
 use crate::request::{Asker, Wait};
 use crate::rules;
@@ -313,6 +313,10 @@ impl Participant {
                 let Some(queue) = queue.filter(|it| !it.bag.is_empty()) else { return Ok(None) };
                 let index = policy.choose_job(ask, &queue.bag, view)?;
                 block_if_taken(ask.key.var.at(index), view)?;
+                block_if(
+                    awaits_earlier_job(ask.key.var.at(index), &queue.bag, view.intents),
+                    ask.key,
+                )?;
                 Ok(Some((queue.offer(index), queue.claimable_since(index))))
             }
             (&Want::Within(bounds), _) => {

@@ -1,11 +1,11 @@
 //! Reserving a work queue's jobs for the calls that claim them in place, as a bag's [items](super::items) are.
 
 use tessel_state::Items;
-use tessel_wire::{Ask, Priority, VarId};
+use tessel_wire::{Ask, Key, Priority, VarId};
 
 use super::Scheduler;
 use super::items::wait_for_item;
-use crate::participant::View;
+use crate::participant::{View, awaits_earlier_job};
 use crate::request::Wait;
 
 impl Scheduler {
@@ -20,7 +20,7 @@ impl Scheduler {
         let var = ask.key.var;
         let of_younger = || {
             let jobs = bag.candidates(&[]).map(|it| var.at(it.index));
-            let reserved = jobs.filter(|&key| !view.intents.any_on(key));
+            let reserved = jobs.filter(|&key| is_decided(key, bag, view));
             let (holder, key) =
                 reserved.filter_map(|it| Some((self.locks.holder(it)?, it))).max()?;
             (holder > priority).then_some(key.index)
@@ -40,7 +40,12 @@ impl Scheduler {
     ) -> Option<u64> {
         bag.candidates(&[]).map(|it| it.index).find(|&index| {
             self.locks.holder(var.at(index)).is_none_or(|holder| holder == priority)
-                && !view.intents.any_on(var.at(index))
+                && is_decided(var.at(index), bag, view)
         })
     }
+}
+
+/// Whether no undecided transaction bears on a claim of the job at `key`.
+fn is_decided(key: Key, bag: &Items, view: View) -> bool {
+    !view.intents.any_on(key) && !awaits_earlier_job(key, bag, view.intents)
 }

@@ -52,6 +52,18 @@ fn a_crowd_of_timers_fires_in_slices() {
     assert_eq!(items_in_bag(&b), 5000);
 }
 
+#[test]
+fn a_mass_of_due_timers_does_not_delay_another_targets() {
+    let (mut b, _) = with_due_timers(Shape::Bag, 50_000);
+    let (target, timer) = (VarId { serial: 98, ..BAG.var }, VarId { serial: 99, ..BAG.var });
+    let later =
+        Delivery { schedule: Schedule::At(WallTime(10_001)), target, item: Value::default() };
+    b.speculative.mutation(Mutation::Create(target, Shape::Bag, Timestamp(1)));
+    b.speculative.mutation(Mutation::Create(timer, Shape::Timer(later.to_cell()), Timestamp(1)));
+    b.wait_ms(12);
+    assert!(b.speculative.state().timers().get(timer).is_none() && items_in_bag(&b) < 5000);
+}
+
 fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }

@@ -39,7 +39,9 @@ public final class JobOptions {
     return with("group", group);
   }
 
-  /** The job is claimed only while fewer than this many of its group are out. The default is one. */
+  /**
+   * The job is claimed only while fewer than this many of its group are out. The default is one.
+   */
   public JobOptions limit(int limit) {
     return with("limit", limit);
   }

@@ -43,7 +43,12 @@ public final class Later<T> {
   public T get() {
     Result result = untyped();
     return isClaim
-        ? (T) new Claim<>(result.lease().orElseThrow(), result.tries(), result.jobId, () -> result.decode(item))
+        ? (T)
+            new Claim<>(
+                result.lease().orElseThrow(),
+                result.tries(),
+                result.jobId,
+                () -> result.decode(item))
         : result.decode(item);
   }
 

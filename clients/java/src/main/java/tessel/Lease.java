@@ -33,8 +33,8 @@ public final class Lease extends Handle {
   }
 
   /**
-   * As {@link #putBack}, but the job keeps the {@code reason}. Its delay is {@code backoff} after its
-   * first try, and doubles after each further one, up to an hour.
+   * As {@link #putBack}, but the job keeps the {@code reason}. Its delay is {@code backoff} after
+   * its first try, and doubles after each further one, up to an hour.
    */
   public void fail(Tx tx, String reason, Duration backoff) {
     tx.ask(Object.class, "lease.fail", this, reason, Tessel.seconds(backoff));

@@ -26,7 +26,8 @@ public final class TWorkQueue<T> extends Handle {
 
   /** Adds a job, and returns its id. If its options give an id that is taken, this does nothing. */
   public Optional<String> submit(Tx tx, T job, JobOptions options) {
-    return Optional.ofNullable(tx.ask(Object.class, "work-queue.submit", this, job, options.argument));
+    return Optional.ofNullable(
+        tx.ask(Object.class, "work-queue.submit", this, job, options.argument));
   }
 
   /** Adds a job when it is due, by a new timer. */
@@ -81,7 +82,8 @@ public final class TWorkQueue<T> extends Handle {
   public JobCounts counts(Tx tx) {
     List<Number> it = tx.ask(List.class, "work-queue.counts", this);
     Duration oldest = Duration.ofMillis(Math.round(it.get(4).doubleValue() * 1000));
-    return new JobCounts((Long) it.get(0), (Long) it.get(1), (Long) it.get(2), (Long) it.get(3), oldest);
+    return new JobCounts(
+        (Long) it.get(0), (Long) it.get(1), (Long) it.get(2), (Long) it.get(3), oldest);
   }
 
   /** Some jobs, and the cursor of the next page, which is null after the last. */

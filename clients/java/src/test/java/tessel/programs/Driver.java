@@ -190,7 +190,12 @@ public final class Driver {
 
       case "claim_id" -> ((TWorkQueue<?>) first).claim(tx, (Duration) args[1]).id();
       case "result_id" -> ((Claim<?>) ((Later<?>) first).get()).id();
-      case "work-queue.submit", "work-queue.job", "work-queue.set_priority", "work-queue.counts", "work-queue.page" -> Jobs.call(tx, name, (TWorkQueue) first, args);
+      case "work-queue.submit",
+          "work-queue.job",
+          "work-queue.set_priority",
+          "work-queue.counts",
+          "work-queue.page" ->
+          Jobs.call(tx, name, (TWorkQueue) first, args);
       case "only_claim" ->
           plain(
               tessel

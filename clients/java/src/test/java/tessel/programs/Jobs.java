@@ -18,7 +18,8 @@ final class Jobs {
 
   static Object call(Tx tx, String name, TWorkQueue<Object> queue, Object[] args) {
     return switch (name) {
-      case "work-queue.submit" -> queue.submit(tx, args[1], options((Map<?, ?>) args[2])).orElse(null);
+      case "work-queue.submit" ->
+          queue.submit(tx, args[1], options((Map<?, ?>) args[2])).orElse(null);
       case "work-queue.job" -> queue.job(tx, (String) args[1]).map(Jobs::plain).orElse(null);
       case "work-queue.set_priority" -> queue.setPriority(tx, (String) args[1], whole(args[2]));
       case "work-queue.counts" -> {

@@ -1,14 +1,18 @@
 package tessel.programs;
 
+import java.time.Duration;
+import tessel.Claim;
 import tessel.TBag;
 import tessel.TCounter;
 import tessel.TVar;
+import tessel.TWorkQueue;
 import tessel.Tessel;
+import tessel.TesselException;
 import tessel.Tx;
 import tessel.TypeOf;
 
 /**
- * A picker for examples/warehouse.py. It shares its bags and bins with those in other languages.
+ * A picker for examples/warehouse.py. It shares its jobs and bins with those in other languages.
  */
 public final class Picker {
   // Python's dataclasses of the same names.
@@ -23,18 +27,35 @@ public final class Picker {
   record Receipt(Job job, String picker, boolean filled) {}
 
   record Dock(
-      TBag<Job> rush,
-      TBag<Job> routine,
+      TWorkQueue<Job> jobs,
       TBag<Receipt> receipts,
       TCounter present,
       TVar<Boolean> open) {
-    /** Does a rush job or else a routine one, and returns whether there may be more to do. */
-    boolean pick(Tx tx) {
-      Job job = tx.orElse(rush::take, routine::take, _ -> open.read(tx) ? tx.retry() : null);
-      if (job != null) {
-        receipts.put(tx, new Receipt(job, "Java", tx.orElse(job::fill, _ -> false)));
+    /** Parks while there is no job, unless the dock has closed. */
+    Claim<Job> claim(Tx tx) {
+      return tx.orElse(_ -> jobs.claim(tx, Duration.ofSeconds(2)), _ -> open.read(tx) ? tx.retry() : null);
+    }
+
+    void pick(Tx tx, Claim<Job> claim) {
+      claim.lease().finish(tx);
+      receipts.put(tx, new Receipt(claim.job(), "Java", tx.orElse(claim.job()::fill, _ -> false)));
+    }
+
+    /** Does one job, and returns whether there may be more to do. */
+    boolean work(Tessel tessel) {
+      Claim<Job> claim = tessel.atomically(this::claim);
+      if (claim == null) {
+        return false;
       }
-      return job != null;
+      try {
+        tessel.run(tx -> pick(tx, claim));
+      } catch (TesselException e) {
+        // If the lease is lost, the job is another picker's by now.
+        if (e.kind() != TesselException.Kind.LEASE_LOST) {
+          throw e;
+        }
+      }
+      return true;
     }
   }
 
@@ -44,7 +65,7 @@ public final class Picker {
           tessel.atomically(
               tx -> tx.waitFor("warehouse/dock", new TypeOf<TVar<Dock>>() {}).read(tx));
       tessel.run(tx -> dock.present.add(tx, 1));
-      while (tessel.atomically(dock::pick)) {}
+      while (dock.work(tessel)) {}
     }
   }
 }

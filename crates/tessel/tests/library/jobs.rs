@@ -1,0 +1,214 @@
+//! Work queues whose jobs have options. The simulator checks them under concurrency and faults.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use fastrand::Rng;
+use tessel::{
+    Attempt, Claim, Error, JobCursor, JobOptions, JobState, Lease, TWorkQueue, Tessel, Tx,
+};
+
+use crate::support::{alone, in_time, on_one_host_and_two, parked};
+
+const HOUR: Duration = Duration::from_secs(3600);
+type Queue = TWorkQueue<u32>;
+
+async fn claim_later(tessel: &Tessel, queue: &Queue, finishing: Option<&Lease>) -> Claim<u32> {
+    let body = async |tx: &Tx| {
+        if let Some(lease) = finishing {
+            lease.finish(tx).await?;
+        }
+        tx.claim_later(&[queue], HOUR).await
+    };
+    in_time(tessel.atomically(body)).await.unwrap().get().unwrap()
+}
+
+async fn all_jobs(tx: &Tx, queue: &Queue, state: JobState, most: usize) -> Attempt<Vec<u32>> {
+    let (mut all, mut next) = (Vec::new(), Some(JobCursor::default()));
+    while let Some(from) = next {
+        let page;
+        (page, next) = queue.page(tx, state, from.to_string().parse()?, most).await?;
+        all.extend(page.into_iter().map(|it| it.job.unwrap()));
+    }
+    Ok(all)
+}
+
+/// Group 0 stands for no group, and each other's limit is its number. A job is its step in the test.
+#[derive(Default)]
+struct Model {
+    ready: BTreeMap<u32, BTreeSet<(Reverse<i32>, u32)>>,
+    served: BTreeMap<u32, u32>,
+    out: Vec<(u32, Lease)>,
+}
+
+impl Model {
+    /// Returns the next job and its group.
+    fn claim(&mut self, step: u32) -> Option<(u32, u32)> {
+        let has_room = |group| {
+            group == 0 || (self.out.iter().filter(|it| it.0 == group).count() as u32) < group
+        };
+        let turns = self.ready.iter().filter(|it| has_room(*it.0)).filter_map(|(&group, jobs)| {
+            let &(priority, job) = jobs.first()?;
+            Some((priority, job.max(self.served.get(&group).copied().unwrap_or(0)), group))
+        });
+        let (.., group) = turns.min()?;
+        self.served.insert(group, step);
+        Some((self.ready.get_mut(&group)?.pop_first()?.1, group))
+    }
+}
+
+#[tokio::test]
+async fn claims_go_by_priority_and_then_by_turns_within_each_groups_limit() {
+    on_one_host_and_two(async |here, there| {
+        let (queue, mut model, mut rng) =
+            (there.work_queue(1).await.unwrap(), Model::default(), Rng::with_seed(1));
+        for step in 1..600 {
+            let (group, priority) = (rng.u32(..4), rng.i32(-1..=1));
+            if rng.u8(..5) < 2 {
+                let name = (group > 0).then(|| group.to_string());
+                let options =
+                    JobOptions { priority, group: name, limit: group.max(1), ..Default::default() };
+                let submit = async |tx: &Tx| match options == JobOptions::default() && step % 2 == 0
+                {
+                    true => queue.put(tx, step),
+                    false => queue.submit(tx, step, &options).await.map(drop),
+                };
+                here.atomically(submit).await.unwrap();
+                model.ready.entry(group).or_default().insert((Reverse(priority), step));
+                continue;
+            }
+            let at = rng.usize(..model.out.len() + 2);
+            let finished = (at < model.out.len()).then(|| model.out.swap_remove(at).1);
+            let expected = model.claim(step);
+            let in_place = async |tx: &Tx| {
+                if let Some(lease) = &finished {
+                    lease.finish(tx).await?;
+                }
+                tx.optional(async |tx| queue.claim(tx, HOUR).await).await
+            };
+            let claim = match expected.is_some() && rng.bool() {
+                true => Some(claim_later(&here, &queue, finished.as_ref()).await),
+                false => here.atomically(in_place).await.unwrap(),
+            };
+            let (job, lease) = claim.map(|it| (it.job.unwrap(), it.lease)).unzip();
+            assert_eq!(job, expected.map(|it| it.0), "at step {step}");
+            model.out.extend(expected.map(|it| it.1).zip(lease));
+        }
+        let ready = BTreeSet::from_iter(model.ready.values().flatten().map(|it| it.1));
+        let listed = here
+            .atomically(async |tx| all_jobs(tx, &queue, JobState::Ready, 3).await)
+            .await
+            .unwrap();
+        assert_eq!((listed.len(), BTreeSet::from_iter(listed)), (ready.len(), ready));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn jobs_that_fall_due_together_come_in_the_order_of_their_commits() {
+    on_one_host_and_two(async |here, there| {
+        let (queue, by_timer) =
+            (here.work_queue(1).await.unwrap(), here.work_queue(1).await.unwrap());
+        let (due, mut timers) = (SystemTime::now() + HOUR, Vec::new());
+        for job in 0..20 {
+            let options = JobOptions {
+                id: Some(job.to_string()),
+                due: Some(due.into()),
+                ..Default::default()
+            };
+            let submit = async |tx: &Tx| {
+                queue.submit(tx, job, &options).await.and(by_timer.put_later(tx, job, due))
+            };
+            timers.push([&here, &there][job as usize % 2].atomically(submit).await.unwrap());
+        }
+        for queue in [&queue, &by_timer] {
+            let listed =
+                here.atomically(async |tx| all_jobs(tx, queue, JobState::Delayed, 7).await).await;
+            assert_eq!(listed.unwrap(), Vec::from_iter(0..20));
+        }
+        let hasten = async |tx: &Tx| {
+            for job in (0..20).rev() {
+                queue.reschedule(tx, &job.to_string(), SystemTime::UNIX_EPOCH).await?;
+            }
+            Ok(())
+        };
+        here.atomically(hasten).await.unwrap();
+        for job in 0..20 {
+            assert_eq!(claim_later(&here, &queue, None).await.job.unwrap(), job);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_can_wait_for_a_job_a_lease_or_a_whole_queue_to_end() {
+    let (tessel, _folder) = alone().await;
+    let queue = tessel.work_queue::<u32>(1).await.unwrap();
+    let timer = tessel
+        .atomically(async |tx| queue.put(tx, 1).and(queue.put_later(tx, 2, HOUR)))
+        .await
+        .unwrap();
+    let claim = claim_later(&tessel, &queue, None).await;
+    let job_ends =
+        tessel.atomically(async |tx| tx.check(queue.job(tx, claim.id()).await?.is_none()));
+    let lease_ends =
+        tessel.atomically(async |tx| tx.check(claim.lease.expires(tx).await?.is_none()));
+    let all_end =
+        tessel.atomically(async |tx| tx.check(queue.counts(tx).await? == Default::default()));
+    let finish = async {
+        parked(&tessel, 3).await;
+        tessel.atomically(async |tx| claim.lease.finish(tx).await).await
+    };
+    let finish_and_cancel = async {
+        tokio::try_join!(job_ends, lease_ends, finish)?;
+        parked(&tessel, 1).await;
+        tessel.atomically(async |tx| timer.cancel(tx).await).await
+    };
+    in_time(async { tokio::try_join!(all_end, finish_and_cancel) }).await.unwrap();
+}
+
+#[tokio::test]
+async fn taking_a_dead_letter_frees_its_id_at_once() {
+    let (tessel, _folder) = alone().await;
+    let (queue, options) = (
+        tessel.work_queue::<u32>(1).await.unwrap(),
+        JobOptions { id: Some("a".into()), ..Default::default() },
+    );
+    tessel.atomically(async |tx| queue.submit(tx, 1, &options).await).await.unwrap();
+    let (lease, reason) = (claim_later(&tessel, &queue, None).await.lease, "é".repeat(3000));
+    tessel.atomically(async |tx| lease.fail(tx, &reason, HOUR).await).await.unwrap();
+    let resubmit = async |tx: &Tx| {
+        let kept = queue.job(tx, "a").await?.unwrap().reason;
+        let refused = queue.submit(tx, 2, &options).await?;
+        let job: u32 = queue.dead_letters().pop(tx).await?;
+        Ok((kept, refused, queue.submit(tx, job, &options).await?))
+    };
+    assert_eq!(
+        tessel.atomically(resubmit).await.unwrap(),
+        (Some("é".repeat(2048)), None, options.id.clone())
+    );
+    assert_eq!(claim_later(&tessel, &queue, None).await.tries, 1);
+    let stale = tessel.atomically(async |tx| lease.finish(tx).await).await;
+    assert!(
+        matches!(stale, Err(Error::LeaseLost)),
+        "an id's second job must not revive the first's lease"
+    );
+}
+
+#[tokio::test]
+async fn or_else_reaches_the_last_of_thousands_of_queues() {
+    let (tessel, _folder) = alone().await;
+    let create = async |tx: &Tx| (0..3000).map(|_| tx.work_queue(1)).collect();
+    let queues: Vec<Queue> = tessel.atomically(create).await.unwrap();
+    tessel.atomically(async |tx| queues[2999].put(tx, 7)).await.unwrap();
+    let claim = async |tx: &Tx| {
+        for queue in &queues {
+            if let Some(claim) = tx.optional(async |tx| queue.claim(tx, HOUR).await).await? {
+                return Ok(claim);
+            }
+        }
+        tx.retry()
+    };
+    assert_eq!(in_time(tessel.atomically(claim)).await.unwrap().job.unwrap(), 7);
+}

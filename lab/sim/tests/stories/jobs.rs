@@ -1,0 +1,189 @@
+//! Work queues: the leases that a call presumes, and the jobs and clients of format 0.2.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::rc::Rc;
+
+use tessel_sim::{Hardware, rules};
+use tessel_wire::jobs::{Cursor, NO_RECORDS, State, with_tries};
+use tessel_wire::{Delivery, Due, Format, Value};
+use tessel_worker::{Error, JobOptions, Lease, Stop, Tx, WorkQueue};
+
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn transact<T: 'static>(
+    world: &mut World,
+    body: impl AsyncFn(&Tx) -> Result<T, Stop> + 'static,
+) -> T {
+    let ended = Rc::new(RefCell::new(None));
+    let result = ended.clone();
+    world.spawn(0, async move |context| {
+        result.replace(Some(context.worker.atomically(&body, pending()).await.result));
+    });
+    world.run_until("the call to end", |_| ended.borrow().is_some()).unwrap();
+    ended.take().unwrap().unwrap()
+}
+
+fn queue_in(format: Format) -> (World, WorkQueue) {
+    let mut world = World::ready_on(Hardware { format, ..Hardware::plain(3, 1) }, 1).unwrap();
+    let queue = transact(&mut world, async |tx| {
+        let queue = WorkQueue::create(tx, B.host(), 2)?;
+        tx.write(A.var.at(100), Value::new(b"", vec![queue.root])).map(|()| queue)
+    });
+    (world, queue)
+}
+
+fn job(number: u8) -> Value {
+    Value::from(&[number][..])
+}
+
+fn counts(world: &mut World, queue: WorkQueue) -> [u64; 4] {
+    let it = transact(world, async move |tx| queue.counts(tx).await);
+    [it.ready, it.delayed, it.leased, it.dead]
+}
+
+/// Claims a job as a client of format 0.2 does. Its lease ends in the dead letters if it `is_last_try`.
+fn claim_as_0_2(world: &mut World, queue: WorkQueue, is_last_try: bool) -> (u8, Lease) {
+    transact(world, async move |tx| {
+        let number = tx.pop(Items::Bag(queue.ready())).await?.bytes()[0];
+        let (target, item) = match is_last_try {
+            true => (queue.dead_letters(), job(number)),
+            false => (queue.ready(), with_tries(&job(number), 1)),
+        };
+        let var = tx.schedule(&Delivery { schedule: Due::After(HOUR).into(), target, item })?;
+        Ok((number, Lease { var, index: 0 }))
+    })
+}
+
+#[test]
+fn a_body_whose_finish_has_succeeded_never_sees_the_job_done_already() {
+    let sees_both = || {
+        let ((mut world, queue), done) = (queue_in(Format::NEWEST), B.var.at(101));
+        transact(&mut world, async move |tx| queue.put(tx, &job(1)));
+        let lease = transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).lease;
+        transact(&mut world, async move |tx| lease.finish(tx).await.and(tx.write(done, job(1))));
+        let saw_both = Rc::new(Cell::new(false));
+        let witness = saw_both.clone();
+        transact(&mut world, async move |tx| {
+            if lease.finish(tx).await.is_ok() && tx.read(done).await? == job(1) {
+                witness.set(true);
+            }
+            Ok(())
+        });
+        saw_both.get()
+    };
+    assert_eq!([sees_both(), rules::PresumedLeasesAreChecked.broken_in(sees_both)], [false, true]);
+}
+
+#[test]
+fn a_queue_of_format_0_2_works_as_it_did_and_refuses_what_is_new() {
+    let (mut world, queue) = queue_in(Format::V0_2);
+    transact(&mut world, async move |tx| queue.put(tx, &job(1)));
+    let first = transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).lease;
+    let refusals = transact(&mut world, async move |tx| {
+        let submitted = queue.submit(tx, &job(2), &JobOptions::default()).await.map(drop);
+        Ok([submitted, queue.counts(tx).await.map(drop), first.put_off(tx, HOUR.into()).await])
+    });
+    assert_eq!(refusals, [(); 3].map(|()| Err(Error::Invalid(NO_RECORDS.into()).into())));
+    transact(&mut world, async move |tx| first.put_back(tx, ms(10)).await);
+    assert_eq!(transact(&mut world, async move |tx| queue.claim(tx, ms(10)).await).tries, 2);
+    let letters = Items::Queue(queue.dead_letters());
+    assert_eq!(transact(&mut world, async move |tx| tx.pop(letters).await), job(1));
+}
+
+#[test]
+fn a_client_of_0_2_claims_jobs_that_have_options_and_its_leases_gain_the_new_steps() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    for priority in 1..=3 {
+        transact(&mut world, async move |tx| {
+            queue
+                .submit(
+                    tx,
+                    &job(priority),
+                    &JobOptions { priority: priority.into(), ..Default::default() },
+                )
+                .await
+        });
+    }
+    let ((first, put_off), (second, failed)) =
+        (claim_as_0_2(&mut world, queue, false), claim_as_0_2(&mut world, queue, true));
+    assert_eq!(([first, second], counts(&mut world, queue)), ([3, 2], [1, 0, 2, 0]));
+    transact(&mut world, async move |tx| {
+        put_off.put_off(tx, HOUR.into()).await?;
+        failed.fail(tx, "jammed", HOUR).await
+    });
+    assert_eq!(counts(&mut world, queue), [1, 1, 0, 1]);
+    for (state, expected) in
+        [(State::Delayed, (job(3), None)), (State::Dead, (job(2), Some("jammed".into())))]
+    {
+        let (mut page, _) =
+            transact(&mut world, async move |tx| queue.page(tx, state, Cursor::Start, 9).await);
+        assert_eq!(page.pop().map(|it| (it.job, it.reason)), Some(expected));
+    }
+}
+
+#[test]
+fn jobs_with_no_record_are_listed_and_changed_by_their_ids() {
+    let (mut world, queue) = queue_in(Format::NEWEST);
+    transact(&mut world, async move |tx| {
+        (0..3).try_for_each(|number| queue.put(tx, &job(number)))?;
+        queue.put_later(tx, &job(3), HOUR.into())?;
+        tx.put(Items::Queue(queue.dead_letters()), job(4))
+    });
+    let (_, lease) = claim_as_0_2(&mut world, queue, false);
+    assert_eq!(counts(&mut world, queue), [2, 1, 1, 1]);
+    let [ready, delayed, leased, dead] = State::LISTED.map(|state| {
+        let (mut page, _) =
+            transact(&mut world, async move |tx| queue.page(tx, state, Cursor::Start, 9).await);
+        page.pop().unwrap().id
+    });
+    let expected = [(job(3), delayed.clone()), (job(2), ready.clone())];
+    let changed = transact(&mut world, async move |tx| {
+        Ok([
+            queue.set_priority(tx, &ready, 1).await?,
+            queue.set_priority(tx, &delayed, 2).await?,
+            queue.reschedule(tx, &delayed, Duration::ZERO.into()).await?,
+            queue.cancel(tx, &leased).await?,
+            queue.revive(tx, &dead).await?,
+            lease.expires(tx).await?.is_none(),
+        ])
+    });
+    assert_eq!((changed, counts(&mut world, queue)), ([true; 6], [4, 0, 0, 0]));
+    let claims = [(); 4]
+        .map(|()| transact(&mut world, async move |tx| queue.claim(tx, HOUR).await))
+        .map(|it| (it.job, it.id));
+    assert_eq!((&claims[..2], &claims[2].0, &claims[3].0), (&expected[..], &job(1), &job(4)));
+}
+
+#[test]
+fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
+    let order = |has_options: bool| {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        counts(&mut world, queue);
+        world.hold(|it| {
+            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
+        });
+        for number in [1, 2] {
+            transact(&mut world, async move |tx| {
+                if number == 1 {
+                    tx.write(A.var.at(101), job(1))?;
+                }
+                match has_options {
+                    true => queue.submit(tx, &job(number), &JobOptions::default()).await.map(drop),
+                    false => queue.put(tx, &job(number)),
+                }
+            });
+        }
+        world.release();
+        world.run_for(ms(100));
+        [(); 2].map(|()| {
+            transact(&mut world, async move |tx| queue.claim(tx, HOUR).await).job.bytes()[0]
+        })
+    };
+    for has_options in [false, true] {
+        assert_eq!(order(has_options), [1, 2]);
+        assert_eq!(rules::JobsArePlacedByTimestamp.broken_in(|| order(has_options)), [2, 1]);
+    }
+}
