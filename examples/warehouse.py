@@ -46,12 +46,16 @@ class Dock:
 def submit(tx, dock, job):
     """Every fifth job is a rush job. A job that is submitted twice is queued once."""
     priority = 1 if job.number % 5 == 0 else 0
-    dock.jobs.submit(tx, job, id=f"job-{job.number}", priority=priority, group=job.source.id, limit=2)
+    dock.jobs.submit(
+        tx, job, id=f"job-{job.number}", priority=priority, group=job.source.id, limit=2
+    )
 
 
 def claim_next(tx, dock):
     """Parks while there is no job, unless the dock closes."""
-    return tx.or_else(lambda tx: dock.jobs.claim(tx, LEASE), lambda tx: tx.check(not tx.read(dock.open)))
+    return tx.or_else(
+        lambda tx: dock.jobs.claim(tx, LEASE), lambda tx: tx.check(not tx.read(dock.open))
+    )
 
 
 def fill(tx, job):

@@ -87,7 +87,7 @@ async fn jobs_in_every_state_come_back_from_a_backup_and_from_a_dump() {
     rig.tessel(&["backup", text(&backup)]).ok();
     fs::write(&dump, rig.tessel(&["dump"]).ok()).unwrap();
     for file in [backup, dump] {
-        let up = Up::with_flags(&file.with_extension("restored"), 1, &["--from", text(&file)]);
+        let up = Up::with_flags(&file.with_extension("restored"), 1, &["--restore", text(&file)]);
         let address = &up.addresses()[0];
         assert_eq!(listed(address), listed(&rig.cluster.addresses()[0]));
         let worker = Tessel::connect(address.as_str()).await.unwrap();

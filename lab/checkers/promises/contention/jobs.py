@@ -19,11 +19,17 @@ LONGEST = 1.0
 QUIET = 8 * LONGEST
 #: The loads of which some call must succeed.
 LOADS = {"offer", "claim_job", "settle", "arm", "disarm", "receive"}
+VERBS = ["offered", "claimed", "finished", "put off", "withdrawn", "overlapped"]
+VERBS += ["armed", "cancelled", "received"]
+#: The groups, each of which has one job out at most.
+GROUPS = ["a", "b", "c", "d"]
 
 
 def make(tx, hosts):
     return {
         "queue": tx.work_queue(TRIES, host=hosts[0]),
+        # The lease of each group's latest claim.
+        "latest": {group: tx.var(None, host=hosts[-1]) for group in GROUPS},
         # The second target is often full, so that its timers have to wait for room.
         "targets": [tx.bag(host=hosts[1 % len(hosts)]), tx.queue(2, host=hosts[2 % len(hosts)])],
     }
@@ -60,14 +66,35 @@ def scheduler(worker):
 
     def offer(tx, seen, rng):
         seen["offered"] = seen["id"]
-        if rng.random() < 0.3:
+        if (chance := rng.random()) < 0.2:
             things["queue"].put_later(tx, seen["id"], span(rng))
-        else:
+        elif chance < 0.4:
             things["queue"].put(tx, seen["id"])
+        else:
+            options = {
+                "id": rng.choice([None, seen["id"]]),
+                "priority": rng.randint(-1, 1),
+                "group": rng.choice([None, *GROUPS]),
+                "due": rng.choice([None, span(rng)]),
+            }
+            return seen["id"], things["queue"].submit(tx, seen["id"], **options)
+        return None
+
+    def revise(tx, seen, rng, job, id):
+        if (chance := rng.random()) < 0.3:
+            things["queue"].set_priority(tx, id, 2)
+        elif chance < 0.6:
+            things["queue"].reschedule(tx, id, span(rng))
+        elif things["queue"].cancel(tx, id):
+            seen["withdrawn"] = job
 
     def claim_job(tx, seen, rng):
         if claim := claim_next(tx, things, span(rng)):
             seen["claimed"] = [claim.job, claim.tries]
+            if latest := things["latest"].get(things["queue"].job(tx, claim.id).group):
+                if (lease := latest.read(tx)) and lease.expires(tx):
+                    seen["overlapped"] = claim.job
+                latest.write(tx, claim.lease)
         return claim
 
     def settle(tx, seen, rng, claim):
@@ -75,8 +102,13 @@ def scheduler(worker):
             if (chance := rng.random()) < 0.6:
                 claim.lease.finish(tx)
                 seen["finished"] = [claim.job, claim.tries]
-            elif chance < 0.8:
+            elif chance < 0.7:
                 claim.lease.put_back(tx, span(rng))
+            elif chance < 0.8:
+                claim.lease.fail(tx, "jammed", span(rng) / 2)
+            elif chance < 0.87:
+                claim.lease.put_off(tx, span(rng))
+                seen["put off"] = [claim.job, claim.tries]
             else:
                 claim.lease.extend(tx, span(rng))
 
@@ -97,8 +129,9 @@ def scheduler(worker):
             seen["received"] = item
 
     def work_on_jobs():
-        if random.random() < 0.4:
-            perform(offer)
+        if random.random() < 0.4 and (offered := perform(offer)) and random.random() < 0.3:
+            sleep(random.random() / 30)
+            perform(revise, *offered)
         if claim := perform(claim_job):
             for _ in range(random.randint(0, 2)):
                 sleep(random.random() / 30)
@@ -144,7 +177,7 @@ def effects(record):
     done = defaultdict(list)
     for call, receipt in record.final["receipts"].items():
         attempt = record.attempts.get(f"{call}.{receipt - RECEIPT}", {})
-        for verb in ("offered", "claimed", "finished", "armed", "cancelled", "received"):
+        for verb in VERBS:
             if verb in attempt:
                 done[verb].append(attempt[verb])
     for verb, left in record.final.get("jobs", {}).items():
@@ -155,10 +188,20 @@ def effects(record):
 
 
 def jobs(record):
-    """A job is claimed try after try. Its last claim finishes it, or it ends as a dead letter."""
+    """A job is claimed try after try. Its last claim finishes it, or it ends as a dead letter.
+
+    A claim that is put off does not count, and a job that is cancelled has no other end.
+    """
     done, tries, ends = effects(record), defaultdict(list), defaultdict(list)
-    for job, number in done["claimed"]:
-        tries[job].append(number)
+    claims = Counter(map(tuple, done["claimed"]))
+    claims.subtract(map(tuple, done["put off"]))
+    for (job, number), count in claims.items():
+        tries[job] += [number] * count
+        if count < 0:
+            yield f"{job} was put off more often than it was claimed"
+    for job in done["overlapped"]:
+        yield f"{job} was claimed while another of its group was out"
+    withdrawn = Counter(done["withdrawn"])
     for job, number in [*done["finished"], *((job, TRIES) for job in done["dead"])]:
         ends[job].append(number)
     offered = set(done["offered"])
@@ -168,7 +211,7 @@ def jobs(record):
             yield f"{job} was never put in the work queue"
         elif sorted(tries[job]) != list(range(1, last + 1)) or last > TRIES:
             yield f"{job} was claimed with the tries {sorted(tries[job])}"
-        elif ends[job] != [last]:
+        elif ends[job] + [last] * withdrawn[job] != [last]:
             yield f"{job} was claimed {last} times, and ended with the tries {ends[job]}"
 
 

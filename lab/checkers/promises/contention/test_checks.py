@@ -219,6 +219,16 @@ PLANTED = {
     "a lost lease that finishes": (jobs.jobs, *(tried(1, 2, finished=[n]) for n in (2, 1))),
     "a try given twice": (jobs.jobs, tried(1, 2, finished=[2]), tried(2, 2, finished=[2])),
     "an early dead letter": (jobs.jobs, tried(1, 2, 3, dead=["j"]), tried(1, 2, dead=["j"])),
+    "a cancelled job that is finished": (
+        jobs.jobs,
+        tried(1, withdrawn=["j"]),
+        tried(1, finished=[1], withdrawn=["j"]),
+    ),
+    "two of a group out": (
+        jobs.jobs,
+        tried(1, finished=[1]),
+        tried(1, finished=[1], overlapped=["j"]),
+    ),
     "a lost timer": (jobs.timers, scheduled(ARM, received=["i"]), scheduled(ARM)),
     "a cancelled timer that fires": (
         jobs.timers,
