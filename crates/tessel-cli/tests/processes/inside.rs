@@ -202,8 +202,8 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
             it.matches("tessel_queue_depth{").count() == 3 && it.contains("tessel_jobs{")
         })
     });
-    assert_eq!(metric(&metrics, r#"tessel_jobs{queue="picks",state="delayed"}"#), 1.0);
-    assert_eq!(metric(&metrics, r#"tessel_oldest_job_seconds{queue="picks"}"#), 0.0);
+    assert_eq!(metric(&metrics, r#"tessel_jobs{queue="picks",state="delayed"}"#), Some(1.0));
+    assert_eq!(metric(&metrics, r#"tessel_oldest_job_seconds{queue="picks"}"#), Some(0.0));
     let page: serde_json::Value =
         serde_json::from_str(&get(&cluster.nodes()[0], "/state").1).unwrap();
     assert_eq!(page["work_queues"][0]["delayed"], 1);

@@ -36,8 +36,7 @@ async fn fill(worker: &Tessel) {
 }
 
 /// Each listed job's id, state and reason.
-fn listed(address: &str) -> Value {
-    let list = tessel(&["jobs", "list", "jobs", "--json", "--address", address]).json();
+fn listed(list: Value) -> Value {
     list["jobs"]
         .as_array()
         .unwrap()
@@ -89,7 +88,8 @@ async fn jobs_in_every_state_come_back_from_a_backup_and_from_a_dump() {
     for file in [backup, dump] {
         let up = Up::with_flags(&file.with_extension("restored"), 1, &["--restore", text(&file)]);
         let address = &up.addresses()[0];
-        assert_eq!(listed(address), listed(&rig.cluster.addresses()[0]));
+        let list = ["jobs", "list", "jobs", "--json", "--address", address];
+        assert_eq!(listed(tessel(&list).json()), listed(rig.tessel(&list[..4]).json()));
         let worker = Tessel::connect(address.as_str()).await.unwrap();
         let jobs: TWorkQueue<TCounter> = worker.lookup("jobs").await.unwrap();
         let change = async |tx: &Tx| {

@@ -93,7 +93,7 @@ impl Mix {
             };
             tessel.atomically(body).await
         };
-        let batches = stream::iter((0..self.backlog).step_by(LOAD_JOBS)).map(|first| batch(first));
+        let batches = stream::iter((0..self.backlog).step_by(LOAD_JOBS)).map(&batch);
         Ok(batches.buffer_unordered(LOAD_CALLS).try_collect().await?)
     }
 }
