@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::deferred::{TakeFirst, Unmet, Update};
 use crate::fields::Expected;
 use crate::inspect::{Inspect, Inspection};
-use crate::jobs::{About, JobKey, Question, Report, dead_letters_of};
+use crate::jobs::{About, JobKey, Offer, Question, Report, dead_letters_of};
 use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
@@ -254,7 +254,7 @@ impl Seen {
                 Some(ReadCondition::Version(key.var.at(index), Timestamp(index)))
             }
             (Found::Jobs(report), _) => Some(match **report {
-                Report::Next(index, version, _) => {
+                Report::Next(Offer { index, version, .. }) => {
                     ReadCondition::Version(key.var.at(index), version)
                 }
                 _ => ReadCondition::Version(key, self.version),

@@ -54,12 +54,26 @@ impl<'a> QueueView<'a> {
 
     /// The answer that offers the job at `index`.
     pub fn offer(&self, index: u64) -> Found {
+        if self.is_own(index) {
+            return Found::Jobs(Report::Own(index).into());
+        }
         let value = match self.stored.cell(index).map(|cell| &cell.content) {
-            Some(Content::Value(record)) => Some(record),
-            _ => self.stored.items.get(&index),
+            Some(Content::Value(record)) => record.clone(),
+            _ => self.stored.items.get(&index).cloned().unwrap_or_default(),
         };
-        let (version, value) = (self.stored.version(index), value.cloned().unwrap_or_default());
-        Found::Jobs(Report::Next(index, version, value).into())
+        let room = self.bag.jobs().job(index).and_then(|job| {
+            let group = job.group_index()?;
+            let own = self.bag.jobs().out(group) - self.stored.jobs().out(group);
+            Some((group, i64::from(job.limit) - 1 - own))
+        });
+        Found::Jobs(
+            Report::Next(Offer { index, version: self.stored.version(index), value, room }).into(),
+        )
+    }
+
+    /// Whether the attempt has itself written the job at `index`.
+    pub fn is_own(&self, index: u64) -> bool {
+        self.question.own.iter().any(|it| it.0 == index)
     }
 
     /// A version since which the job at `index` could have been claimed.

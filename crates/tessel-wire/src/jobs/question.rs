@@ -87,14 +87,27 @@ pub enum Cursor {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    /// The index of a record or a plain item, with the version and the value that are stored there.
-    Next(u64, Timestamp, Value),
+    Next(Offer),
+    /// The next job is the one that the attempt has itself written at this index. A job that another commit
+    /// puts meanwhile would come before it, so this answer relies on the head.
+    Own(u64),
     Item(Value),
     /// There is no such job or item.
     Nothing,
     Counts(Counts),
     /// Each job as a record, and where the next page starts.
     Page(Vec<(Listed, Value)>, Option<Cursor>),
+}
+
+/// A job that is reserved for a claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The index of a record or a plain item, with the version and the value that are stored there.
+    pub index: u64,
+    pub version: Timestamp,
+    pub value: Value,
+    /// The index of its group, and the most that may be stored there when the claim commits.
+    pub room: Option<(u64, i64)>,
 }
 
 /// What a listed job is stored as.
@@ -148,9 +161,9 @@ impl Report {
 
     pub fn values(&self) -> impl Iterator<Item = &Value> {
         let (one, many) = match self {
-            Self::Next(.., value) | Self::Item(value) => (Some(value), &[][..]),
+            Self::Next(Offer { value, .. }) | Self::Item(value) => (Some(value), &[][..]),
             Self::Page(jobs, _) => (None, &jobs[..]),
-            Self::Nothing | Self::Counts(_) => (None, &[][..]),
+            Self::Own(_) | Self::Nothing | Self::Counts(_) => (None, &[][..]),
         };
         one.into_iter().chain(many.iter().map(|(_, record)| record))
     }

@@ -43,10 +43,12 @@ pub struct Job<'a> {
 pub enum Stage {
     #[default]
     Ready,
-    /// A job that backs off after a failure still counts as out, so that its group stays in order.
+    /// A job that backs off after a failure still counts as out, so that its group stays in order. If it
+    /// was put back from its last try, it `dies` when it is due.
     Delayed {
         due: Schedule,
         is_out: bool,
+        dies: bool,
     },
     Leased {
         ends: Schedule,
@@ -105,7 +107,7 @@ impl Stage {
     pub fn waiting(due: Schedule, is_out: bool) -> Self {
         match due {
             Schedule::Unstarted(_, Duration::ZERO) => Self::Ready,
-            due => Self::Delayed { due, is_out },
+            due => Self::Delayed { due, is_out, dies: false },
         }
     }
 
@@ -164,7 +166,7 @@ impl<'a> Job<'a> {
         let job = if is_last_try { Self::new(item) } else { Self::of_item(0, item) };
         let stage = match is_last_try || job.tries > 0 {
             true => Stage::Leased { ends: schedule, lease: 0, is_last_try },
-            false => Stage::Delayed { due: schedule, is_out: false },
+            false => Stage::Delayed { due: schedule, is_out: false, dies: false },
         };
         (is_last_try || target == bag).then_some(Self { stage, ..job })
     }
@@ -257,6 +259,10 @@ impl<'a> Job<'a> {
                 place: (Timestamp::NEVER, 0),
                 ..self
             },
+            Ending::Fail { reason, delay, doubles: false } if is_last_try && !delay.is_zero() => {
+                let due = Schedule::Unstarted(Span::Delay, delay);
+                Self { stage: Stage::Delayed { due, is_out: false, dies: true }, reason, ..self }
+            }
             Ending::Fail { reason, .. } if is_last_try => {
                 Self { stage: Stage::Dead { letter: 0 }, reason, ..self }
             }
@@ -279,6 +285,9 @@ impl<'a> Job<'a> {
     /// What is left of a job whose stage has [ended by itself](Stage::end).
     pub fn lapsed(self) -> Option<Self> {
         match self.stage {
+            Stage::Delayed { dies: true, .. } => {
+                Some(Self { stage: Stage::Dead { letter: 0 }, ..self })
+            }
             Stage::Ready | Stage::Delayed { .. } => Some(Self { stage: Stage::Ready, ..self }),
             Stage::Leased { .. } => {
                 self.after(Ending::Fail { reason: RAN_OUT, delay: Duration::ZERO, doubles: false })

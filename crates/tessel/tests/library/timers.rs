@@ -159,7 +159,7 @@ async fn a_lease_that_no_longer_exists_is_lost() {
         let jobs = there.work_queue(2).await.unwrap();
         here.atomically(async |tx| jobs.put(tx, 1_u32)).await.unwrap();
         let mut id = claim(&here, &jobs, NEVER).await.lease.id().to_string();
-        id.push_str("999");
+        id.insert_str(id.rfind(':').unwrap(), "999");
         let lease = tessel::binding::adopt(&here, id.parse().unwrap()).cast::<Lease>().unwrap();
         assert!(is_lost(&here, &lease).await);
     })

@@ -1,7 +1,6 @@
 //! Work queues: the leases that a call presumes, and the jobs and clients of format 0.2.
 
 use std::cell::{Cell, RefCell};
-use std::future::pending;
 use std::rc::Rc;
 
 use tessel_sim::{Hardware, rules};
@@ -20,7 +19,9 @@ fn transact<T: 'static>(
     let ended = Rc::new(RefCell::new(None));
     let result = ended.clone();
     world.spawn(0, async move |context| {
-        result.replace(Some(context.worker.atomically(&body, pending()).await.result));
+        let call =
+            context.call_with_timer_events(async |tx: &Tx, _: &_| body(tx).await, ms(20_000));
+        result.replace(Some(call.await));
     });
     world.run_until("the call to end", |_| ended.borrow().is_some()).unwrap();
     ended.take().unwrap().unwrap()

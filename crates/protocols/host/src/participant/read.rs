@@ -312,6 +312,9 @@ impl Participant {
                 let queue = variable.and_then(|it| QueueView::new(ask.key.var, it, question));
                 let Some(queue) = queue.filter(|it| !it.bag.is_empty()) else { return Ok(None) };
                 let index = policy.choose_job(ask, &queue.bag, view)?;
+                if queue.is_own(index) {
+                    return Ok(None);
+                }
                 block_if_taken(ask.key.var.at(index), view)?;
                 block_if(
                     awaits_earlier_job(ask.key.var.at(index), &queue.bag, view.intents),

@@ -73,6 +73,11 @@ impl Jobs {
         Some(index.cast_unsigned())
     }
 
+    /// How many jobs of the group with this index are out.
+    pub fn out(&self, group: u64) -> i64 {
+        self.order.groups.get(&group).map_or(0, |it| it.out().cast_signed())
+    }
+
     pub(crate) fn is_unwritten(&self) -> bool {
         self.tally == ZERO
     }

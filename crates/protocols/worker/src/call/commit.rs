@@ -201,6 +201,9 @@ fn add_conditions(attempt: &Attempt, parts: &mut Parts) {
         let conditions = conditions.map(|condition| attempt.view.weaken(condition));
         parts.entry(host).or_default().conditions.extend(conditions);
     }
+    for &room in &attempt.job_use.rooms {
+        parts.entry(room.key().host()).or_default().conditions.push(room);
+    }
     for (&key, &bounds) in &attempt.presumed {
         parts.entry(key.host()).or_default().conditions.push(ReadCondition::Within(key, bounds));
     }

@@ -9,7 +9,7 @@ use tessel_state::{ArmedTimers, QueueView, Surroundings, Variable};
 use tessel_wire::deferred::Returned;
 use tessel_wire::jobs::*;
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Bounds, Format, Found, Key, Timestamp, Value, VarId, Want};
+use tessel_wire::{Bounds, Format, Found, Key, ReadCondition, Timestamp, Value, VarId, Want};
 
 use crate::attempt::{Attempt, Halt, each};
 use crate::small_map::SmallMap;
@@ -29,6 +29,9 @@ pub struct JobUse {
     granted: SmallMap<Key, u64>,
     /// The leases that it presumes to be held, and that must be checked before the body is told anything.
     pub presumed: Vec<Key>,
+    /// The commit's conditions that each group which it has claimed from has room. A job that the attempt has
+    /// also ended leaves no other sign of having been out.
+    pub rooms: Vec<ReadCondition>,
 }
 
 impl JobUse {
@@ -133,16 +136,23 @@ impl Attempt {
         terms: LeaseTerms,
     ) -> Result<Option<Returned>, Halt> {
         self.settle_endings(bag)?;
-        let Report::Next(index, _, stored) = self.ask_about(bag.head(), About::Next)? else {
-            return Ok(None);
+        let (index, stored) = match self.ask_about(bag.head(), About::Next)? {
+            Report::Next(Offer { index, value, room, .. }) => {
+                let within = |(group, max)| {
+                    ReadCondition::Within(bag.at(group), Bounds { max, ..Bounds::ANY })
+                };
+                self.job_use.rooms.extend(room.map(within));
+                (index, value)
+            }
+            Report::Own(index) => (index, self.read(bag.at(index))?),
+            _ => return Ok(None),
         };
-        let own = self.changes.cell(bag.at(index)).map(|_| self.read(bag.at(index))).transpose()?;
         let (key, job) = match JobKey::of(index) {
             JobKey::Item => {
                 self.store_job(bag.at(index), None);
                 (bag.at(JobKey::Generated.at(index)), Some(Job::of_item(index, &stored)))
             }
-            _ => (bag.at(index), Job::of(own.as_ref().unwrap_or(&stored))),
+            _ => (bag.at(index), Job::of(&stored)),
         };
         let (record, claim) = job.ok_or(Error::WrongKind(key))?.claim(key, terms);
         self.changes.change_job(key, record);

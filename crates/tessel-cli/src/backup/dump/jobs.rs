@@ -54,7 +54,10 @@ pub fn line_of(key: Key, mut job: Job) -> Json {
         reason: job.reason.into(),
         remember_us: (WallTime(0) + job.remember).0,
         lease: job.stage.lease().map(|it| it.to_string()).unwrap_or_default(),
-        last_try: matches!(job.stage, Stage::Leased { is_last_try: true, .. }),
+        last_try: matches!(
+            job.stage,
+            Stage::Leased { is_last_try: true, .. } | Stage::Delayed { dies: true, .. }
+        ),
         backs_off: matches!(job.stage, Stage::Delayed { is_out: true, .. }),
     };
     let mut line = json!({ "in": key.var.to_string() });
@@ -111,7 +114,7 @@ impl Queues {
         let stage = match it.state.as_deref().unwrap_or(schedule.map_or("ready", |_| "delayed")) {
             "ready" | "dead" if schedule.is_some() => bail!("a ready or dead job has no time"),
             "ready" => Stage::Ready,
-            "delayed" => Stage::Delayed { due: end()?, is_out: it.backs_off },
+            "delayed" => Stage::Delayed { due: end()?, is_out: it.backs_off, dies: it.last_try },
             "leased" => {
                 let lease = it.lease.parse().context("`lease` is not the number of a lease")?;
                 ensure!(!matches!(end()?, tessel_wire::Schedule::At(_)), "a lease has `lease_us`");

@@ -149,7 +149,8 @@ impl<W: Write> Writer<W> {
             Stage::Ready => {
                 return self.line(json!({ "in": bag.to_string() }), Some(Content::Value(item)));
             }
-            Stage::Leased { ends, is_last_try: true, .. } => {
+            Stage::Leased { ends, is_last_try: true, .. }
+            | Stage::Delayed { due: ends, dies: true, .. } => {
                 (ends, dead_letters_of(bag), job.payload())
             }
             Stage::Leased { ends: due, .. } | Stage::Delayed { due, .. } => (due, bag, item),
