@@ -26,10 +26,10 @@ type Receipt struct {
 }
 
 type Dock struct {
-	Jobs tessel.WorkQueue[*Job] `tessel:"jobs"`
-	Receipts tessel.Bag[Receipt] `tessel:"receipts"`
-	Present  tessel.Counter      `tessel:"present"`
-	Open     tessel.Var[bool]    `tessel:"open"`
+	Jobs     tessel.WorkQueue[*Job] `tessel:"jobs"`
+	Receipts tessel.Bag[Receipt]    `tessel:"receipts"`
+	Present  tessel.Counter         `tessel:"present"`
+	Open     tessel.Var[bool]       `tessel:"open"`
 }
 
 // arrive waits for the dock, and reports for work.

@@ -26,14 +26,11 @@ public final class Picker {
 
   record Receipt(Job job, String picker, boolean filled) {}
 
-  record Dock(
-      TWorkQueue<Job> jobs,
-      TBag<Receipt> receipts,
-      TCounter present,
-      TVar<Boolean> open) {
+  record Dock(TWorkQueue<Job> jobs, TBag<Receipt> receipts, TCounter present, TVar<Boolean> open) {
     /** Parks while there is no job, unless the dock has closed. */
     Claim<Job> claim(Tx tx) {
-      return tx.orElse(_ -> jobs.claim(tx, Duration.ofSeconds(2)), _ -> open.read(tx) ? tx.retry() : null);
+      return tx.orElse(
+          _ -> jobs.claim(tx, Duration.ofSeconds(2)), _ -> open.read(tx) ? tx.retry() : null);
     }
 
     void pick(Tx tx, Claim<Job> claim) {
