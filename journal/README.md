@@ -17,6 +17,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | [host-split](host-split.md) | separating a host's commit kernel from its scheduler | current |
 | [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go | current |
 | [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first | current |
+| [work-queues](work-queues.md) | priorities, ids and groups as cells of a bag, and a comparison with `SKIP LOCKED` | current |
 | [hot-data](hot-data.md) | what ordered queues, a rush queue, a setting and records cost dispatch | current |
 | [deferred-operations](deferred-operations.md) | takes and additions that the host runs, standing claims, and the look at a rush queue | current |
 | [copies-and-counter-fields](copies-and-counter-fields.md) | a setting that costs no message, and stock in records that moves by escrow | current |

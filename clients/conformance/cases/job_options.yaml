@@ -94,6 +94,22 @@
     - do: [snapshot, [list, [work-queue.page, $jobs, ready, [item, $page, 1], 2], [work-queue.counts, $jobs]]]
       gives: [[[[c, ready, 3, 0, g, 0, false, null]], null], [3, 1, 0, 0]]
 
+- case: a queue can be used in every way by the transaction that creates it
+  steps:
+    - tx:
+        - do
+        - [let, jobs, [new.work_queue, 1]]
+        - [work-queue.submit, $jobs, 1, { id: a, group: g }]
+        - [work-queue.submit, $jobs, 2, { id: b, group: g }]
+        - [work-queue.submit, $jobs, 3, { id: c }]
+        - [work-queue.cancel, $jobs, c]
+        - [lease.fail, [item, [work-queue.claim, $jobs, [seconds, 3600]], 0], jammed, [seconds, 1]]
+        - [let, claim, [work-queue.claim, $jobs, [seconds, 3600]]]
+        - [list, [work-queue.counts, $jobs], [work-queue.job, $jobs, missing]]
+      gives: [[0, 0, 1, 1], null]
+    - { tx: [do, [lease.finish, [item, $claim, 0]], [work-queue.counts, $jobs]], gives: [0, 0, 0, 1] }
+    - { tx: [work-queue.job, $jobs, a], gives: [a, dead, 1, 0, g, 1, false, jammed] }
+
 - case: a job's options are checked
   steps:
     - tx: [let, jobs, [new.work_queue, 1]]

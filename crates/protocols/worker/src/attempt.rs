@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use tessel_wire::fields::Expected;
+use tessel_wire::jobs::{JobKey, TALLY};
 use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limits};
 
 use super::changes::{Change, Changes};
@@ -163,7 +164,12 @@ impl Attempt {
         let content = match self.changes.created(key.var) {
             Some(Shape::One(content)) => (key.index == 0).then_some(content),
             Some(Shape::Array { len, fill }) => (key.index < *len).then_some(fill),
-            Some(Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. }) => {
+            Some(Shape::Bag) => match JobKey::of(key.index) {
+                JobKey::Generated | JobKey::Named => Some(&*EMPTY),
+                JobKey::Item if key.index > TALLY => None,
+                _ => Some(const { &Content::Count(0) }),
+            },
+            Some(Shape::BoundedBag { .. } | Shape::Queue { .. }) => {
                 (key.index == 0).then_some(const { &Content::Count(0) })
             }
             Some(table @ (Shape::Table | Shape::RecordTable))

@@ -199,7 +199,8 @@ async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
     let all = || cluster.nodes().iter().map(|node| get(node, "/metrics").1).collect::<String>();
     let metrics = eventually("each queue is reported once", || {
         Some(all()).filter(|it| {
-            it.matches("tessel_queue_depth{").count() == 3 && it.contains("tessel_jobs{")
+            // The dead letters are a queue too.
+            it.matches("tessel_queue_depth{").count() == 4 && it.contains("tessel_jobs{")
         })
     });
     assert_eq!(metric(&metrics, r#"tessel_jobs{queue="picks",state="delayed"}"#), Some(1.0));

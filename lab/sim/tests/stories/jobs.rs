@@ -158,14 +158,16 @@ fn jobs_with_no_record_are_listed_and_changed_by_their_ids() {
     assert_eq!((&claims[..2], &claims[2].0, &claims[3].0), (&expected[..], &job(1), &job(4)));
 }
 
+fn hold_decisions(world: &mut World) {
+    world.hold(|it| matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_))));
+}
+
 #[test]
 fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
     let order = |has_options: bool| {
         let (mut world, queue) = queue_in(Format::NEWEST);
         counts(&mut world, queue);
-        world.hold(|it| {
-            matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
-        });
+        hold_decisions(&mut world);
         for number in [1, 2] {
             transact(&mut world, async move |tx| {
                 if number == 1 {
@@ -187,4 +189,55 @@ fn a_job_whose_decision_comes_late_keeps_the_place_of_its_commit() {
         assert_eq!(order(has_options), [1, 2]);
         assert_eq!(rules::JobsArePlacedByTimestamp.broken_in(|| order(has_options)), [2, 1]);
     }
+}
+
+async fn submit_to_group(queue: WorkQueue, tx: &Tx, number: u8, priority: i32) -> Result<(), Stop> {
+    let options = JobOptions { priority, group: Some("aisle".into()), ..Default::default() };
+    queue.submit(tx, &job(number), &options).await.map(drop)
+}
+
+/// What a claim gets, if it starts while decisions are held and they then arrive.
+fn claimed_across_release(mut world: World, queue: WorkQueue) -> Option<u8> {
+    let claimed = Rc::new(Cell::new(None));
+    let result = claimed.clone();
+    world.spawn(0, async move |context| {
+        let claim = async |tx: &Tx, _: &_| queue.claim(tx, HOUR).await;
+        let claim = context.call_with_timer_events(claim, ms(20_000)).await;
+        result.set(claim.map(|it| it.job.bytes()[0]));
+    });
+    world.run_for(ms(100));
+    world.release();
+    world.run_for(ms(1_000));
+    claimed.get()
+}
+
+#[test]
+fn a_job_does_not_overtake_an_undecided_one_of_its_group() {
+    let first = || {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        hold_decisions(&mut world);
+        transact(&mut world, async move |tx| {
+            tx.write(A.var.at(101), job(1))?;
+            submit_to_group(queue, tx, 1, 0).await
+        });
+        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 0).await);
+        claimed_across_release(world, queue)
+    };
+    assert_eq!([first(), rules::GroupsAwaitEarlierJobs.broken_in(first)], [Some(1), Some(2)]);
+}
+
+#[test]
+fn an_undecided_claim_keeps_its_place_in_its_group() {
+    let second = || {
+        let (mut world, queue) = queue_in(Format::NEWEST);
+        transact(&mut world, async move |tx| submit_to_group(queue, tx, 1, 0).await);
+        hold_decisions(&mut world);
+        transact(&mut world, async move |tx| {
+            tx.write(A.var.at(101), job(1))?;
+            queue.claim(tx, HOUR).await
+        });
+        transact(&mut world, async move |tx| submit_to_group(queue, tx, 2, 1).await);
+        claimed_across_release(world, queue)
+    };
+    assert_eq!([second(), rules::GroupsUseEscrow.broken_in(second)], [None, Some(2)]);
 }

@@ -1,0 +1,63 @@
+# Work queues with priorities, ids and groups
+
+## The problem
+
+A work queue was a bag, and a lease was a timer that would put the job back. A user who wanted priorities,
+cancelling and order for each customer needed 40 lines of side tables, and got half the rate of PostgreSQL.
+Leased and delayed jobs could not be seen, a lapsed lease lost its place, and every claim used up a try.
+
+## Where the state lives
+
+| option | for | against |
+| --- | --- | --- |
+| Side tables, in the library | The hosts do not change. | Every claim writes the same index, so claims conflict. |
+| A new shape | It has no past to respect. | A queue of format 0.2 must be copied into it while its handles and leases are in use. Reserving, parking and standing claims would be written twice. |
+| **More cells in the queue's bag** | An old queue is already a new queue with no records. The head still counts what can be claimed, so waiting and waking are unchanged. | A job may be a plain item, a timer or a record, and counts and pages must cover all three. |
+
+Only cells are logged: a record for each job, a cell for each lease, and a tally whose version covers them all.
+The indexes by rank, by group and by deadline are derived as the cells change. So rollbacks, snapshots and
+restores needed no new code, and the indexes are persistent maps, which a snapshot shares without copying.
+
+A claim names no job. The host chooses one as it prepares the commit, in logarithmic time. A finish names only its
+lease, and the worker presumes that the lease is held, so each takes one round trip. Two writes conflict only if they
+are to the same job. A group's limit is kept by escrow, as a counter's bounds are.
+
+A generated id and a lease are used once, so they leave no tombstone. A given id may come back, so its cell is a table's.
+
+## Order
+
+A job's place is the timestamp of its commit. The [decider](decider.md) would give the same order, but only one host
+of a transaction can decide, so two queues on two hosts would conflict. With timestamps, a decision may arrive late and
+put a job ahead of others that are already there. So a claim passes over a group while an undecided transaction may
+still put an earlier job in it. Outside groups it does not wait, and a job can be overtaken until its decision arrives.
+
+Among groups whose first jobs have equal priority, the one that has waited longest goes first. The time of a group's
+last claim is not stored, since that would add a write to every claim. A restart may therefore change whose turn it is.
+
+## Format 0.2
+
+Until an upgrade is finalised, leases are timers as before, and those leases run on afterwards. A client of 0.2 can
+claim only plain items. When one asks after the upgrade, the host turns the next record into an item, and that job
+loses its id, priority and group. Showing each record under an item's key as well would have kept them, but every
+conflict check would then have had two names for one job.
+
+## What the model found
+
+The simulator replays each history against a plain list of jobs. It found three faults in the first version:
+
+- A job that was put back with a delay on its last try died at once. It used to die when the delay ended.
+- A transaction could claim a job that it had just submitted, ahead of an earlier job of the same group.
+- A transaction that claimed a job and also ended it took no place by escrow, so it could pass the group's limit.
+
+The last two came from one wrong guess: that a transaction's net write to a job says all that the host must check.
+
+## Figures
+
+FIGURES
+
+## What it costs
+
+- A question to the host carries the transaction's own writes to that queue, so *n* claims in one transaction send
+  on the order of *n*² keys. `claim_later` asks nothing.
+- A claim in place passes over the jobs that other calls have reserved, one by one.
+- Counts and pages depend on the tally, so outside a snapshot they conflict with every change to the queue.
