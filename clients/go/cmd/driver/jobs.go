@@ -10,7 +10,7 @@ type workQueue = tessel.WorkQueue[any]
 
 func submit(tx *tessel.Tx, queue workQueue, job, given any) (any, error) {
 	var options tessel.JobOptions
-	entries, _ := given.(map[string]any)
+	entries, _ := given.(map[any]any)
 	for name, value := range entries {
 		number, _ := value.(int64)
 		switch name {

@@ -54,7 +54,8 @@ pub enum JobKey {
 }
 
 impl JobKey {
-    const BITS: u32 = 60;
+    /// How many bits a number within a range has.
+    pub const BITS: u32 = 60;
     /// This bit is set in the numbers that workers draw. A plain item's number is its index.
     pub const DRAWN: u64 = 1 << (Self::BITS - 1);
 

@@ -8,17 +8,18 @@
 //! - A given id may come and go any number of times, so its cell is a table's, and leaves a tombstone.
 //!   A generated id and a lease come once and go once, so they leave nothing.
 
+mod numbered;
 mod order;
 mod turns;
 
 use std::iter::once;
 use std::sync::LazyLock;
 
-use imbl::OrdMap;
 use tessel_wire::jobs::{Job, JobKey, TALLY};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId};
 
+use self::numbered::Numbered;
 pub use self::order::{Order, TimerClock};
 pub use self::turns::Candidate;
 use crate::behaviour::value_of;
@@ -37,17 +38,17 @@ pub(crate) static NO_JOBS: LazyLock<Jobs> = LazyLock::new(Jobs::default);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Jobs {
     tally: Cell,
-    generated: OrdMap<u64, Cell>,
+    generated: Numbered,
     pub(crate) named: Table,
-    leases: OrdMap<u64, Cell>,
+    leases: Numbered,
     order: Order,
 }
 
 impl Default for Jobs {
     fn default() -> Self {
-        let (generated, leases, order) = Default::default();
+        let [generated, leases] = [JobKey::Generated, JobKey::Lease].map(Numbered::new);
         let named = Table::new(Shape::Table, UNWRITTEN);
-        Self { tally: ZERO.clone(), generated, named, leases, order }
+        Self { tally: ZERO.clone(), generated, named, leases, order: Order::default() }
     }
 }
 
@@ -69,7 +70,7 @@ impl Jobs {
 
     /// The index of the job that this lease is on, if it is held.
     pub fn leased(&self, lease: u64) -> Option<u64> {
-        let Content::Count(index) = self.leases.get(&lease)?.content else { return None };
+        let Content::Count(index) = self.leases.get(lease)?.content else { return None };
         Some(index.cast_unsigned())
     }
 
@@ -85,9 +86,9 @@ impl Jobs {
     pub(crate) fn cell(&self, index: u64) -> Option<&Cell> {
         match JobKey::of(index) {
             JobKey::Item => (index == TALLY).then_some(&self.tally),
-            JobKey::Generated => Some(self.generated.get(&index).unwrap_or(&EMPTY)),
+            JobKey::Generated => Some(self.generated.get(index).unwrap_or(&EMPTY)),
             JobKey::Named => self.named.cell(index),
-            JobKey::Lease => Some(self.leases.get(&index).unwrap_or(&ZERO)),
+            JobKey::Lease => Some(self.leases.get(index).unwrap_or(&ZERO)),
             JobKey::Group => Some(self.order.groups.get(&index).map_or(&ZERO, |it| &it.out)),
         }
     }
@@ -97,9 +98,9 @@ impl Jobs {
         match JobKey::of(index) {
             JobKey::Item if index == TALLY => std::mem::swap(&mut self.tally, cell),
             JobKey::Item | JobKey::Group => return None,
-            JobKey::Generated => swap(&mut self.generated, index, cell, &EMPTY),
+            JobKey::Generated => self.generated.swap(index, cell, &EMPTY),
             JobKey::Named => self.named.swap_cell(index, cell)?,
-            JobKey::Lease => swap(&mut self.leases, index, cell, &ZERO),
+            JobKey::Lease => self.leases.swap(index, cell, &ZERO),
         }
         self.order.replace(index, cell, &new, self.tally.version);
         Some(())
@@ -113,14 +114,16 @@ impl Jobs {
     }
 
     pub(crate) fn mutations(self, var: VarId) -> Mutations {
-        let cells = once((TALLY, self.tally)).chain(self.generated).chain(self.leases);
+        let cells = once((TALLY, self.tally))
+            .chain(self.generated.into_entries())
+            .chain(self.leases.into_entries());
         // The first of a table's mutations would create it.
         let named = self.named.mutations(var).skip(1);
         Box::new(cells.map(move |(index, cell)| Mutation::Cell(var.at(index), cell)).chain(named))
     }
 
     pub(crate) fn weight(&self) -> usize {
-        let each = self.generated.get_max().map_or(0, |(_, last)| last.weight());
+        let each = self.generated.iter_from(0).next().map_or(0, |(_, sample)| sample.weight());
         self.generated.len() * each + self.named.weight()
     }
 
@@ -129,15 +132,8 @@ impl Jobs {
         if first >= NAMED {
             return self.named.scan(first, found);
         }
-        let rest = self.generated.range(first..);
-        scan_page(rest.map(|(&index, cell)| (index, cell.content.refs())), found).or(Some(NAMED))
-    }
-}
-
-fn swap(cells: &mut OrdMap<u64, Cell>, index: u64, cell: &mut Cell, unwritten: &Cell) {
-    let new = std::mem::replace(cell, unwritten.clone());
-    let old = if new == *unwritten { cells.remove(&index) } else { cells.insert(index, new) };
-    if let Some(old) = old {
-        *cell = old;
+        let rest = self.generated.iter_from(first);
+        scan_page(rest.map(|(position, cell)| (position, cell.content.refs())), found)
+            .or(Some(NAMED))
     }
 }
