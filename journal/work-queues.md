@@ -53,7 +53,35 @@ The last two came from one wrong guess: that a transaction's net write to a job 
 
 ## Figures
 
-FIGURES
+These are single runs on 8 cores of a machine that was busy with other work, so they differ by about a fifth from run to run.
+Each system had three copies. Each job took two commits: a claim, and then a finish that also submitted a new job.
+
+| system | waiting jobs | clients | jobs a second |
+| --- | --- | --- | --- |
+| `tessel bench jobs`, with 10 priorities and 1,000 groups | 100,000 | 600 | 12,100 to 15,200 |
+| | 2 million | 600 | 8,800 to 10,600 |
+| | 5 million | 600 | 9,600 |
+| PostgreSQL 15 under `pgbench`, with 10 priorities and no groups | 100,000 | 16 | 1,800 |
+| | 100,000 | 64 | 5,300 |
+| | 100,000 | 200 | 4,400 |
+| | 100,000 | 600 | 1,900 |
+
+PostgreSQL had a partial index on `(priority DESC, id)` for the jobs with no lease, and ran these statements:
+
+```sql
+UPDATE work SET lease = now() + interval '1 hour', tries = tries + 1 WHERE id = (
+  SELECT id FROM work WHERE lease IS NULL ORDER BY priority DESC, id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id;
+WITH done AS (DELETE FROM work WHERE id = :id AND lease > now() RETURNING job)
+  INSERT INTO work (priority, grp, job) SELECT :p, :g, job FROM done;
+```
+
+Tessel's calls averaged 1.00 attempts, and with 5 million jobs the slowest took 94 ms. One host runs the whole queue,
+and its leader spent about 19 µs on each commit with the small backlog. That would limit a queue to about 26,000 jobs a second
+on such a core, where the target is 50,000.
+
+A large backlog was expected to cost nothing, but it costs about a third, much of it in cache misses. With 2 million jobs,
+finding records in a B-tree took 14% of the leader's time. In a table's trie it takes 6%, though the rate did not change by
+more than the noise. Finding the first job of a group takes 10%, and nothing else takes more than 3%.
 
 ## What it costs
 

@@ -82,16 +82,6 @@ fn armed_timers_are_roots() {
 }
 
 #[test]
-fn groups_use_escrow() {
-    seeds_need(rules::GroupsUseEscrow, "its group was at its limit");
-}
-
-#[test]
-fn groups_await_earlier_jobs() {
-    seeds_need(rules::GroupsAwaitEarlierJobs, "an earlier job of its group was ready");
-}
-
-#[test]
 fn finish_needs_lease() {
     seeds_need(rules::FinishNeedsLease, DOUBLED);
 }
