@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, JobCursor, JobState, Kind, Lease, Range, TArray, TBag, TBoundedBag,
-    TCounter, TMap, TOrderedMap, TQueue, TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar,
-    TWorkQueue, Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, JobCursor, JobState, Kind, Lease, Range,
+    TArray, TBag, TBoundedBag, TCounter, TMap, TOrderedMap, TQueue, TRecordMap, TSem, TSpreadArray,
+    TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 use tessel_wire::jobs::PAGE_JOBS;
 use tessel_wire::{ClusterMap, Shape, frame};

@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
-    AnyHandle, AnyMap, Attempt, DoubtId, Dynamic, Error, Handle, Kind, Outcome,
-    TArray, TBag, TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue,
-    TRecordMap, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
+    AnyHandle, AnyMap, Attempt, DoubtId, Dynamic, Error, Handle, Kind, Outcome, TArray, TBag,
+    TBoundedBag, TChan, TCopied, TCounter, TMVar, TMap, TOrderedMap, TQueue, TRecordMap, TSem,
+    TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx, binding,
 };
 
 use crate::bulk::found;
