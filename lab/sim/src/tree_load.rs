@@ -56,6 +56,7 @@ impl TreeLoad {
         }
         let (appended, is_over, calls) = Default::default();
         let load = Rc::new(Self { parts, appended, descends: dice.chance(0.3), is_over, calls });
+        world.expect_trees(load.trees());
         let keys = Vec::from_iter((0..SCATTERED).step_by(dice.pick(&[1, 20, 20, 20, 200, 8000])));
         load.complete(world, 0, TreeStep::Set(keys, true)).map(|()| load)
     }
@@ -159,7 +160,6 @@ impl TreeLoad {
     }
 
     fn begin(&self, context: &Context) -> usize {
-        context.history.borrow_mut().trees = self.trees();
         let mut calls = self.calls.borrow_mut();
         calls.push(TreeCall::new(context.number, context.now()));
         calls.len() - 1

@@ -29,12 +29,10 @@ tessel_base::rules! {
 
     // Trees.
 
-    /// A search checks that each page which it reaches has the entry in its span.
-    PagesShowTheirSpans,
     /// A range read relies on every leaf that overlaps the span which it reports.
     RangesRelyOnLeaves,
-    /// An insertion into an inbox relies on that inbox's label.
-    PostsRelyOnLabels,
+    /// Draining an inbox empties its label and its room, so that no insertion that is under way can commit there.
+    DrainsShutInboxes,
     /// A reader of an inbox checks that the entries which it has found account for all the room that is gone.
     InboxesAreWeighed,
     /// A call that is parked on a range reruns only if reading the range again gives other entries.

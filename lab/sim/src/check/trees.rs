@@ -112,9 +112,6 @@ pub(crate) fn judge(
     history: &History,
     (calm, workers): (Time, &[usize]),
 ) -> Verdict<Vec<&'static str>> {
-    if let Some(error) = calls.iter().find_map(|call| call.error.as_ref()) {
-        return Promise::Consistent.broken(format!("a call on the trees failed: {error}"));
-    }
     let (mut commits, mut readers, mut parked) = (Vec::new(), Vec::new(), Vec::new());
     let applied = BTreeMap::from_iter(
         history.commits.values().filter(|it| it.timestamp().is_some()).map(|it| (it.attempt, it)),
@@ -153,6 +150,9 @@ pub(crate) fn judge(
     if let Some(attempt) = parked.iter().find(|it| !it.fits(&mut set)) {
         return Promise::Woken
             .broken(format!("a call is still parked, though its keys have changed: {attempt:?}"));
+    }
+    if let Some(error) = calls.iter().find_map(|call| call.error.as_ref()) {
+        return Promise::Consistent.broken(format!("a call on the trees failed: {error}"));
     }
     let mut paths = vec!["tree: parked to the end"; parked.len()];
     for call in calls {

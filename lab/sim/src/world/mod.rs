@@ -232,6 +232,11 @@ impl World {
         self.history.borrow()
     }
 
+    /// Lets tasks use the trees in these tables, by calls that the usual checkers do not judge.
+    pub fn expect_trees(&mut self, trees: Vec<VarId>) {
+        self.history.borrow_mut().trees = trees;
+    }
+
     /// See [`History::has_few_last_chances`].
     pub(crate) fn excuse_lost_last_chances(&mut self, is_excused: bool) {
         self.history.borrow_mut().has_few_last_chances = is_excused;

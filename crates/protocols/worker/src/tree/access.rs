@@ -22,7 +22,7 @@ use super::page::{Page, ROOT, Span};
 use crate::attempt::Halt;
 use crate::snapshot::Source;
 use crate::tx::State;
-use crate::{Error, Stop, Tx, rules};
+use crate::{Error, Stop, Tx};
 
 /// A worker that has cached more inner pages than this forgets them all.
 const CACHED_PAGES: usize = 8192;
@@ -210,10 +210,8 @@ impl Pass<'_> {
             let Some(child) = unless_waiting(self.look(below))? else {
                 return Ok(Reached::Unfetched(page.level - 1, page.gap(after)));
             };
-            let fits = |child: &Arc<Page>| {
-                child.level + 1 == page.level
-                    && (probe.is_in(&child.span) || !rules::PagesShowTheirSpans.kept())
-            };
+            let fits =
+                |child: &Arc<Page>| child.level + 1 == page.level && probe.is_in(&child.span);
             let Some(child) = child.filter(fits) else {
                 return Err(self.found_stale([cell, below]));
             };

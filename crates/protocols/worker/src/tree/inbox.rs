@@ -116,11 +116,11 @@ impl Mail {
             attempt.deduct(room_of(label_of(cell)), weight(&entry))?;
         }
         for (label, room, cells) in self.drained {
-            attempt.take(room_of(label), room)?;
-            cells
-                .into_iter()
-                .chain([label])
-                .try_for_each(|it| attempt.write(it, Value::default()))?;
+            cells.into_iter().try_for_each(|cell| attempt.write(cell, Value::default()))?;
+            if rules::DrainsShutInboxes.kept() {
+                attempt.write(label, Value::default())?;
+                attempt.take(room_of(label), room)?;
+            }
         }
         Ok(())
     }
@@ -139,10 +139,7 @@ impl Pass<'_> {
             Err(Halt::Stop(Stop::Retry)) => Ok(false),
             enough => self.need(enough).map(|_| true),
         };
-        let is_listed = match rules::PostsRelyOnLabels.kept() {
-            true => self.rely_on(label).map(|value| value == inbox.label_value()),
-            false => Ok(true),
-        };
+        let is_listed = self.rely_on(label).map(|value| value == inbox.label_value());
         let is_free =
             self.rely_on(cell)?.bytes().is_empty() && !self.mail.posted.contains_key(&cell);
         let fits = has_room? & is_listed? & is_free;
