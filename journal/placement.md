@@ -53,7 +53,9 @@ The map cannot gain a field, because clients of 0.2 decode it. The new fields tr
 `heirs`. The alternative was to translate the map for each old client, on three separate paths.
 
 The balancer's threshold is 30% of a core, and not a half, since the old nodes above ran at no more than 52%.
-Its thresholds have been tried only in the simulator. On real processes, a joiner that took over one host of nine
+It first also required a quarter above the mean. On real processes it then never acted: a node that led six of
+nine hosts was 48 to 55% busy, beside 33 to 44% for the others, since a busier loop works in larger batches.
+It now requires a tenth. A joiner that took over one host of nine
 and a quarter of the workers was already as busy as the others, so the balancer rightly did nothing.
 
 A host that was made while one of three nodes was absent got a single replica. Now none is made unless it would

@@ -15,8 +15,9 @@ use tessel_wire::{ClusterMap, HostId, NodeId};
 use super::{crowding, plan};
 
 /// A node is overloaded if its event loop is busier than this, and this many times as busy as the mean.
+/// A busier loop works in larger batches, so a small difference in time stands for a large one in work.
 const BUSY: f32 = 0.3;
-const ABOVE_MEAN: f32 = 1.25;
+const ABOVE_MEAN: f32 = 1.1;
 /// A move must lower the load of the busier of its two nodes by this share of a core.
 const LEAST_GAIN: f32 = 0.03;
 /// The most moves in one plan, since each takes a search of all the nodes.
@@ -246,6 +247,13 @@ mod tests {
             assert!(is_at_rest, "seed {seed}");
         }
         assert!(moves > 200, "{moves}");
+    }
+
+    /// These were measured on real nodes, of which the first led six hosts and the others one each.
+    #[test]
+    fn a_node_with_most_of_the_leads_is_overloaded() {
+        let loads = [0.55, 0.44, 0.44, 0.44].map(|busy| NodeLoad { busy, ..NodeLoad::default() });
+        assert_eq!(overloaded(&(1..).map(NodeId).zip(loads).collect()), [NodeId(1)].into());
     }
 
     #[test]
