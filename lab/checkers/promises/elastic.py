@@ -30,14 +30,14 @@ def hosts_of(f: Trouble) -> list[int]:
 
 
 @contextmanager
-def guests(f: Trouble) -> Iterator[None]:
+def guests(f: Trouble) -> Iterator[list[int]]:
     """Has up to three nodes join at once, and afterwards leave at once."""
     nodes = f.cluster.guest_nodes(f.rng.randint(1, 3))
     f.say("join", nodes)
     f.start(nodes)
     numbers = [joins.number_of(f, node, joins.JOIN_LIMIT) for node in nodes]
     f.run.expect("O40", all(numbers), f"some joiners were not admitted: {numbers}")
-    yield
+    yield numbers
     f.await_health()
     f.say("remove", nodes)
     for number in numbers:
@@ -55,11 +55,9 @@ def guests(f: Trouble) -> Iterator[None]:
 
 def grow_and_shrink(f: Trouble) -> None:
     def all_lead() -> bool:
-        status = f.await_health()
-        leaders = {host["leader"] for host in status.get("hosts", [])}
-        return all(node["node"] in leaders for node in status.get("nodes", []))
+        return {host["leader"] for host in f.await_health().get("hosts", [])} >= set(joiners)
 
-    with guests(f):
+    with guests(f) as joiners:
         perhaps_strike(f)
         f.run.expect("O40", f.comes_true(all_lead, joins.JOIN_LIMIT), "a joiner leads no host")
         f.wait(1, 3)

@@ -45,10 +45,9 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         is_idle(&node(id).status())?;
     }
     for id in world.nodes() {
+        let belongs = |host| world.map().hosts.get(&host).is_some_and(|nodes| nodes.contains(&id));
         let mut replicas = node(id).status().copies.into_iter();
-        if let Some(stray) =
-            replicas.find(|replica| !world.map().hosts[&replica.host].contains(&id))
-        {
+        if let Some(stray) = replicas.find(|replica| !belongs(replica.host)) {
             return Promise::Tidy.broken(format!("node {id} still has host {}", stray.host));
         }
     }
