@@ -18,7 +18,7 @@ use tessel_sim::rules;
 use tessel_sim::{Comeback, Fault, Options, Packet, Step, Weather, World, ms, run};
 use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Content, HostId, Key, NodeId, Shape, Value, VarId};
+use tessel_wire::{Content, HostId, Key, NodeId, Query, Shape, Value, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const A2: Key = VarId::root(HostId(1)).at(1);
@@ -193,6 +193,40 @@ fn item_read_waits_for_intents() {
 #[test]
 fn intervals_overlap() {
     seeds_need(rules::IntervalsOverlap);
+}
+
+/// `A` is written after `B`, but with a lower timestamp. So the old `B` and the new `A` share a timestamp.
+#[test]
+fn earlier_answers_are_confirmed() {
+    story_needs(rules::EarlierAnswersAreConfirmed, 3, |world| {
+        transact(world, 0, [Set(A2)])?;
+        set_host_two_ahead(world)?;
+        begin(world, 2, [Read(B), Sleep(ms(200)), Read(A)]);
+        transact(world, 1, [Set(B)])?;
+        transact(world, 0, [Set(A)])?;
+        world.run_for(ms(1000));
+        Ok(())
+    });
+}
+
+/// The count is zero for just as long as `B` has the value that the body is about to be shown.
+#[test]
+fn extremes_are_noted() {
+    story_needs(rules::ExtremesAreNoted, 3, |world| {
+        let count = world.create(0, [Create(HostId(1), Shape::One(Content::Count(1)))])?[0].head();
+        begin(world, 2, [Take(count, 1), Sleep(ms(100)), Read(B)]);
+        transact(world, 0, [Deduct(count, 1), Set(B)])?;
+        world.hold(|it| {
+            it.from == NodeId(3)
+                && matches!(it.request(), Some(Request::Query(_, it)) if matches!(**it, Query::Extend { .. }))
+        });
+        world.run_for(ms(100));
+        assert!(!world.held().is_empty(), "the body must wait for its extension");
+        transact(world, 0, [Add(count, 1), Set(B)])?;
+        world.release();
+        world.run_for(ms(1000));
+        Ok(())
+    });
 }
 
 /// Host 1 confirms `A` up to `B`'s far later version, and then accepts a commit below that.

@@ -196,7 +196,7 @@ fn a_quick_reader_whose_confirmation_is_late_needs_no_cut() {
         world.hold(|packet| {
             packet.from == THREE && matches!(packet.request(), Some(Request::Query(..)))
         });
-        world.complete(0, [Set(B)])?;
+        world.complete(0, [Set(A)])?;
         world.run_for(ms(100));
         world.release();
         assert_eq!((end_of(world, call)?, attempts(world, call)), (End::Done, vec![false, false]));

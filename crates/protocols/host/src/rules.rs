@@ -54,6 +54,8 @@ tessel_base::rules! {
     AbsenceUsesReadIndex,
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
+    /// A count is said to have been within bounds for longer than its version only if it never left them.
+    ExtremesAreNoted,
 
     // Taking turns.
 

@@ -8,6 +8,8 @@ pub use tessel_base::timing::*;
 
 /// A node is contended once a call has waited this long for a lock there.
 pub const CONTENDED_WAIT: Duration = MAX_TIMEOUT;
+/// A leader follows a count's extremes for at least this long after an attempt has asked about it.
+pub const EXTREMES_MEMORY: Duration = WAKE_DEADLINE;
 
 // Spreading a collection anew.
 

@@ -249,6 +249,8 @@ impl Tx {
         let call = self.with(|state| {
             if state.rounds_open == 0 {
                 state.stopwatch.waiting_since = self.worker().0.driver.now();
+            } else {
+                state.attempt.view.last_joined_round = state.rounds_done + state.rounds_open + 1;
             }
             state.rounds_open += 1;
             state.running = None;

@@ -12,6 +12,8 @@ tessel_base::rules! {
 
     /// A body's own error is confirmed like a read-only transaction.
     ErrorIsConfirmed,
+    /// A call that writes nothing returns only if every answer but its last is still true.
+    EarlierAnswersAreConfirmed,
     /// A request for a commit's outcome that is handed back says nothing of that outcome.
     StuckIsNoOutcome,
 

@@ -72,8 +72,9 @@ pub(super) struct State {
     runs: u64,
     /// What a rerun would prefetch.
     pub asked: Prefetch,
-    /// The copied variables that the body has read.
+    /// The copied variables that the body has read, and the stamps that the last attempt assumed.
     pub copied: Vec<super::copied::Reading>,
+    pub last_stamps: super::copied::Stamps,
     /// The prefetched answers. None counts as read unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to prefetch once the body first reads.
@@ -126,6 +127,11 @@ impl Tx {
     /// of its requests.
     pub fn priority(&self) -> Priority {
         self.0.priority
+    }
+
+    /// Whether a [deduction](Self::deduct) would now go on without asking.
+    pub fn may_presume(&self) -> bool {
+        self.inspect(|state| state.attempt.may_presume)
     }
 
     /// The host of the worker's node.
@@ -325,6 +331,7 @@ impl Tx {
             runs: 0,
             asked: Prefetch::default(),
             copied: Vec::new(),
+            last_stamps: SmallVec::new(),
             prefetched: FxHashMap::default(),
             deferred: None,
             expected,
@@ -396,6 +403,11 @@ impl Tx {
         let result = act(entered.state.as_mut().expect("it has been entered"));
         entered.leave(result.as_ref().err())?;
         result
+    }
+
+    /// Looks at the attempt, even if it cannot continue. It gives the default once that has ended.
+    pub(super) fn inspect<T: Default>(&self, look: impl FnOnce(&State) -> T) -> T {
+        lock(&self.0.state).as_ref().map(look).unwrap_or_default()
     }
 
     /// Locks the attempt, if it can still continue.

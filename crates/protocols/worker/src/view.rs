@@ -89,8 +89,8 @@ pub struct Known {
 
 struct HostView {
     term: Term,
-    /// The read conditions, each with the end of its validity interval. The list only grows.
-    conditions: SmallVec<[(ReadCondition, Timestamp); 2]>,
+    /// The read conditions, each with the end of its validity interval and its round. The list only grows.
+    conditions: SmallVec<[(ReadCondition, Timestamp, u32); 2]>,
     /// The lowest of those ends.
     until: Timestamp,
 }
@@ -110,6 +110,8 @@ pub struct View {
     start: Timestamp,
     first_round: Option<u32>,
     many_rounds: bool,
+    /// No later round than this was under way together with another.
+    pub last_joined_round: u32,
     has_speculative_value: bool,
     /// Whether some answer was not confirmed when it was sent.
     has_unconfirmed: bool,
@@ -167,7 +169,7 @@ impl View {
     fn plan_extension(&self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
         let at = self.start;
         let old = (self.hosts.values().filter(|host| host.until < at))
-            .flat_map(|host| host.conditions.iter().copied());
+            .flat_map(|host| host.conditions.iter().map(|it| (it.0, it.1)));
         let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
         let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
         for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
@@ -203,7 +205,7 @@ impl View {
             }
             if let Some(host) = self.hosts.get_mut(&id) {
                 same_term(host.term, term)?;
-                host.conditions[..count].iter_mut().for_each(|(_, until)| stretch(until));
+                host.conditions[..count].iter_mut().for_each(|(_, until, _)| stretch(until));
                 host.until = host
                     .conditions
                     .iter()
@@ -247,7 +249,7 @@ impl View {
         }
         let is_news = known.learn(new.want, new.seen)?;
         if let Some(condition) = condition.filter(|_| is_news) {
-            host.conditions.push((condition, new.until));
+            host.conditions.push((condition, new.until, new.round));
             host.until = host.until.min(new.until);
         }
         Ok(())
@@ -263,6 +265,22 @@ impl View {
         self.hosts
             .iter()
             .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0)))
+    }
+
+    /// The conditions that must still hold, if the whole view is to have been current at one moment.
+    ///
+    /// An answer that was asked for after all the others had come needs none. If those others are still
+    /// true, then they were when it was given.
+    pub fn conditions_to_confirm(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
+        let latest = |host: &HostView| host.conditions.iter().map(|it| it.2).max();
+        let last = self.hosts.values().filter_map(latest).max().filter(|&round| {
+            let answers = self.hosts.values().filter(|host| latest(host) == Some(round));
+            round > self.last_joined_round && answers.count() == 1
+        });
+        self.hosts.iter().map(move |(&id, host)| {
+            let earlier = host.conditions.iter().filter(|it| Some(it.2) != last);
+            (id, earlier.map(|it| it.0).collect())
+        })
     }
 
     /// Every reference that the attempt has read, with the host that stores it.

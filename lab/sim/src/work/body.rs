@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
-use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 use tessel_worker::{Error, Items, Stop, Tx};
 
@@ -126,7 +125,7 @@ impl Body<'_> {
             }
             Step::Deduct(key, amount) => {
                 let result = self.tx.deduct(key, amount).await;
-                let act = if self.tx.reason() == Reason::First { Act::Deduct } else { Act::Take };
+                let act = if self.tx.may_presume() { Act::Deduct } else { Act::Take };
                 self.record_or(key, result, |()| act(amount), Act::Short(amount))
             }
             Step::Count(key) => {

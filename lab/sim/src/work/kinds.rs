@@ -1,7 +1,6 @@
 //! The steps on copied variables and on records with a counter field.
 
 use tessel_wire::fields::Expected;
-use tessel_wire::worker::Reason;
 use tessel_wire::{Bounds, HostId, Key, Value};
 use tessel_worker::{Copied, Copies, FieldChange, RecordKey, Stop};
 
@@ -170,7 +169,7 @@ impl Body<'_> {
 
     async fn change_field(&self, cell: Key, change: FieldChange) -> Attempted {
         let field = model::field_of(cell);
-        let deduct = if self.tx.reason() == Reason::First { Act::Deduct } else { Act::Take };
+        let deduct = if self.tx.may_presume() { Act::Deduct } else { Act::Take };
         let (take, down, up) = match change {
             FieldChange::Add(amount) => (deduct, 1, amount + 1),
             FieldChange::Deduct(amount) => (deduct, amount + 1, 1),

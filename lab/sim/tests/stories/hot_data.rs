@@ -42,6 +42,35 @@ fn the_readers_of_a_setting_do_not_take_turns() {
     world.judge(Fences::MustGo).unwrap();
 }
 
+/// Two counts, on two hosts, that all but the first worker keep changing for half a second.
+fn busy_counts(world: &mut World) -> [Key; 2] {
+    let counts = [1, 2].map(|host| create(world, host, Shape::One(Content::Count(100))).head());
+    (1..WORKERS).for_each(|worker| world.repeat(worker, [Add(counts[worker % 2], 1)], ms(500)));
+    world.run_for(ms(100));
+    counts
+}
+
+#[test]
+fn a_body_that_takes_from_busy_counts_one_after_another_runs_once() {
+    let mut world = crowded(0);
+    let [first, second] = busy_counts(&mut world);
+    let body = [Take(first, 1), Sleep(ms(20)), Take(second, 1), Sleep(ms(20)), Take(first, 1)];
+    for _ in 0..5 {
+        let call = world.complete(0, body.clone()).unwrap();
+        assert_eq!(the_call(&world, call).attempts.len(), 1);
+    }
+    world.judge(Fences::MustGo).unwrap();
+}
+
+#[test]
+fn a_body_that_only_reads_may_end_with_a_busy_count() {
+    let mut world = crowded(0);
+    let [count, _] = busy_counts(&mut world);
+    let call = world.complete(0, [Read(SETTING), Count(count), Sleep(ms(10))]).unwrap();
+    assert_eq!(the_call(&world, call).attempts.len(), 1);
+    world.judge(Fences::MustGo).unwrap();
+}
+
 /// Each body reads on for a while before its first write, so it may not know what it will write.
 #[test]
 fn calls_that_write_only_at_their_end_need_few_attempts() {

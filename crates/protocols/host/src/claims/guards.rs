@@ -10,15 +10,18 @@
 //!   claims that the same look serves;
 //! - it gets one of the timestamps at which the guard was empty. Those are above this host's clock at
 //!   the mark, so timestamps still give a serial order.
+//!
+//! A claim that looks keep failing has its guard prepared instead, and so disturbs the claims behind it.
+//! A use of a source therefore counts against only the first claim in line, or the whole line would follow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
 use tessel_base::Time;
-use tessel_wire::deferred::{Look, Sight, TakeFirst, Unmet};
+use tessel_wire::deferred::{Look, Sight, Source, TakeFirst, Unmet};
 use tessel_wire::host::Reply;
-use tessel_wire::{Key, NodeId, Part, Timestamp, VarId, Write};
+use tessel_wire::{NodeId, Part, Timestamp, VarId, Write};
 
 use super::lines::Ticket;
 use super::promises::len_of;
@@ -28,8 +31,8 @@ use crate::{Leader, Step, rules, timing};
 
 /// After this many looks that others have made useless, a claim is to have its guard prepared.
 const MAX_DISTURBANCES: u32 = 3;
-/// Likewise if it has this often found a writer at a key that it has read. That commit will most likely
-/// hand the claim back, and a setting's writer would otherwise send every claim to the guard's host.
+/// Likewise if it has this often had to wait for a lock or an intent. Preparing the guard would seldom help
+/// then, and each claim that fell back to locks would make the others wait in turn.
 const MAX_WAITS: u32 = 100;
 
 /// A look that may find the guard empty.
@@ -222,7 +225,7 @@ impl Leader {
             let ages = || items.candidates(&[]).map(|job| items.claimable_since(job).0);
             ages().take(CANDIDATES).find(|&since| is_old(var, since)).or_else(|| ages().next())
         };
-        let mut last = None;
+        let (mut last, mut has_blamed_source) = (None, false);
         let span = check.look.empty_at.map_or(0, |(_, span)| span as usize);
         while served.len() < span
             && oldest(source, step).is_some_and(|index| is_old(source, index))
@@ -262,9 +265,16 @@ impl Leader {
                     served.push(plain);
                     self.claims.remove(ticket);
                 }
-                None => self.on_disturbed(ticket, None, step),
-                Some(Err(Obstacle::Wait(wait))) => {
-                    self.on_disturbed(ticket, Some(wait.key()), step)
+                None | Some(Err(Obstacle::Wait(_))) => {
+                    let is_in_use = |it: &Source| match &outcome {
+                        Some(Err(Obstacle::Wait(wait))) => wait.key().var == it.var,
+                        _ => !self.claims.uses.is_only_fed_since(check.mark, it.var),
+                    };
+                    if !take.sources.iter().any(is_in_use)
+                        || !mem::replace(&mut has_blamed_source, true)
+                    {
+                        self.on_disturbed(ticket, outcome.is_some(), step);
+                    }
                 }
                 Some(Err(obstacle)) => {
                     self.claims.remove(ticket);
@@ -274,9 +284,9 @@ impl Leader {
         }
     }
 
-    fn on_disturbed(&mut self, ticket: Ticket, busy: Option<Key>, step: &mut Step) {
+    fn on_disturbed(&mut self, ticket: Ticket, must_wait: bool, step: &mut Step) {
         let claim = self.claims.lines.get_mut(ticket).expect("the claim still stands");
-        match claim.commit.proposal.part.conditions.iter().any(|it| Some(it.key()) == busy) {
+        match must_wait {
             true => claim.waits += 1,
             false => claim.disturbances += 1,
         }

@@ -129,6 +129,11 @@ impl Uses {
         }
     }
 
+    /// Whether a bag or queue has been neither read nor taken from since `mark`.
+    pub fn is_only_fed_since(&self, mark: u64, source: VarId) -> bool {
+        self.keys.get(&source.head()).is_none_or(|last| last.read.max(last.written) < mark)
+    }
+
     /// Whether `part`, which is what `take` has come to, commutes with every use since `mark`. The
     /// item that it takes must be from before the mark.
     pub fn commutes_since(&self, mark: u64, part: &Part, take: &TakeFirst) -> bool {

@@ -20,7 +20,7 @@ use tessel_wire::{Key, Shape, Timestamp, Write};
 use super::jobs::JobWrites;
 use super::recovery::Recovery;
 use super::validate::Valid;
-use super::{Participant, Prepared};
+use super::{Participant, Prepared, View};
 use crate::Step;
 use crate::request::Asker;
 use crate::rules;
@@ -215,6 +215,8 @@ impl Participant {
             self.purger.on_emptied(key.var);
         }
         targets.into_iter().flatten().flatten().for_each(|target| jobs.note_timer(target, step));
+        let view = View { intents: &self.intents, state: step.state(), now: step.now };
+        self.extremes.note(write, &cell, view);
         self.clock.raise(cell.version, step);
         step.speculative.mutation(Mutation::Cell(key, cell));
         besides.into_iter().for_each(|mutation| step.speculative.mutation(mutation));

@@ -106,6 +106,12 @@ pub fn range(key: Key, view: View) -> Option<(Timestamp, Bounds)> {
     Some((cell.version, reachable(count, view.intents.margins(key))))
 }
 
+/// A count's version, if it stays within `bounds` whichever way undecided transactions go.
+pub fn version_if_within(key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
+    let (version, range) = range(key, view)?;
+    bounds.covers(range).then_some(version)
+}
+
 /// Every value that `count` could have once some of `intents` have committed.
 fn reachable(count: i64, intents: Option<Margins>) -> Bounds {
     let moved = |by: i128| (i128::from(count) + by).clamp(i64::MIN.into(), i64::MAX.into()) as i64;

@@ -23,6 +23,7 @@ mod decider;
 mod enrolment;
 mod escrow;
 mod evaluate;
+mod extremes;
 mod firing;
 mod freezing;
 mod growth;
@@ -59,6 +60,7 @@ use self::clock::HostClock;
 use self::decider::Decisions;
 use self::enrolment::Enrolments;
 pub use self::evaluate::{AsOf, CANDIDATES, evaluate};
+use self::extremes::Extremes;
 pub use self::firing::Unfired;
 pub use self::freezing::Frozen;
 pub use self::intents::{Intents, Prepared};
@@ -99,6 +101,7 @@ pub struct Participant {
     intents: Intents,
     members: BatchMembers,
     decisions: Decisions,
+    extremes: Extremes,
     /// The votes whose prepares are not yet durable, in log order.
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
@@ -141,6 +144,7 @@ impl Participant {
             intents: Intents::default(),
             members: BatchMembers::default(),
             decisions: Decisions::default(),
+            extremes: Extremes::default(),
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),

@@ -195,6 +195,7 @@ impl Participant {
     /// to be forgotten. Old fences are deleted, after the watermark has been raised past them.
     pub fn sweep(&mut self, step: &mut Step, out: &mut Vec<Output>) {
         self.clock.tick(step.now);
+        self.extremes.sweep(step.now);
         if step.now < self.sweep_at {
             return;
         }

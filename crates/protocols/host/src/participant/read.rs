@@ -125,7 +125,7 @@ impl Participant {
     ) -> bool {
         let mut since = Timestamp::NEVER;
         for var in vars {
-            match self.within_since(var.head(), Bounds::exactly(0), self.view(step)) {
+            match escrow::version_if_within(var.head(), Bounds::exactly(0), self.view(step)) {
                 Some(version) => since = since.max(version),
                 None => return false,
             }
@@ -165,6 +165,10 @@ impl Participant {
         match *query {
             Query::Read { ref asks, .. } | Query::ConfirmedRead(ref asks) => {
                 let seen = self.read_all(asks, policy, self.view(step))?;
+                for (ask, seen) in asks.iter().zip(&seen).filter(|it| it.1.found == Found::Within) {
+                    let view = View { intents: &self.intents, state: step.state(), now: step.now };
+                    self.extremes.follow(ask.key, seen.since, view);
+                }
                 self.clock.raise(query.at(), step);
                 let clock = self.clock.show(step);
                 assert!(
@@ -214,8 +218,7 @@ impl Participant {
     /// The timestamp since which the count has been within `bounds`, whichever way undecided
     /// transactions go.
     pub fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
-        let (version, range) = escrow::range(key, view)?;
-        bounds.covers(range).then_some(version)
+        self.extremes.within_since(key, bounds, view)
     }
 
     fn read_all(

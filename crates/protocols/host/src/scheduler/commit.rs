@@ -43,11 +43,12 @@ impl CommitPolicy for CommitAttempt<'_> {
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
+        let is_exact = access.contains(Access::READ);
         // A stream of transactions that rely on a bag being empty must not starve its producer.
         let access = if access == Access::BOUND { Access::READ } else { access };
         if !self.scheduler.locks.has_older(key, access, self.commit.proposal.priority) {
             Ok(())
-        } else if access.contains(Access::READ) {
+        } else if is_exact {
             // What the transaction read is about to change, so there is nothing to wait for.
             Err(Objection::Conflict)
         } else {

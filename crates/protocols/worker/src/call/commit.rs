@@ -169,26 +169,30 @@ impl Call {
         // confirming, unless a reference in it may have been reclaimed while the answer was in
         // flight.
         let has_refs = attempt.is_holding() && rules::RefsAreConfirmed.kept();
-        let must_stand = has_refs || !attempt.view.is_one_answer();
-        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
+        let view = &attempt.view;
+        if view.is_one_answer() && !attempt.is_holding() && view.came_confirmed() {
             return Ok(Finish::Done);
         }
-        self.confirm_conditions(attempt, must_stand).await
+        self.confirm_conditions(attempt, has_refs).await
     }
 
     async fn confirm_conditions(
         &mut self,
         attempt: &Attempt,
-        must_stand: bool,
+        all_must_stand: bool,
     ) -> Result<Finish, Error> {
         let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources().keys().copied()));
         if view.has_speculative_value() {
             return Ok(Finish::Rerun);
         }
-        let queries = Vec::from_iter(view.conditions().map(|(host, conditions)| {
-            let conditions = if must_stand { conditions.collect() } else { Vec::new() };
-            (host, Query::Confirm { conditions, at: view.start() })
-        }));
+        let confirm = |(host, conditions)| (host, Query::Confirm { conditions, at: view.start() });
+        let queries = if all_must_stand {
+            view.conditions().map(|(host, all)| confirm((host, all.collect()))).collect()
+        } else if view.is_one_answer() || !rules::EarlierAnswersAreConfirmed.kept() {
+            view.hosts().map(|host| confirm((host, Vec::new()))).collect()
+        } else {
+            view.conditions_to_confirm().map(confirm).collect()
+        };
         let &mut Locks { priority, attempt, .. } = self.locks();
         let answers = self.worker.query(priority, attempt, queries, sources).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })

@@ -27,6 +27,7 @@ use self::slow::Cuts;
 pub use self::slow::Stopwatch;
 use super::aside::boxed;
 use super::attempt::Attempt;
+use super::copied::Stamps;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
@@ -85,6 +86,7 @@ pub struct Call {
     next: Option<Locks>,
     prefetch: Prefetch,
     cuts: Cuts,
+    stamps: Stamps,
     /// Whether the last attempt's body retried.
     retried: bool,
     /// Whether a connection ended while the last attempt's commit was pending.
@@ -168,6 +170,7 @@ impl Worker {
             handed: None,
             prefetch: Prefetch::default(),
             cuts: Cuts::default(),
+            stamps: Stamps::new(),
             retried: false,
             was_interrupted: false,
             runs_in_place: false,
@@ -221,6 +224,9 @@ impl Call {
             if let Cuts::RuledOut = self.cuts {
                 _ = tx.with(|state| Ok(state.stopwatch.began.take()));
             }
+            _ = tx.with(|state| {
+                Ok(mem::replace(&mut state.last_stamps, mem::take(&mut self.stamps)))
+            });
             // A failed prefetch is ignored. If the body still needs those keys, it will ask for
             // them itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
@@ -243,6 +249,7 @@ impl Call {
             tx.require_finished_operations();
         }
         if tx.has_read_copied() {
+            self.stamps = tx.stamps_for_rerun();
             boxed(|| tx.finish_copied(succeeded)).await?;
         }
         if succeeded
@@ -347,8 +354,8 @@ impl Call {
             return;
         }
         // An attempt that presumed a deduction probably met no conflicting call, and locks would
-        // only hold up a busy count.
-        if !attempt.has_presumed() {
+        // only hold up a busy count. One that assumed a copied variable may have lost to its writer.
+        if !attempt.has_presumed() && (self.stamps.is_empty() || !attempt.may_presume) {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             // Little is known of an attempt that was cut short, so what it has written gets one try at a batch.
             let is_likely =

@@ -6,7 +6,10 @@
 //!   stamp is asked for in the same request, so it costs no round trip and adds no host.
 //! - An attempt that ends with an empty view still checks its stamps: by a condition of its commit
 //!   at a host that it writes to, or else by reading them.
+//! - A rerun that finds a newer stamp than the last attempt assumed has found the reason for it. So it
+//!   may presume as a first attempt does, though not twice in a row after conflicts.
 
+use smallvec::SmallVec;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Bounds, Found, HostId, Key, Value, Want};
 
@@ -24,6 +27,9 @@ pub(crate) struct Reading {
     /// It is `None` if the attempt read a copy instead.
     assumed: Option<Stamped>,
 }
+
+/// The stamps that an attempt has assumed.
+pub(crate) type Stamps = SmallVec<[(Copied, i64); 1]>;
 
 /// A stamp that must be read along with other answers, and the count that it must have.
 pub(crate) struct StampCheck {
@@ -80,9 +86,16 @@ impl State {
         if self.has_asked() || !self.assumptions().all(fits) {
             return self.assumed(var);
         }
+        self.attempt.may_presume |= self.explains_rerun(var, &new);
         let value = new.value.clone();
         self.copied.push(Reading { var, copies, assumed: Some(new) });
         Some(value)
+    }
+
+    /// Whether the variable has changed since the last attempt assumed its value.
+    fn explains_rerun(&self, var: Copied, new: &Stamped) -> bool {
+        let is_older = |&(of, stamp): &(Copied, i64)| of == var && stamp < new.stamp;
+        self.locks.attempt == 1 && self.last_stamps.iter().any(is_older)
     }
 
     /// The count in a stamp that was prefetched for this attempt.
@@ -131,7 +144,7 @@ impl Tx {
                     false
                 }
                 // A change to this very variable may be the reason for the rerun.
-                None => self.reason() == Reason::First,
+                None => self.reason() == Reason::First || state.explains_rerun(var, &cached),
             };
             Ok(is_likely.then(|| state.try_assume(var, copies, cached)).flatten())
         })
@@ -158,6 +171,15 @@ impl Tx {
             }
         }
         self.with(|state| Ok(state.try_assume(var, copies.clone(), new)))
+    }
+
+    /// The stamps to compare with in the next attempt, if there is one.
+    pub(crate) fn stamps_for_rerun(&self) -> Stamps {
+        self.inspect(|state| {
+            let is_second_chance = self.reason() == Reason::Conflict && state.attempt.may_presume;
+            let assumed = state.assumptions().filter(|_| !is_second_chance);
+            assumed.map(|(reading, assumed)| (reading.var, assumed.stamp)).collect()
+        })
     }
 
     /// Notes that the attempt reads one of these copies.
@@ -196,9 +218,9 @@ impl Tx {
         })
     }
 
-    /// Whether the attempt has read a copied variable, and may still commit, park or be confirmed.
+    /// Whether the attempt has read a copied variable.
     pub(crate) fn has_read_copied(&self) -> bool {
-        self.with(|state| Ok(!state.copied.is_empty())) == Ok(true)
+        self.inspect(|state| !state.copied.is_empty())
     }
 
     /// Sees to the assumptions that no read has checked, once the body has returned.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_base::Time;
+use tessel_wire::worker::{Reason, Request};
 use tessel_wire::{Answer, Ask, Found, Key, Lock, Query, Seen, Timestamp, Value, VarId, Want};
 
 use super::{Copied, Copies};
@@ -129,6 +130,9 @@ impl Tx {
             return Ok(None);
         }
         let copy = self.with(|state| Ok(copies.nearest(state.hosts_in_use(), self.home())))?;
+        if self.reason() == Reason::Conflict {
+            Box::pin(self.await_writer(copy.stamp)).await?;
+        }
         let Some(([stamp, value], until)) = self.read_aside([copy.stamp, copy.value]).await? else {
             return Ok(None);
         };
@@ -141,6 +145,22 @@ impl Tx {
         cache.forget_value(var);
         let stamped = value.refs().is_empty().then_some(Stamped { value, stamp, since, until });
         Ok(stamped.inspect(|it| cache.keep(var, it.clone())))
+    }
+
+    /// Waits for any call that is changing the variable, since that may be why the last attempt lost.
+    /// Otherwise every call in the cluster would lose to it again, and go on to take locks.
+    ///
+    /// It asks for a shared lock, as a new call that holds nothing, and leaves at once.
+    async fn await_writer(&self, stamp: Key) -> Result<(), Stop> {
+        if self.with(|state| Ok(state.locks.may_hold || state.locks.attempt > 1))? {
+            return Ok(());
+        }
+        let worker = self.worker();
+        let priority = worker.drive(|session, now| session.names.priority(now));
+        scopeguard::defer!(worker.notify(Request::Leave(priority)));
+        let asks = vec![Ask { key: stamp, want: Want::Exact, lock: Lock::Shared }];
+        let query = (stamp.host(), Query::Read { asks, at: Timestamp::NEVER });
+        Ok(worker.read((priority, 2, false), vec![query]).await.map(drop)?)
     }
 
     /// Reads keys of one host, and gives the end of the answers' validity. An attempt that takes

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
 
-pub(crate) use self::assumptions::Reading;
+pub(crate) use self::assumptions::{Reading, Stamps};
 pub(crate) use self::cache::Cache;
 
 use super::changes::Change;

@@ -39,7 +39,7 @@ fn earlier_reads_are_extended_to_meet_a_later_one_then_all_are_confirmed() {
     s.serve(Y, Want::Exact, text("y", 15, 20));
     assert_eq!(s.queries(), [(A, extend(&[version(X, 5)], 15))]);
     s.answer([holds(15)]);
-    let confirms = [(A, confirm(&[version(X, 5)], 15)), (B, confirm(&[version(Y, 15)], 15))];
+    let confirms = [(A, confirm(&[version(X, 5)], 15)), (B, confirm(&[], 15))];
     assert_eq!(s.queries(), confirms);
     assert!(!s.is_done());
     s.answer([holds(15), holds(20)]);
@@ -119,11 +119,25 @@ fn a_kind_that_has_only_read_gets_its_next_answer_confirmed_in_the_same_round() 
     assert_eq!(s.queries(), confirmed_read);
     s.answer([text("x", 5, 10)]);
     s.serve(Z, Want::Exact, text("z", 6, 10));
-    assert_eq!(s.queries(), [(A, confirm(&[version(X, 5), version(Z, 6)], 6))]);
+    assert_eq!(s.queries(), [(A, confirm(&[version(X, 5)], 6))]);
     s.answer([holds(10)]);
 
     start!(s, last);
     assert!(matches!(s.queries()[..], [(A, Query::Read { .. })]));
+}
+
+#[test]
+fn answers_that_were_awaited_together_must_all_still_be_true() {
+    let mut s = start!(async |tx| futures_util::future::try_join(tx.read(X), tx.read(Y)).await);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.serve(Y, Want::Exact, text("y", 6, 10));
+    let confirms = [(A, confirm(&[version(X, 5)], 6)), (B, confirm(&[version(Y, 6)], 6))];
+    assert_eq!(s.queries(), confirms);
+
+    let mut s = start!(async |tx| tx.read_many(&[X, Y]).await);
+    s.asks();
+    s.answer([text("x", 5, 10), text("y", 6, 10)]);
+    assert_eq!(s.queries(), confirms);
 }
 
 #[test]
@@ -132,7 +146,7 @@ fn the_rest_of_a_short_answer_is_asked_for_and_then_conditions_are_confirmed() {
     s.asks();
     s.answer([text("x", 5, 10)]);
     s.serve(Z, Want::Exact, text("z", 6, 10));
-    assert_eq!(s.queries(), [(A, confirm(&[version(X, 5), version(Z, 6)], 6))]);
+    assert_eq!(s.queries(), [(A, confirm(&[version(X, 5)], 6))]);
 }
 
 #[test]
