@@ -37,7 +37,7 @@ last claim is not stored, since that would add a write to every claim. A restart
 ## Format 0.2
 
 Until an upgrade is finalised, leases are timers as before, and those leases run on afterwards. A client of 0.2 can
-claim only plain items. When one asks after the upgrade, the host turns the next record into an item, and that job
+claim only plain items. When one finds none after the upgrade, the host turns the next record into an item, and that job
 loses its id, priority and group. Showing each record under an item's key as well would have kept them, but every
 conflict check would then have had two names for one job.
 

@@ -79,7 +79,7 @@ impl<T: Serialize + DeserializeOwned> TWorkQueue<T> {
     /// assert!(tessel.atomically(async |tx| picks.submit(tx, 7, &rush).await).await?.is_none());
     ///
     /// let claim = tessel.atomically(async |tx| picks.claim(tx, Duration::from_secs(60)).await).await?;
-    /// assert_eq!(claim.id, "order-7");
+    /// assert_eq!(claim.id(), "order-7");
     /// # Ok(()) }
     /// ```
     pub fn submit(
