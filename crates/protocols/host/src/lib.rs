@@ -375,6 +375,7 @@ impl Leader {
     ) {
         if !matches!(decision, Decision::Commit(_)) {
             self.withdraw_claim(id, asker);
+            self.scheduler.cancel_prepare(id);
         }
         let before = self.versions_before_slow_decision(id, step);
         if let Some(resolved) = self.participant.decide(asker, id, decision, returns, step) {
@@ -501,7 +502,9 @@ impl Leader {
         let policy = scheduler::random::RandomCommit::new(policy, step.now);
         match result {
             Ok(()) => {}
-            Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => {
+            Err(Obstacle::Wait(wait))
+                if policy.may_wait(wait, arrived, self.participant.view(step)) =>
+            {
                 return Err(wait);
             }
             Err(obstacle) => self.participant.refuse(asker, commit.proposal.id, obstacle, step),

@@ -66,3 +66,20 @@ fn neither_a_writer_nor_a_reader_is_starved() {
         Ok(())
     });
 }
+
+#[test]
+fn a_write_among_a_crowd_of_readers_drives_no_call_to_take_locks() {
+    let mut world = World::ready_on(tessel_sim::Hardware::plain(3, 24), 0).unwrap();
+    let key = create(&mut world, &[2, 3]).unwrap();
+    let first = world.history().calls.len();
+    for worker in 1..24 {
+        let [here, there] = [B, C].map(|key| Set(key.var.at(worker as u64)));
+        world.repeat(worker, [Kind(ReadCopied(key)), here, there], ms(200));
+    }
+    world.run_for(ms(100));
+    let writer = world.complete(0, [Kind(SetCopied(key))]).unwrap();
+    world.run_for(ms(200));
+    assert_eq!(the_call(&world, writer).attempts.len(), 1);
+    assert!(world.history().calls[first..].iter().all(|call| call.attempts.len() <= 2));
+    world.judge(Fences::MustGo).unwrap();
+}

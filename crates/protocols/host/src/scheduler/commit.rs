@@ -9,7 +9,7 @@ use tessel_base::Time;
 use tessel_wire::{Access, Priority};
 
 use super::Scheduler;
-use crate::participant::{CommitPolicy, KeyAccess, Objection};
+use crate::participant::{CommitPolicy, KeyAccess, Objection, View};
 use crate::request::{Commit, Wait};
 use crate::timing;
 
@@ -28,10 +28,24 @@ impl Scheduler {
 impl CommitAttempt<'_> {
     /// Whether the commit waits for whatever is in its way, rather than being refused. A decider
     /// that runs operations does too. Its worker would otherwise soon be holding the same busy key.
-    pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        now < arrived + timing::COMMIT_WAIT_TIMEOUT
-            && (self.commit.is_alone() || self.commit.proposal.part.has_operations())
+    pub fn may_wait(&self, wait: Wait, arrived: Time, view: View) -> bool {
+        view.now < arrived + timing::COMMIT_WAIT_TIMEOUT
+            && (self.commit.is_alone()
+                || self.commit.proposal.part.has_operations()
+                || awaits_only_bounds(wait, view))
     }
+}
+
+/// Whether a commit would rewrite a count that undecided transactions merely rely on, as every transaction
+/// does on a copied variable's stamp. There is never a moment without those. So if it were refused, its
+/// worker would lock the count on every host, and keep them all waiting while it thinks.
+fn awaits_only_bounds(wait: Wait, view: View) -> bool {
+    let Wait::Queued(key, access) = wait else { return false };
+    let is_allowed = |other| !view.intents.conflict_with(key, other);
+    access.contains(Access::WRITE)
+        && is_allowed(Access::READ)
+        && is_allowed(Access::CHANGE)
+        && view.intents.any_on(key)
 }
 
 impl CommitPolicy for CommitAttempt<'_> {

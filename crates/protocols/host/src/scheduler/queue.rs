@@ -10,7 +10,7 @@ use tessel_base::Time;
 use tessel_base::detector::Detector;
 use tessel_wire::activity::Awaited;
 use tessel_wire::host::Reply;
-use tessel_wire::{Access, Key, Priority, limits};
+use tessel_wire::{Access, Key, Priority, TxId, limits};
 
 use super::Scheduler;
 use super::items::Patience;
@@ -50,6 +50,8 @@ struct Waiter {
 pub struct Waiters {
     by_asker: FxHashMap<Asker, Waiter>,
     deadlines: BTreeSet<(Time, Asker)>,
+    /// The prepares among them, which are few.
+    prepares: BTreeMap<Asker, TxId>,
     /// The requests whose first attempt is delayed, and until when.
     delayed: BTreeMap<(Time, Asker), Work>,
     swept_at: Time,
@@ -309,6 +311,13 @@ impl Scheduler {
         }
     }
 
+    /// Drops the prepare of a transaction that has aborted, if that is still waiting.
+    pub fn cancel_prepare(&mut self, id: TxId) {
+        if let Some((&asker, _)) = self.waiters.prepares.iter().find(|it| *it.1 == id) {
+            self.cancel(asker);
+        }
+    }
+
     /// Has a request that was not attempted after all wait where it was, until `deadline`.
     pub(super) fn put_back(&mut self, pending: Pending, deadline: Time) {
         let Pending { asker, work, arrived, waited } = pending;
@@ -319,12 +328,18 @@ impl Scheduler {
     fn add_waiter(&mut self, asker: Asker, waiter: Waiter) {
         self.locks.add_waiter(waiter.wait, priority_of(&waiter.work), asker);
         self.waiters.deadlines.extend(waiter.deadline.map(|deadline| (deadline, asker)));
+        if let Work::Commit(commit) = &waiter.work
+            && commit.is_prepare()
+        {
+            self.waiters.prepares.insert(asker, commit.proposal.id);
+        }
         self.waiters.by_asker.insert(asker, waiter);
     }
 
     pub(super) fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
         let Waiter { work, arrived, wait, deadline } = self.waiters.by_asker.remove(&asker)?;
         self.locks.remove_waiter(wait, priority_of(&work), asker);
+        self.waiters.prepares.remove(&asker);
         if let Some(deadline) = deadline {
             self.waiters.deadlines.remove(&(deadline, asker));
         }

@@ -256,10 +256,10 @@ impl<'a> RandomCommit<'a> {
 
     /// Even a prepare may be made to wait. The queue attempts a commit again at its deadline, so no
     /// wait may begin after that.
-    pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        let has_time = now < arrived + crate::timing::COMMIT_WAIT_TIMEOUT;
+    pub fn may_wait(&self, wait: Wait, arrived: Time, view: View) -> bool {
+        let has_time = view.now < arrived + crate::timing::COMMIT_WAIT_TIMEOUT;
         let wrongly = draw(WAIT, |_| has_time);
-        !happens(REFUSE) && wrongly.unwrap_or_else(|| self.0.may_wait(arrived, now))
+        !happens(REFUSE) && wrongly.unwrap_or_else(|| self.0.may_wait(wait, arrived, view))
     }
 }
 

@@ -130,9 +130,6 @@ impl Tx {
             return Ok(None);
         }
         let copy = self.with(|state| Ok(copies.nearest(state.hosts_in_use(), self.home())))?;
-        if self.reason() == Reason::Conflict {
-            Box::pin(self.await_writer(copy.stamp)).await?;
-        }
         let Some(([stamp, value], until)) = self.read_aside([copy.stamp, copy.value]).await? else {
             return Ok(None);
         };
@@ -147,20 +144,16 @@ impl Tx {
         Ok(stamped.inspect(|it| cache.keep(var, it.clone())))
     }
 
-    /// Waits for any call that is changing the variable, since that may be why the last attempt lost.
-    /// Otherwise every call in the cluster would lose to it again, and go on to take locks.
-    ///
-    /// It asks for a shared lock, as a new call that holds nothing, and leaves at once.
-    async fn await_writer(&self, stamp: Key) -> Result<(), Stop> {
-        if self.with(|state| Ok(state.locks.may_hold || state.locks.attempt > 1))? {
-            return Ok(());
-        }
+    /// Reads with shared locks, as a new call that holds nothing, and leaves at once. It thus waits for any
+    /// call that is changing the variable, which may be why the last attempt lost. Otherwise every call in the
+    /// cluster would lose to that one again, and go on to take locks.
+    async fn read_after_writer(&self, keys: &[Key]) -> Result<Vec<Answer>, Stop> {
         let worker = self.worker();
         let priority = worker.drive(|session, now| session.names.priority(now));
         scopeguard::defer!(worker.notify(Request::Leave(priority)));
-        let asks = vec![Ask { key: stamp, want: Want::Exact, lock: Lock::Shared }];
-        let query = (stamp.host(), Query::Read { asks, at: Timestamp::NEVER });
-        Ok(worker.read((priority, 2, false), vec![query]).await.map(drop)?)
+        let asks = keys.iter().map(|&key| Ask { key, want: Want::Exact, lock: Lock::Shared });
+        let query = (keys[0].host(), Query::ConfirmedRead(asks.collect()));
+        Ok(worker.read((priority, 2, false), vec![query]).await?)
     }
 
     /// Reads keys of one host, and gives the end of the answers' validity. An attempt that takes
@@ -169,12 +162,17 @@ impl Tx {
         &self,
         keys: [Key; N],
     ) -> Result<Option<([Seen; N], Timestamp)>, Stop> {
-        if self.with(|state| Ok(state.locks.attempt > 1))? {
-            return Ok(None);
-        }
-        let asks = keys.map(|key| Ask { key, want: Want::Exact, lock: Lock::None });
-        let query = (keys[0].host(), Query::ConfirmedRead(asks.into()));
-        Ok(match self.round(vec![query]).await?.pop() {
+        let mut answers = match self.with(|it| Ok((it.locks.attempt, it.locks.may_hold)))? {
+            (2.., _) => return Ok(None),
+            (_, false) if self.reason() == Reason::Conflict => {
+                self.read_after_writer(&keys).await?
+            }
+            _ => {
+                let asks = keys.map(|key| Ask { key, want: Want::Exact, lock: Lock::None });
+                self.round(vec![(keys[0].host(), Query::ConfirmedRead(asks.into()))]).await?
+            }
+        };
+        Ok(match answers.pop() {
             Some(Answer::Read { seen, clock, .. }) => seen.try_into().ok().zip(Some(clock)),
             _ => None,
         })
