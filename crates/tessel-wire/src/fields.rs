@@ -63,7 +63,7 @@ fn take_text<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(text)
 }
 
-fn skip(rest: &mut &[u8]) -> Option<()> {
+pub(crate) fn skip(rest: &mut &[u8]) -> Option<()> {
     if take_text(rest).is_some() {
         return Some(());
     }

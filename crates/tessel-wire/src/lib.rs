@@ -46,6 +46,7 @@ mod map;
 pub mod next;
 pub mod peer;
 pub mod placement;
+pub mod pointers;
 mod predecessor;
 pub mod reclaim;
 pub mod replica;

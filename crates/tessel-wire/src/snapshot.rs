@@ -112,7 +112,8 @@ pub struct Page {
     pub next: Option<u64>,
 }
 
-/// Consecutive elements of an array, the values of a table that are not empty, or items.
+/// Consecutive elements of an array, the values of a table that are not empty, or items. A record has
+/// its counts in place of its [pointers](crate::pointers).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Contents {
     Counts(Vec<i64>),

@@ -8,6 +8,7 @@
 //! - What an attempt presumes of a record is checked by its commit, and by any read of that record.
 
 use tessel_wire::fields::Expected;
+pub use tessel_wire::pointers::field_count;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Bounds, Format, Key, Shape, Value};
 
@@ -21,11 +22,6 @@ pub enum FieldChange {
     Add(i64),
     Take(i64),
     Deduct(i64),
-}
-
-/// The count of a field whose cell holds `stored`, if its record exists.
-pub fn field_count(stored: i64) -> Option<i64> {
-    (stored > 0).then(|| stored - 1)
 }
 
 /// What the cell at `key` holds if its field has this count.

@@ -1,8 +1,9 @@
 //! Answering a read from an image. An answer is small, since commits wait while it is made.
 
 use tessel_state::{Image, QueueView, Surroundings, Variable};
+use tessel_wire::pointers::{field_count, with_counts};
 use tessel_wire::snapshot::{Contents, Page, Read, Reply};
-use tessel_wire::{Content, Found, Key, Seen, Timestamp, Value, VarId, Want};
+use tessel_wire::{Content, Found, Key, Seen, Shape, Timestamp, Value, VarId, Want};
 
 /// An answer ends once it has this many bytes.
 pub const ANSWER_BYTES: usize = 128 << 10;
@@ -87,7 +88,16 @@ fn scan(variable: &Variable, from: u64) -> Page {
     if let Some(items) = variable.items() {
         page_of(items.items.range(from..).map(|(&index, item)| (index, item)), |_| true)
     } else if variable.table().is_some() {
-        page_of(variable.values_from(from), |value| !value.bytes().is_empty())
+        let mut page = page_of(variable.values_from(from), |value| !value.bytes().is_empty());
+        // Only a record table has a count there. Its reader would otherwise have to ask for each count.
+        if let (Contents::Values(records), Some(_)) =
+            (&mut page.contents, count(Shape::FIELD_COUNTS.start))
+        {
+            records
+                .iter_mut()
+                .for_each(|it| *it = with_counts(it, |index| field_count(count(index)?)));
+        }
+        page
     } else if count(from).is_some() {
         let counts: Vec<_> = (from..).map_while(count).take(PAGE_COUNTS).collect();
         let next = Some(from + counts.len() as u64).filter(|&next| count(next).is_some());

@@ -6,14 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use tessel_wire::pointers::POINTER;
 use tessel_wire::{Shape, Value, VarId};
 use twox_hash::XxHash64;
 
 use crate::kinds::spread::place_of;
 use crate::{Dynamic, Error, Id, Result, binding};
-
-/// The MessagePack extension type of a pointer: `C`.
-const POINTER: i8 = 67;
 
 /// What a record map's own variable holds.
 #[derive(Debug, PartialEq)]
