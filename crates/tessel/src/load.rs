@@ -153,7 +153,12 @@ where
     pub fn start(self, chunk: Vec<(M::Key, M::Value)>) -> impl Future<Output = Result<()>> {
         let (wanted, _) = watch::channel(());
         let stop = wanted.subscribe();
-        let storing = tokio::task::spawn_blocking(move || self.store_chunk(&chunk, &stop));
+        let storing = tokio::task::spawn_blocking(move || {
+            let result = self.store_chunk(&chunk, &stop);
+            // The next chunk need not wait while this one is freed.
+            tokio::task::spawn_blocking(move || drop(chunk));
+            result
+        });
         async move {
             let _wanted = wanted;
             match storing.await.map_err(|failure| failure.try_into_panic()) {

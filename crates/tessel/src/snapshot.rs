@@ -179,7 +179,7 @@ impl Page {
         Ok(contents.map(|(nth, content)| (first + nth as u64 * step, content)).collect())
     }
 
-    fn entries<K, V>(self, tx: &Tx) -> Result<Vec<(K, V)>>
+    pub(crate) fn entries<K, V>(self, tx: &Tx) -> Result<Vec<(K, V)>>
     where
         K: Serialize + DeserializeOwned,
         V: Serialize + DeserializeOwned,

@@ -280,7 +280,8 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Collectio
     type Item = (K, V);
 
     async fn decode(&self, tx: &Tx, page: crate::snapshot::Page) -> Attempt<Vec<(K, V)>> {
-        self.whole_entries(tx, |_| page.part.var, page.values()?).await
+        // The host has filled in the counts.
+        Ok(page.entries(tx)?)
     }
 }
 
