@@ -51,4 +51,4 @@ which 5.7 were CPU. The reader asked for each page's counts in two more round tr
 
 The host now puts the counts into the records as it makes a page, so the pages that are read ahead are complete.
 That alone gave 3.2 to 3.6 s. It also lets the reader decode a page as it does a map's, without building each
-record twice, which gave SCAN s. The price is that a host knows what a pointer is. Expiry needs that too.
+record twice, and then the two cost the same CPU: 2.7 against 2.6 s, in a development build. The price is that a host knows what a pointer is. Expiry needs that too.

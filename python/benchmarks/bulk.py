@@ -53,7 +53,9 @@ def main() -> None:
     parser.add_argument("--tessel", default="tessel", help="the command that runs the nodes")
     parser.add_argument("--nodes", default="8")
     parser.add_argument("--records", type=int, default=3_000_000)
-    parser.add_argument("--kinds", nargs="+", choices=["map", "records"], default=["map", "records"])
+    parser.add_argument(
+        "--kinds", nargs="+", choices=["map", "records"], default=["map", "records"]
+    )
     options = parser.parse_args()
     for kind in options.kinds:
         with tempfile.TemporaryDirectory() as folder:

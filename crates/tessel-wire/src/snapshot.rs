@@ -58,7 +58,22 @@ pub enum Read {
     /// Gets `Seen`, which answers at least the first of these.
     Keys(Vec<(Key, Want)>),
     /// Gets `Page`, with what an array, table, bag or queue holds from this key on.
-    Scan(Key),
+    Scan(Scan),
+}
+
+/// Where a page starts, and what it has of a record table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub from: Key,
+    /// Whether each record is to have its counts in place of its [pointers](crate::pointers).
+    pub fills_counts: bool,
+}
+
+/// A scan of the cells as they are stored.
+impl From<Key> for Scan {
+    fn from(from: Key) -> Self {
+        Self { from, fills_counts: false }
+    }
 }
 
 /// What one node asks of another.
@@ -112,8 +127,7 @@ pub struct Page {
     pub next: Option<u64>,
 }
 
-/// Consecutive elements of an array, the values of a table that are not empty, or items. A record has
-/// its counts in place of its [pointers](crate::pointers).
+/// Consecutive elements of an array, the values of a table that are not empty, or items.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Contents {
     Counts(Vec<i64>),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessel_wire::Value;
-use tessel_wire::snapshot::Contents;
+use tessel_wire::snapshot::{self as wire, Contents};
 use tessel_worker::SNAPSHOT_LIFETIME;
 
 use crate::handle::holding;
@@ -114,7 +114,10 @@ impl<C: Collection> Scan<'_, C> {
             let parts = tx.parts_to_scan(collection.any()).await?;
             let left = position.get_or_insert_with(|| (0..parts.len()).map(|it| (it, 0)).collect());
             left.retain(|&(place, _)| place < parts.len());
-            let key = |&(place, from): &(usize, u64)| parts[place].var.at(from);
+            let key = |&(place, from): &(usize, u64)| wire::Scan {
+                from: parts[place].var.at(from),
+                fills_counts: true,
+            };
             tx.core.scan_ahead(left.iter().take(PARTS_AT_ONCE).map(key))?;
             let Some(&(place, from)) = left.front() else { return Ok(None) };
             let page = tx.core.scan(key(&(place, from))).await?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tessel_base::Time;
-use tessel_wire::snapshot::{Cut, Failure, ImageAt, Page, Read, Reply, Request, Scope};
+use tessel_wire::snapshot::{Cut, Failure, ImageAt, Page, Read, Reply, Request, Scan, Scope};
 use tessel_wire::worker::{self, Response};
 use tessel_wire::{Format, HostId, Key, Priority, Seen, Want, limits};
 
@@ -25,7 +25,7 @@ pub struct Reader {
     ends: Time,
     /// How many connections had been lost when the cut was last made known to a node.
     connections_lost: AtomicU64,
-    ahead: Mutex<VecDeque<(Key, Pending)>>,
+    ahead: Mutex<VecDeque<(Scan, Pending)>>,
     /// The first host that was wanted, and is not in the cut.
     pub missed: OnceLock<HostId>,
 }
@@ -84,26 +84,26 @@ impl Reader {
     }
 
     /// Asks for a page that [`Self::page`] is soon to be called for.
-    pub fn read_ahead(&self, from: Key) {
+    pub fn read_ahead(&self, scan: Scan) {
         let ahead = &mut *lock(&self.ahead);
-        if ahead.iter().all(|(key, _)| *key != from)
-            && let Ok(pending) = self.ask(from.host(), Read::Scan(from))
+        if ahead.iter().all(|(asked, _)| *asked != scan)
+            && let Ok(pending) = self.ask(scan.from.host(), Read::Scan(scan))
         {
-            ahead.push_front((from, pending));
+            ahead.push_front((scan, pending));
             ahead.truncate(PAGES_AHEAD);
         }
     }
 
-    pub async fn page(&self, from: Key) -> Result<Page, Error> {
+    pub async fn page(&self, scan: Scan) -> Result<Page, Error> {
         let early = {
             let ahead = &mut *lock(&self.ahead);
-            ahead.iter().position(|(key, _)| *key == from).and_then(|at| ahead.remove(at))
+            ahead.iter().position(|(asked, _)| *asked == scan).and_then(|at| ahead.remove(at))
         };
         let pending =
-            early.map_or_else(|| self.ask(from.host(), Read::Scan(from)), |it| Ok(it.1))?;
+            early.map_or_else(|| self.ask(scan.from.host(), Read::Scan(scan)), |it| Ok(it.1))?;
         match self.collect(pending).await? {
             Reply::Page(page) => Ok(page),
-            _ => Err(Error::NotFound(from.var.head())),
+            _ => Err(Error::NotFound(scan.from.var.head())),
         }
     }
 

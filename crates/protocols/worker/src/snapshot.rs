@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessel_wire::snapshot::{Contents, Page, Scope};
+use tessel_wire::snapshot::{Contents, Page, Scan, Scope};
 use tessel_wire::{Found, Key, Term, Timestamp, Want, limits, worker::Reason};
 
 use super::changes::Changes;
@@ -90,8 +90,8 @@ impl Tx {
     }
 
     /// What a snapshot has of an array, table, bag or queue, from this key on.
-    pub async fn scan(&self, from: Key) -> Result<Page, Stop> {
-        let page = self.snapshot_reader()?.page(from).await?;
+    pub async fn scan(&self, from: impl Into<Scan>) -> Result<Page, Stop> {
+        let page = self.snapshot_reader()?.page(from.into()).await?;
         self.with(|state| {
             if let Contents::Values(values) = &page.contents {
                 state
@@ -103,9 +103,9 @@ impl Tx {
     }
 
     /// Asks now for the pages that [`Self::scan`] is soon to be called for.
-    pub fn scan_ahead(&self, from: impl IntoIterator<Item = Key>) -> Result<(), Stop> {
+    pub fn scan_ahead(&self, from: impl IntoIterator<Item = impl Into<Scan>>) -> Result<(), Stop> {
         let reader = self.snapshot_reader()?;
-        from.into_iter().for_each(|from| reader.read_ahead(from));
+        from.into_iter().for_each(|from| reader.read_ahead(from.into()));
         Ok(())
     }
 

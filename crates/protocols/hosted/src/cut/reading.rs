@@ -2,7 +2,7 @@
 
 use tessel_state::{Image, QueueView, Surroundings, Variable};
 use tessel_wire::pointers::{field_count, with_counts};
-use tessel_wire::snapshot::{Contents, Page, Read, Reply};
+use tessel_wire::snapshot::{Contents, Page, Read, Reply, Scan};
 use tessel_wire::{Content, Found, Key, Seen, Shape, Timestamp, Value, VarId, Want};
 
 /// An answer ends once it has this many bytes.
@@ -15,7 +15,7 @@ const PAGE_COUNTS: usize = ANSWER_BYTES / size_of::<i64>();
 pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
     let mut on_disk = match read {
         Read::Keys(wants) => wants.iter().map(|(key, _)| key.var).collect(),
-        Read::Scan(from) => vec![from.var],
+        Read::Scan(it) => vec![it.from.var],
     };
     on_disk.retain(|&var| image.is_on_disk(var));
     if !on_disk.is_empty() {
@@ -25,8 +25,8 @@ pub fn answer(image: &Image, read: &Read) -> Result<Reply, Vec<VarId>> {
     }
     Ok(match read {
         Read::Keys(wants) => Reply::Seen(look_up(image, wants)),
-        Read::Scan(from) => match image.variable(from.var) {
-            Some(variable) => Reply::Page(scan(&variable, from.index)),
+        Read::Scan(it) => match image.variable(it.from.var) {
+            Some(variable) => Reply::Page(scan(&variable, *it)),
             None => Reply::Seen(vec![seen(Found::Missing, Timestamp::NEVER)]),
         },
     })
@@ -80,7 +80,7 @@ fn seen(found: Found, version: Timestamp) -> Seen {
     Seen { found, version, since: Timestamp::NEVER, durable: true }
 }
 
-fn scan(variable: &Variable, from: u64) -> Page {
+fn scan(variable: &Variable, Scan { from: Key { index: from, .. }, fills_counts }: Scan) -> Page {
     let count = |index| match variable.cell(index)?.content {
         Content::Count(count) => Some(count),
         Content::Value(_) => None,
@@ -89,9 +89,9 @@ fn scan(variable: &Variable, from: u64) -> Page {
         page_of(items.items.range(from..).map(|(&index, item)| (index, item)), |_| true)
     } else if variable.table().is_some() {
         let mut page = page_of(variable.values_from(from), |value| !value.bytes().is_empty());
-        // Only a record table has a count there. Its reader would otherwise have to ask for each count.
+        // Only a record table has a count there.
         if let (Contents::Values(records), Some(_)) =
-            (&mut page.contents, count(Shape::FIELD_COUNTS.start))
+            (&mut page.contents, count(Shape::FIELD_COUNTS.start).filter(|_| fills_counts))
         {
             records
                 .iter_mut()

@@ -116,7 +116,7 @@ fn no_answer_is_much_larger_than_one_value() {
         let mut host = Host::new(fill.clone());
         let cut = host.cut(1, Time::NEVER);
         let keys = (0..limits::SNAPSHOT_KEYS as u64).map(|index| (ARRAY.at(index), Want::Exact));
-        for read in [Read::Scan(ARRAY.head()), Read::Keys(keys.collect())] {
+        for read in [Read::Scan(ARRAY.head().into()), Read::Keys(keys.collect())] {
             let bytes = host.images.read(HOST, cut, &read).unwrap().weight();
             assert!((1..ANSWER_BYTES * 9 / 8 + fill.weight()).contains(&bytes), "{bytes}");
         }
