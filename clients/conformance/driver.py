@@ -302,6 +302,7 @@ FUNCTIONS = {
     "ordered-map.range_page": lambda tx, map, range: map.range_page(tx, **range),
     "ordered-map.first": lambda tx, map, range: found(map.first(tx, **range)),
     "ordered-map.last": lambda tx, map, range: found(map.last(tx, **range)),
+    "map.expires": lambda tx, map, key: found(map.expires(tx, key)),
     "map.entries": lambda tx, map: map.items(tx),
     "map.get": lambda tx, map, key: found(map.get(tx, key)),
     "map.insert": lambda tx, map, key, value: found(map.insert(tx, key, value)),

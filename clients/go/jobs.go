@@ -172,8 +172,8 @@ func (l Lease) Expires(tx *Tx) (time.Time, bool, error) {
 	return getTime(tx, "lease.expires", l.Handle)
 }
 
-func getTime(tx *Tx, verb string, h Handle) (time.Time, bool, error) {
-	found, err := get[[]float64](tx, verb, h)
+func getTime(tx *Tx, verb string, arguments ...any) (time.Time, bool, error) {
+	found, err := get[[]float64](tx, verb, arguments...)
 	at, ok := timeIn(found)
 	return at, ok, err
 }

@@ -1,5 +1,7 @@
 package tessel
 
+import "time"
+
 // The kinds of variable. What each operation does is decided in the native library. A variable is
 // made on the client's home, or the host given to [Tx.On], and exists once the transaction commits.
 
@@ -320,6 +322,17 @@ func (m Map[K, V]) Insert(tx *Tx, key K, value V) (V, bool, error) {
 // Remove removes key, and returns the value that it had, if there was one.
 func (m Map[K, V]) Remove(tx *Tx, key K) (V, bool, error) {
 	return optional(get[[]V](tx, "map.remove", m.Handle, mapKey{key}))
+}
+
+// Expire has the map's host remove key once it is due, and reports whether there is such a key. To
+// insert the key again ends its expiry.
+func (m Map[K, V]) Expire(tx *Tx, key K, due Due) (bool, error) {
+	return get[bool](tx, "map.expire", m.Handle, mapKey{key}, due.argument())
+}
+
+// Expires returns when key is due to be removed, and whether it is there and has an expiry.
+func (m Map[K, V]) Expires(tx *Tx, key K) (time.Time, bool, error) {
+	return getTime(tx, "map.expires", m.Handle, mapKey{key})
 }
 
 // Len returns how many entries it has. This conflicts with the adding and removing of any key.

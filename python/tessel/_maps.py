@@ -7,6 +7,7 @@ from functools import partial
 
 from ._errors import Misuse
 from ._handle import Handle
+from ._jobs import _due_argument, _time
 from ._native import Key
 from ._signatures import operation, operation_with_default
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
@@ -15,7 +16,10 @@ from ._values.checking import check_writes
 from ._values.overwriting import possible_loss
 
 if TYPE_CHECKING:
+    from datetime import datetime
+
     from ._attempt import Attempt
+    from ._jobs import Due
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -118,6 +122,19 @@ class TMap(Handle, Generic[K, T]):
     def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
         return tx._ask(self, "remove", Key(key), then=self._or(tx, key, default))
+
+    @operation
+    def expire(self, tx: Attempt, key: K, due: Due) -> bool:
+        """Has the host remove `key` after some seconds or a `timedelta`, or at a `datetime`.
+
+        It returns whether there is such a key. To insert the key again ends its expiry.
+        """
+        return tx._ask(self, "expire", Key(key), _due_argument(due))
+
+    @operation
+    def expires(self, tx: Attempt, key: K) -> datetime | None:
+        """When `key` is due to be removed, in UTC, or None if it is missing or has no expiry."""
+        return tx._ask(self, "expires", Key(key), then=_time)
 
     @operation
     def len(self, tx: Attempt) -> int:

@@ -196,6 +196,7 @@ const functions: Table = {
   range: (_, options) => options,
   "ordered-map.first": ({ tx }, map, range) => found(map.first(tx, range)),
   "ordered-map.last": ({ tx }, map, range) => found(map.last(tx, range)),
+  "map.expires": ({ tx }, map, key) => found(map.expires(tx, key)),
   "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
   "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
   "map.remove": ({ tx }, map, key) => found(map.remove(tx, key)),

@@ -393,6 +393,19 @@ export class TMap<K, V> extends Handle {
     return scopeOf(tx).ask("map.remove", [this, key], first<V>);
   }
 
+  /**
+   * Has the map's host remove `key` once it is due. Returns whether there is such a key. To insert the
+   * key again ends its expiry.
+   */
+  expire(tx: Tx, key: K, due: Due): Promise<boolean> {
+    return scopeOf(tx).ask("map.expire", [this, key, dueArgument(due)]);
+  }
+
+  /** When `key` is due to be removed, if it is there and has an expiry. */
+  expires(tx: Tx, key: K): Promise<Date | undefined> {
+    return scopeOf(tx).ask("map.expires", [this, key], firstDate);
+  }
+
   /** How many entries it has. This conflicts with the adding and removing of any key. */
   size(tx: Tx): Promise<number> {
     return scopeOf(tx).ask("map.len", [this]);

@@ -255,7 +255,7 @@ async fn chan(tx: &Tx, chan: TChan<Dynamic>, verb: &str, mut args: Arguments) ->
 /// Defines the verbs of a kind of map. A value that may be absent comes back as a list of one or
 /// none, since it may itself be nil.
 macro_rules! map_verbs {
-    ($name:ident, $kind:ident) => {
+    ($name:ident, $kind:ident $(, $expire:ident)?) => {
         async fn $name(
             tx: &Tx,
             map: $kind<Dynamic, Dynamic>,
@@ -269,6 +269,14 @@ macro_rules! map_verbs {
                 "remove" => map.remove(tx, args.value()).await?.into_iter().collect(),
                 "get_many" => found(map.get_many(tx, &args.values()?).await?),
                 "insert_many" => found(map.replace_many(tx, &args.entries()?).await?),
+                $(
+                    "expire" => map.$expire(tx, args.value(), args.due()?).await?.into(),
+                    "expires" => time(map.expires(tx, args.value()).await?),
+                )?
+                _ if verb.starts_with("expire") => {
+                    let why = "the entries of an ordered map cannot expire; use a map or a record map";
+                    return Err(Error::Invalid(why.into()).into());
+                }
                 "len" => map.len(tx).await?.into(),
                 "entries" => pairs(map.entries(tx).await?),
                 "page" => {
@@ -284,9 +292,9 @@ macro_rules! map_verbs {
     };
 }
 
-map_verbs!(map, TMap);
-map_verbs!(spread_map, TSpreadMap);
-map_verbs!(whole_records, TRecordMap);
+map_verbs!(map, TMap, expire);
+map_verbs!(spread_map, TSpreadMap, expire);
+map_verbs!(whole_records, TRecordMap, expire);
 map_verbs!(whole_ordered, TOrderedMap);
 
 /// Defines the verbs of a kind of map that may have counter fields.

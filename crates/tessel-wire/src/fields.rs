@@ -3,7 +3,7 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Value};
+use crate::{Bounds, Value, expiry};
 
 /// No library stores a value that is nested deeper than this.
 const DEPTH: usize = 130;
@@ -19,7 +19,9 @@ pub struct Expected {
 
 impl Expected {
     pub fn is_true_of(&self, stored: &Value) -> bool {
-        stored.bytes().strip_prefix(self.start.bytes()).is_some_and(|mut record| {
+        let [stored, start] = [stored, &self.start].map(Value::bytes);
+        let if_it_expires = || expiry::split(stored)?.0.strip_prefix(expiry::split(start)?.0);
+        stored.strip_prefix(start).or_else(if_it_expires).is_some_and(|mut record| {
             self.number.as_ref().is_none_or(|(name, bounds)| {
                 let number = enter(&mut record, name.bytes())
                     .and_then(|()| rmp::decode::read_int(&mut record).ok());

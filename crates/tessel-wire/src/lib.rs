@@ -29,6 +29,7 @@ mod codec;
 pub mod consistency;
 pub mod deferred;
 pub mod demand;
+pub mod expiry;
 pub mod fields;
 pub mod format;
 pub mod frame;

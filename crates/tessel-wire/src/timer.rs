@@ -66,7 +66,7 @@ fn micros(span: Duration) -> u64 {
 
 const AT: u8 = 0;
 const AFTER: u8 = 1;
-const HEADER_BYTES: usize = 1 + 2 * size_of::<u64>();
+pub(crate) const HEADER_BYTES: usize = 1 + 2 * size_of::<u64>();
 
 /// The two kinds of span that a timer can wait for. A host has a clock for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,7 +129,17 @@ impl Schedule {
 
     /// Decodes the header of a timer's cell. Returns `None` if the timer is not armed.
     pub fn of(cell: &Value) -> Option<Self> {
-        let (&tag, rest) = cell.bytes().split_first().filter(|_| !cell.refs().is_empty())?;
+        Self::read(cell.bytes()).filter(|_| !cell.refs().is_empty())
+    }
+
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        let (tag, numbers) = self.header();
+        [&[tag], numbers.map(u64::to_be_bytes).as_flattened()].concat()
+    }
+
+    /// Decodes the header with which `bytes` begin.
+    pub(crate) fn read(bytes: &[u8]) -> Option<Self> {
+        let (&tag, rest) = bytes.split_first()?;
         let (&first, rest) = rest.split_first_chunk()?;
         let (first, second) = (u64::from_be_bytes(first), u64::from_be_bytes(*rest.first_chunk()?));
         let (time, length) = (WallTime(first), Duration::from_micros(first));

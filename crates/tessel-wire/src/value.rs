@@ -212,6 +212,10 @@ pub enum Shape {
 impl Shape {
     /// How many of a [table](Self::Table)'s elements are counters.
     pub const TABLE_COUNTERS: u64 = 2;
+    /// The index of a table's counter of keys that have been added or removed. It is the head.
+    pub const TURNOVER: u64 = 0;
+    /// The index of its counter of keys that have been removed.
+    pub const REMOVALS: u64 = 1;
     /// Where a [record table](Self::RecordTable) has the counts of its records' fields. Such a count
     /// takes no room while it is zero, like a value that is empty.
     pub const FIELD_COUNTS: std::ops::Range<u64> = 1 << 62..1 << 63;

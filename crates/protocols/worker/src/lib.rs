@@ -20,6 +20,7 @@ mod copied;
 mod deferred;
 mod doubt;
 mod error;
+mod expiry;
 mod fetch;
 mod fields;
 mod holding;

@@ -51,7 +51,8 @@ impl Drop for Lease {
 impl Reader {
     /// Waits for a cut that has every commit which returned before this call.
     pub async fn open(worker: &Worker, scope: Scope, life: Duration) -> Result<Self, Error> {
-        worker.require_snapshots().await?;
+        // A node that does not know format 0.3 would hang up at a reader's request.
+        worker.require_format_0_3(Failure::OldFormat).await?;
         let id = worker.drive(|session, now| session.names.priority(now));
         let lease = Lease { worker: worker.clone(), id };
         let connections_lost = worker.session().connections_lost.into();
@@ -150,14 +151,14 @@ impl Reader {
 }
 
 impl Worker {
-    /// A node that does not know format 0.3 would hang up at a reader's request.
-    async fn require_snapshots(&self) -> Result<(), Error> {
+    /// Fails with this complaint unless the cluster uses format 0.3 or a later one.
+    pub(super) async fn require_format_0_3(&self, complaint: impl ToString) -> Result<(), Error> {
         if !self.session().has_snapshots {
             let Response::Map(map) = self.request(worker::Request::Map).await? else {
                 return Err(inapt());
             };
             if map.formats.in_use < Format::V0_3 {
-                return Err(Error::Invalid(Failure::OldFormat.to_string()));
+                return Err(Error::Invalid(complaint.to_string()));
             }
             self.session().has_snapshots = true;
         }

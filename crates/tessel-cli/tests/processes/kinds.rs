@@ -1,9 +1,10 @@
-//! Copied variables, record maps and ordered maps in an operator's commands.
+//! Copied variables, record maps, ordered maps and expiry in an operator's commands.
 
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tessel::{Range, Schema, TCopied, TOrderedMap, TRecordMap, Tessel};
+use tessel::{Range, Schema, TCopied, TMap, TOrderedMap, TRecordMap, Tessel};
 
 use crate::rig::{Rig, Up, in_time, text};
 
@@ -91,5 +92,56 @@ async fn an_ordered_map_is_shown_and_restored_with_its_index() {
         by_day.rotate_left(edits);
         assert_eq!(keys(Range::all()).await, Vec::from_iter(1..900));
         assert_eq!(keys(Range::by("expiry")).await, by_day);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn entries_keep_their_expiries_through_a_backup_or_a_dump() {
+    let rig = Rig::new(1);
+    let (hour, date) = (Duration::from_secs(3600), UNIX_EPOCH + Duration::from_secs(4_000_000_000));
+    let old = rig.worker(0).await;
+    let fill = old.atomically(async |tx| {
+        let plain = tx.tmap::<String, i64>()?;
+        let records = tx.record_map::<String, Value>(&["count"])?;
+        plain.insert_many(tx, &[("dated", 1), ("lasting", 2)]).await?;
+        records.insert(tx, "delayed", json!({ "count": 3 })).await?;
+        plain.expire(tx, "dated", date).await?;
+        records.expire(tx, "delayed", hour).await?;
+        tx.register("plain", &plain).await?;
+        tx.register("records", &records).await
+    });
+    fill.await.unwrap();
+    assert_eq!(rig.tessel(&["get", "records[delayed]"]).json(), json!({ "count": 3 }));
+
+    let [backup, dump, edited] = ["backup", "dump", "edited"].map(|name| rig.dir.path().join(name));
+    rig.tessel(&["backup", text(&backup)]).ok();
+    fs::write(&dump, rig.tessel(&["dump"]).ok()).unwrap();
+    let shorten = |line: &str| {
+        let mut line: Value = serde_json::from_str(line).unwrap();
+        line.get_mut("delay_us").into_iter().for_each(|left| *left = json!(1000));
+        format!("{line}\n")
+    };
+    let lines = fs::read_to_string(&dump).unwrap();
+    fs::write(&edited, String::from_iter(lines.lines().map(shorten))).unwrap();
+
+    for (file, is_due) in [(backup, false), (dump, false), (edited, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), 1, &["--restore", text(&file)]);
+        let new = Tessel::connect(up.addresses()).await.unwrap();
+        let check = new.atomically(async |tx| {
+            let plain: TMap<String, i64> = tx.lookup("plain").await?;
+            assert_eq!(plain.get_many(tx, &["dated", "lasting"]).await?, [Some(1), Some(2)]);
+            assert_eq!(plain.expires(tx, "dated").await?, Some(date));
+            assert_eq!(plain.expires(tx, "lasting").await?, None);
+            let records: TRecordMap<String, Value> = tx.lookup("records").await?;
+            if is_due {
+                return tx.check(records.len(tx).await? == 0);
+            }
+            let end = records.expires(tx, "delayed").await?.unwrap();
+            assert!((hour / 2..=hour).contains(&end.duration_since(SystemTime::now()).unwrap()));
+            assert_eq!(records.get(tx, "delayed").await?, Some(json!({ "count": 3 })));
+            Ok(())
+        });
+        in_time(check).await.unwrap();
     }
 }

@@ -9,20 +9,16 @@ use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_wire::{Key, Shape, Value, VarId};
+use tessel_wire::{Due, Key, Shape, Value, VarId, expiry};
 
 use super::spread::place_of;
 use crate::handle::typed_handle;
 use crate::key::{Place, Places};
-use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Id, Kind, Result, Tessel, Tx};
-
-/// The index of the counter of keys that have been added or removed. It is the table's head.
-const TURNOVER: u64 = 0;
-/// The index of the counter of keys that have been removed.
-const REMOVALS: u64 = 1;
+use crate::{AnyHandle, AnyMap, Attempt, Dynamic, Error, Id, Kind, Result, Tessel, Tx};
 
 /// Millions of entries on one host, under one reference.
 ///
@@ -190,6 +186,54 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
         })
     }
 
+    /// Has the map's host remove `key` once it is `due`, which is a `Duration` or a `SystemTime`, as for a
+    /// [timer](crate::TTimer). Returns whether there is such a key.
+    ///
+    /// This replaces any earlier expiry. To insert the key again ends its expiry.
+    ///
+    /// ```
+    /// # #[tokio::main(flavor = "current_thread")]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let folder = tempfile::tempdir()?;
+    /// # let tessel = tessel::Tessel::open(folder.path()).await?;
+    /// let sessions = tessel.tmap::<u64, bool>().await?;
+    /// let open = tessel.atomically(async |tx| {
+    ///     sessions.insert(tx, 7, true).await?;
+    ///     sessions.expire(tx, 7, std::time::Duration::from_millis(50)).await
+    /// });
+    /// open.await?;
+    /// tessel.atomically(async |tx| tx.check(sessions.get(tx, 7).await?.is_none())).await?;
+    /// # Ok(()) }
+    /// ```
+    pub fn expire(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        due: impl Into<Due>,
+    ) -> impl Future<Output = Attempt<bool>> {
+        let due = due.into();
+        tx.operation("`TMap::expire`", async move {
+            tx.core.require_expiry().await?;
+            let slot = self.slot(tx, &key).await?;
+            if slot.value.is_some() {
+                tx.core.expire(slot.cell, due)?;
+            }
+            Ok(slot.value.is_some())
+        })
+    }
+
+    /// When `key` is due to be removed, if it is there and has an expiry.
+    pub fn expires(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+    ) -> impl Future<Output = Attempt<Option<SystemTime>>> {
+        tx.operation("`TMap::expires`", async move {
+            let slot = self.slot(tx, &key).await?;
+            if slot.value.is_some() { expiry_at(tx, slot.cell) } else { Ok(None) }
+        })
+    }
+
     pub(super) async fn has(&self, tx: &Tx, key: &impl Serialize) -> Attempt<bool> {
         Ok(self.slot(tx, key).await?.value.is_some())
     }
@@ -302,15 +346,22 @@ impl<K, V: Serialize + DeserializeOwned> TMap<K, V> {
 
 /// Counts a key that has been added to `table`, or removed from it.
 pub(super) fn note_turnover(tx: &Tx, table: VarId, is_removal: bool) -> Attempt<()> {
-    tx.core.add(table.at(TURNOVER), 1)?;
+    tx.core.add(table.at(Shape::TURNOVER), 1)?;
     if is_removal {
-        tx.core.add(table.at(REMOVALS), 1)?;
+        tx.core.add(table.at(Shape::REMOVALS), 1)?;
     }
     Ok(())
 }
 
+/// When the entry in a cell that has been read expires, if it does.
+pub(super) fn expiry_at(tx: &Tx, cell: Key) -> Attempt<Option<SystemTime>> {
+    let schedule = expiry::of(&tx.core.reread(cell)?);
+    Ok(schedule.map(|it| it.expected(SystemTime::now().into()).into()))
+}
+
 pub(super) async fn len_of(tx: &Tx, table: VarId) -> Attempt<u64> {
-    let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
+    let counts =
+        tx.core.count_many(&[table.at(Shape::TURNOVER), table.at(Shape::REMOVALS)]).await?;
     Ok((counts[0] - 2 * counts[1]).cast_unsigned())
 }
 
@@ -337,6 +388,10 @@ impl<V: Serialize> Slot<V> {
     }
 
     fn store(&self, tx: &Tx, value: Option<&V>) -> Attempt<()> {
+        if !self.others.is_empty() && expiry_at(tx, self.cell)?.is_some() {
+            let why = format!("the key {} has the same hash as a key that expires", self.key);
+            return Err(Error::Invalid(why).into());
+        }
         let others = self.others.iter().map(|(key, value)| (key, value));
         let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
         let stored = match entries.is_empty() {

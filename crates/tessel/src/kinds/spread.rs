@@ -8,11 +8,12 @@
 use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Shape, Value};
+use tessel_wire::{Content, Due, HostId, Shape, Value};
 
 use super::counter::starting_at;
 use super::map::{AsKey, Cursor, Page};
@@ -97,6 +98,30 @@ impl<K, V: Serialize + DeserializeOwned> TSpreadMap<K, V> {
         tx.operation("`TSpreadMap::get_many`", async move {
             let parts = tx.parts_of(&self.any).await?;
             self.any.part(parts[0]).cast::<TMap<K, V>>()?.get_among(tx, &parts, keys).await
+        })
+    }
+
+    /// See [`TMap::expire`].
+    pub fn expire(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        due: impl Into<Due>,
+    ) -> impl Future<Output = Attempt<bool>> {
+        let due = due.into();
+        tx.operation("`TSpreadMap::expire`", async move {
+            self.part_for(tx, &key).await?.expire(tx, key, due).await
+        })
+    }
+
+    /// See [`TMap::expires`].
+    pub fn expires(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+    ) -> impl Future<Output = Attempt<Option<SystemTime>>> {
+        tx.operation("`TSpreadMap::expires`", async move {
+            self.part_for(tx, &key).await?.expires(tx, key).await
         })
     }
 

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, ensure};
 use tessel::binding::{self, Placing, RecordLayout};
 use tessel::{Dynamic, Kind};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, Content, Key, Shape, Value, VarId};
+use tessel_wire::{Cell, Content, Key, Schedule, Shape, Span, Value, VarId, expiry};
 use tessel_worker::{stored_field, tree};
 
 use super::FIRST;
 use super::outline::{Outline, Room};
-use super::values::Values;
+use super::values::{Values, within_limit};
 use crate::inspector::id;
 use crate::json::to_json;
 
@@ -57,7 +57,7 @@ impl Maps {
         &mut self,
         outline: &Outline,
         (var, at): (VarId, Option<u64>),
-        list: &Value,
+        (list, due): (&Value, Option<Schedule>),
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         let pairs = pairs_in(list).context("its value is not a list of `[key, value]`")?;
@@ -92,7 +92,7 @@ impl Maps {
                 true => list.clone(),
                 false => self.values.encode(&to_json(&pairs.into()), &[])?,
             };
-            part.push(Mutation::Cell(cell, Cell { version: FIRST, content: Content::Value(list) }));
+            part.push(Mutation::Cell(cell, Cell { version: FIRST, content: expiring(list, due)? }));
         }
         Ok(())
     }
@@ -102,7 +102,7 @@ impl Maps {
         &mut self,
         outline: &Outline,
         var: VarId,
-        list: &Value,
+        (list, due): (&Value, Option<Schedule>),
         part: &mut Vec<Mutation>,
     ) -> Result<()> {
         // No record map lists a table that is garbage, and so its fields are left as they are.
@@ -127,7 +127,7 @@ impl Maps {
                 cells.push((index, Content::Count(stored_field(table.at(index), Some(count))?)));
             }
             let entry = Dynamic::Array(vec![vec![placing.key, record].into()]);
-            let entry = Content::Value(self.values.encode(&to_json(&entry), &[])?);
+            let entry = expiring(self.values.encode(&to_json(&entry), &[])?, due)?;
             cells.push((RecordLayout::record_index(placing.index), entry));
             let map = self.open(outline, table, Shape::RecordTable, part)?;
             map.entries += 1;
@@ -169,6 +169,20 @@ impl Maps {
         let length = Cell { version: FIRST, content: Content::Count(map.entries) };
         Some(Mutation::Cell(var.head(), length))
     }
+}
+
+/// What a cell holds if its entry is to expire when it is `due`.
+fn expiring(cell: Value, due: Option<Schedule>) -> Result<Content> {
+    ensure!(
+        !matches!(due, Some(Schedule::Unstarted(Span::Lease, _))),
+        "an entry has no `lease_us`"
+    );
+    Ok(Content::Value(match due {
+        Some(_) => within_limit(
+            expiry::with(&cell, due).context("keys that have one hash cannot expire")?,
+        )?,
+        None => cell,
+    }))
 }
 
 fn pairs_in(list: &Value) -> Option<Vec<[Dynamic; 2]>> {

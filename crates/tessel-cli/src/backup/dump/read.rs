@@ -18,7 +18,7 @@ use super::jobs::Queues;
 use super::lines::Lines;
 use super::maps::Maps;
 use super::outline::{Outline, Room};
-use super::values::{Values, handles_in, natural, value_in, variable, within_limit};
+use super::values::{Values, handles_in, natural, take_schedule, value_in, variable, within_limit};
 use super::{FIRST, Line, TITLE, VERSION, field};
 use crate::json::text;
 use crate::output::counted;
@@ -184,11 +184,11 @@ impl Reader {
                 part.push(Mutation::Cell(var.at(index), Cell { version: FIRST, content }));
             }
             (Room::Records, Content::Value(list)) => {
-                self.maps.fill_records(&self.outline, var, &list, part)?
+                self.maps.fill_records(&self.outline, var, (&list, take_schedule(line)?), part)?
             }
             (Room::Map, content) => match (index_in_map(line)?, content) {
                 (at, Content::Value(list)) => {
-                    self.maps.fill(&self.outline, (var, at), &list, part)?
+                    self.maps.fill(&self.outline, (var, at), (&list, take_schedule(line)?), part)?
                 }
                 // The map's counts are derived from its entries.
                 (Some(..Shape::TABLE_COUNTERS), Content::Count(_)) => {}

@@ -43,7 +43,7 @@ pub fn take_schedule(line: &mut Line) -> Result<Option<Schedule>> {
             json.as_u64().with_context(|| format!("`{name}` is not a number of microseconds"))?;
         let unstarted = |span| Schedule::Unstarted(span, Duration::from_micros(us));
         let earlier = schedule.replace(span.map_or(Schedule::At(WallTime(us)), unstarted));
-        ensure!(earlier.is_none(), "a timer has only one of `due_us`, `delay_us` and `lease_us`");
+        ensure!(earlier.is_none(), "a line has only one of `due_us`, `delay_us` and `lease_us`");
     }
     Ok(schedule)
 }

@@ -10,7 +10,7 @@ use tessel::{Dynamic, binding};
 use tessel_store::archive::{Contents, Part};
 use tessel_wire::jobs::{Job, JobKey, Stage, TALLY, dead_letters_of, with_tries};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime};
+use tessel_wire::{Content, Delivery, HostId, Key, Shape, Value, VarId, WallTime, expiry};
 
 use super::records::Counts;
 use super::values::{Values, put_schedule};
@@ -105,6 +105,20 @@ impl<W: Write> Writer<W> {
         self.line(line, content)
     }
 
+    /// Writes the line of a map's or a record map's cell.
+    fn entries(&mut self, Key { var, index }: Key, cell: &Value) -> Result<()> {
+        let mut line = json!({ "in": var.to_string() });
+        let entries = if self.shapes.get(&var.host) == Some(&Shape::RecordTable) {
+            self.counts.join(var, cell)?
+        } else {
+            // Many readers of JSON would round so large a number.
+            line["at"] = json!(format!("{index:x}"));
+            expiry::with(cell, None).unwrap_or_else(|| cell.clone())
+        };
+        expiry::of(cell).inspect(|&schedule| put_schedule(schedule, self.dates_from, &mut line));
+        self.line(line, Some(Content::Value(entries)))
+    }
+
     fn cell(&mut self, Key { var, index }: Key, content: Content) -> Result<()> {
         let is_empty = content == Content::Value(Value::default());
         let at = match (self.shapes.get(&var.host), &content) {
@@ -120,19 +134,20 @@ impl<W: Write> Writer<W> {
                 return Ok(());
             }
             (Some(Shape::Array { .. }), _) => json!(index),
-            // Many readers of JSON would round so large a number.
-            (Some(Shape::Table), _) if !is_empty => json!(format!("{index:x}")),
             (Some(Shape::RecordTable), &Content::Count(stored)) => {
                 self.counts.note(var.at(index), stored);
                 return Ok(());
             }
             // The cells of an ordered map's trees are left out. None of them is an array.
             (Some(Shape::RecordTable), Content::Value(cell))
-                if cell.bytes().first() >= Some(&0x80) =>
+                if cell.bytes().first() < Some(&0x80) =>
             {
-                let records = Content::Value(self.counts.join(var, cell)?);
-                return self.line(json!({ "in": var.to_string() }), Some(records));
+                return Ok(());
             }
+            (Some(Shape::Table | Shape::RecordTable), Content::Value(cell)) if !is_empty => {
+                return self.entries(var.at(index), cell);
+            }
+            (Some(Shape::Table), Content::Count(_)) => json!(format!("{index:x}")),
             // It is an entry that was removed, or the length of a bag or queue.
             _ => return Ok(()),
         };

@@ -9,16 +9,17 @@ use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures_util::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
+use tessel_wire::{Content, Due, HostId, Key, Shape, Value, VarId};
 use tessel_worker::FieldChange;
 
 use self::layout::RecordLayout;
 use self::slot::{Loaded, Slot, entries_in, fill_counts, read_fields};
-use super::map::{AsKey, Cursor, Page, all_pages, len_of};
+use super::map::{AsKey, Cursor, Page, all_pages, expiry_at, len_of};
 use super::spread::{first_index, place_of};
 use crate::handle::typed_handle;
 use crate::later::{self, Integer};
@@ -184,6 +185,33 @@ impl<K, V: Serialize + DeserializeOwned> TRecordMap<K, V> {
     /// Removes `key`, and returns the record that it had.
     pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TRecordMap::remove`", self.replace(tx, key, None::<V>))
+    }
+
+    /// See [`TMap::expire`](crate::TMap::expire). A change to a counter field keeps the expiry.
+    pub fn expire(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+        due: impl Into<Due>,
+    ) -> impl Future<Output = Attempt<bool>> {
+        let due = due.into();
+        tx.operation("`TRecordMap::expire`", async move {
+            tx.core.require_expiry().await?;
+            let cell = Slot::of(tx, &self.any, &key).await?.occupied_cell().await?;
+            Ok(cell.map(|cell| tx.core.expire(cell, due)).transpose()?.is_some())
+        })
+    }
+
+    /// See [`TMap::expires`](crate::TMap::expires).
+    pub fn expires(
+        &self,
+        tx: &Tx,
+        key: impl AsKey<K>,
+    ) -> impl Future<Output = Attempt<Option<SystemTime>>> {
+        tx.operation("`TRecordMap::expires`", async move {
+            let cell = Slot::of(tx, &self.any, &key).await?.occupied_cell().await?;
+            cell.map_or(Ok(None), |cell| expiry_at(tx, cell))
+        })
     }
 
     async fn replace(

@@ -128,6 +128,15 @@ impl<'a> Slot<'a> {
         self.loaded(cells, read)
     }
 
+    /// Reads the record's cell, and returns it if the record is there. It reads no count.
+    pub async fn occupied_cell(&self) -> Attempt<Option<Key>> {
+        if self.parse(&self.tx.core.read(self.cell).await?)?.0.is_some() {
+            return Ok(Some(self.cell));
+        }
+        // This ends the attempt if an earlier change has presumed that the record exists.
+        Ok(Box::pin(self.load()).await?.entry.and(Some(self.cell)))
+    }
+
     /// Reads the records and counts of all these slots, in one round.
     pub async fn read_all(tx: &Tx, slots: &[Self]) -> Attempt<()> {
         let (cells, mut counters) = (Vec::from_iter(slots.iter().map(|it| it.cell)), Vec::new());

@@ -2,6 +2,7 @@ package tessel;
 
 import java.lang.reflect.Type;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,6 +53,19 @@ public sealed class TMap<K, V> extends Handle permits TRecordMap {
   /** Removes {@code key}, and returns the value that it had. */
   public Optional<V> remove(Tx tx, K key) {
     return optional(tx, "map.remove", this, new Encoder.Key(key));
+  }
+
+  /**
+   * Has the map's host remove {@code key} once it is due. Returns whether there is such a key. To
+   * insert the key again ends its expiry.
+   */
+  public boolean expire(Tx tx, K key, Due due) {
+    return tx.ask(Boolean.class, "map.expire", this, new Encoder.Key(key), due.argument);
+  }
+
+  /** When {@code key} is due to be removed, if it is there and has an expiry. */
+  public Optional<Instant> expires(Tx tx, K key) {
+    return Due.instant(tx.ask(List.class, "map.expires", this, new Encoder.Key(key)));
   }
 
   /** How many entries it has. This conflicts with the adding and removing of any key. */

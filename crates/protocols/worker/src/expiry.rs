@@ -1,0 +1,19 @@
+//! Giving a map's entry an [expiry](tessel_wire::expiry). That is an ordinary write of its cell.
+
+use tessel_wire::{Due, Key, expiry};
+
+use super::{Error, Stop, Tx};
+
+impl Tx {
+    /// Fails unless the cluster's hosts remove the entries that expire.
+    pub async fn require_expiry(&self) -> Result<(), Stop> {
+        Ok(self.worker().require_format_0_3(expiry::OLD_FORMAT).await?)
+    }
+
+    /// Has the entry in `cell`, which the attempt has read, removed when it is due. Call
+    /// [`Self::require_expiry`] first.
+    pub fn expire(&self, cell: Key, due: Due) -> Result<(), Stop> {
+        let is_shared = || Error::Invalid("a key that has another key's hash cannot expire".into());
+        self.write(cell, expiry::with(&self.reread(cell)?, Some(due.into())).ok_or_else(is_shared)?)
+    }
+}
