@@ -10,6 +10,7 @@ mod dead_nodes;
 pub mod deferred;
 mod dice;
 mod ending;
+mod expiry_load;
 mod hazard;
 pub mod history;
 mod job_events;

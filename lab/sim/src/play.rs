@@ -6,6 +6,7 @@ use tessel_host::RandomScheduler;
 
 use crate::check::residue::Fences;
 use crate::dice::Dice;
+use crate::expiry_load::ExpiryLoad;
 use crate::job_load::JobLoad;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
@@ -28,6 +29,9 @@ pub fn play(
     let tree_load = plan.has_trees.then(|| TreeLoad::create(world, dice)).transpose()?;
     let job_load = plan.has_timers.then(|| JobLoad::create(world, dice)).transpose()?;
     let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
+    let expiry_load = (plan.has_timers && dice.chance(0.5))
+        .then(|| ExpiryLoad::create(world, dice))
+        .transpose()?;
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
         for _ in 0..plan.tasks {
@@ -39,6 +43,9 @@ pub fn play(
         for tree_load in [&tree_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| tree_load.clone().task(context, dice.fork(), end));
             world.spawn(worker, |context| tree_load.clone().append(context, dice.fork(), end));
+        }
+        for load in [&expiry_load; 2].into_iter().flatten() {
+            world.spawn(worker, |context| load.clone().task(context, dice.fork(), end));
         }
         for timer_load in [&timer_load; 2].into_iter().flatten() {
             world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
@@ -86,6 +93,7 @@ pub fn play(
         let auditor = world.conclude()?;
         timer_load.drain(world, auditor)?;
         job_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
+        expiry_load.map_or(Ok(()), |it| it.judge(world, auditor))?;
     }
     world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
 }

@@ -72,6 +72,11 @@ fn firing_waits_for_intents() {
 }
 
 #[test]
+fn counts_expire_with_records() {
+    seeds_need(rules::CountsExpireWithRecords, "a record and its count had parted");
+}
+
+#[test]
 fn timers_are_inherited() {
     seeds_need(rules::TimersAreInherited, LOST);
 }

@@ -3,13 +3,14 @@
 //!
 //! The state has an **alarm** for each queue, which is its first deadline on each clock. Each slice is
 //! shared among the queues whose alarms have come, so a mass of jobs in one delays no other. A queue's share
-//! is one commit, which passes over the jobs that other transactions are using.
+//! is one commit, which passes over the jobs that other transactions are using. A table whose entries expire has
+//! alarms too, and takes its share in [`expiries`](crate::expiries).
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
 use tessel_state::{Position, TimerClock};
-use tessel_wire::{Access, Ask, Key, Priority, Query, RequestId, Taken, VarId, Want, Write};
+use tessel_wire::{Access, Ask, Key, Part, Priority, Query, RequestId, Taken, VarId, Want, Write};
 
 use crate::participant::{Obstacle, as_plain_item};
 use crate::request::{Asker, Firing, Wait, Work};
@@ -45,6 +46,12 @@ impl Alarms {
         self.ringing.contains_key(&queue)
     }
 
+    /// Names one of the leader's own requests. The ids of timers' firings count up from zero.
+    pub fn new_asker(&mut self) -> Asker {
+        self.commits += 1;
+        Asker { node: Asker::LEADER, id: RequestId(!self.commits) }
+    }
+
     fn is_idle(&self, queue: &VarId) -> bool {
         !self.is_ringing(*queue) && !self.resting.contains_key(queue)
     }
@@ -70,11 +77,15 @@ impl Leader {
         queues.dedup();
         let (start, priority) = (step.speculative.head(), self.participant.draw_priority(step.now));
         for &queue in &queues {
-            self.alarms.ringing.insert(queue, SLICE_JOBS.div_ceil(queues.len()));
-            self.alarms.commits += 1;
-            // The ids of timers' firings count up from zero.
-            let asker = Asker { node: Asker::LEADER, id: RequestId(!self.alarms.commits) };
-            self.submit(asker, Work::Fire(Firing { timer: queue, target: queue, priority }), step);
+            let share = SLICE_JOBS.div_ceil(queues.len());
+            if step.state().table(queue).is_none() {
+                self.alarms.ringing.insert(queue, share);
+                let firing = Firing { timer: queue, target: queue, entry: None, priority };
+                let asker = self.alarms.new_asker();
+                self.submit(asker, Work::Fire(firing), step);
+            } else if !self.expire_some(queue, share, priority, step) {
+                self.alarms.resting.insert(queue, step.now + timing::SWEEP_INTERVAL);
+            }
         }
         self.alarms.unflushed.extend(Some(step.speculative.head()).filter(|&end| end != start));
         self.retry_ready(step);
@@ -150,7 +161,16 @@ impl Leader {
         priority: Priority,
         step: &mut Step,
     ) -> Result<(), Obstacle> {
-        let part = tessel_wire::Part { writes, ..Default::default() };
+        self.commit_own(Part { writes, ..Part::default() }, priority, step)
+    }
+
+    /// Commits a transaction of the leader's own.
+    pub(crate) fn commit_own(
+        &mut self,
+        part: Part,
+        priority: Priority,
+        step: &mut Step,
+    ) -> Result<(), Obstacle> {
         let proposal = self.participant.own_proposal(part, priority, step.state());
         let policy = self.scheduler.start_fresh(priority);
         let changed = self.participant.commit_own(proposal.clone(), &policy, step)?;

@@ -20,6 +20,7 @@
 
 mod alarms;
 mod claims;
+mod expiries;
 mod participant;
 mod request;
 pub mod rules;
@@ -98,6 +99,7 @@ pub struct Leader {
     watches: Watches,
     timers: Timers,
     alarms: Alarms,
+    held_up: expiries::HeldUp,
     /// How many messages the leader has received and sent.
     messages: u64,
 }
@@ -110,8 +112,8 @@ impl Leader {
         let timers = Timers::new(step.state());
         watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
-        let (claims, alarms) = Default::default();
-        Self { participant, scheduler, claims, watches, timers, alarms, messages: 0 }
+        let (claims, alarms, held_up) = Default::default();
+        Self { participant, scheduler, claims, watches, timers, alarms, held_up, messages: 0 }
     }
 
     /// The clocks by which timers fire. They must be advanced before each turn.
@@ -445,6 +447,9 @@ impl Leader {
             }
             Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
             Work::Commit(commit) => self.commit(asker, commit, arrived, step),
+            &Work::Fire(Firing { target, entry: Some(index), priority, .. }) => {
+                self.expire_one(target.at(index), priority, step)
+            }
             Work::Fire(it) if self.alarms.is_ringing(it.timer) => self.end_stages(*it, step),
             Work::Fire(firing) => self.fire(*firing, step),
         };

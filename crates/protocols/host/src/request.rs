@@ -64,6 +64,8 @@ impl Commit {
 pub struct Firing {
     pub timer: VarId,
     pub target: VarId,
+    /// If `target` is a table, the index of the expired entry to remove.
+    pub entry: Option<u64>,
     pub priority: Priority,
 }
 

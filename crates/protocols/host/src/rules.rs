@@ -106,6 +106,8 @@ tessel_base::rules! {
     NewLeadersLogTimeOften,
     /// A firing waits for the undecided transactions that use its timer's cell.
     FiringWaitsForIntents,
+    /// The transaction that removes an expired record also empties its counts.
+    CountsExpireWithRecords,
     /// A firing waits for the undecided transaction that creates its target.
     FiringWaitsForTarget,
     /// A timer cannot be armed to deliver to a variable that does not exist, and is not being created.

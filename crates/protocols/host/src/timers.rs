@@ -302,7 +302,8 @@ impl Timers {
         // Putting a timer on a clock delivers nothing, so it does not wait behind a full target.
         let target = if restarts { timer } else { target };
         self.last_id += 1;
-        let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
+        let (firing, asker) =
+            (Firing { timer, target, entry: None, priority }, RequestId(self.last_id));
         let asker = Asker { node: Asker::LEADER, id: asker };
         self.due.insert(timer, DueTimer { deadline, firing, asker, wait: None });
         self.update(target, |backlog| _ = backlog.untried.insert(deadline));

@@ -12,7 +12,7 @@ use tessel_shapes::SCAN_REFS;
 use tessel_wire::jobs::TALLY;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Residence;
-use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId};
+use tessel_wire::{Cell, Content, HostId, Key, Timestamp, Value, VarId, expiry};
 
 use super::living::{Live, Living};
 use super::recount::{Recount, Recounts, SLICE_REFS};
@@ -34,7 +34,7 @@ pub struct Heap {
     live: Living,
     /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
-    /// Each live work queue's first deadline on each clock. It is derived from the variables.
+    /// Each live work queue's or table's first deadline on each clock. It is derived from the variables.
     alarms: imbl::OrdSet<Deadline>,
     pub(super) references: References,
     recounts: Recounts,
@@ -131,13 +131,13 @@ impl Heap {
     }
 
     /// When each work queue in memory next has a job whose stage ends by `clock`, soonest first. A
-    /// deadline's `timer` is the queue's bag.
+    /// deadline's `timer` is the queue's bag. A table has such a deadline for its next entry to expire.
     pub fn alarms(&self, clock: TimerClock) -> impl Iterator<Item = Deadline> {
         let rest = self.has_alarm(clock).then(|| self.alarms.range(Deadline::earliest(clock)..));
         rest.into_iter().flatten().copied().take_while(move |it| it.clock == clock)
     }
 
-    /// Whether any work queue in memory has such a job.
+    /// Whether there is any such deadline.
     pub fn has_alarm(&self, clock: TimerClock) -> bool {
         self.alarms.get_next(&Deadline::earliest(clock)).is_some_and(|it| it.clock == clock)
     }
@@ -231,8 +231,7 @@ impl Heap {
     pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
-        let is_record = key.index > TALLY && matches!(cell.content, Content::Value(_));
-        let before = variable.jobs().filter(|_| is_record).map(|jobs| jobs.order().alarms());
+        let before = may_move_alarm(variable, key.index, cell).then(|| alarms_of(variable));
         variable.make_mut().swap_cell(key.index, cell)?;
         let alarms = before.map(|before| (before, alarms_of(variable)));
         let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
@@ -383,7 +382,18 @@ impl Heap {
 type Alarms = [Option<u64>; TimerClock::ALL.len()];
 
 fn alarms_of(variable: &Variable) -> Alarms {
-    variable.jobs().map(|jobs| jobs.order().alarms()).unwrap_or_default()
+    match variable.table() {
+        Some(table) => table.alarms(),
+        None => variable.jobs().map(|jobs| jobs.order().alarms()).unwrap_or_default(),
+    }
+}
+
+fn may_move_alarm(variable: &Variable, index: u64, new: &Cell) -> bool {
+    let Content::Value(value) = &new.content else { return false };
+    match variable.table() {
+        Some(table) => table.has_expiries() || expiry::of(value).is_some(),
+        None => index > TALLY && variable.jobs().is_some(),
+    }
 }
 
 /// The references once every recount is complete.

@@ -196,6 +196,12 @@ impl Participant {
             Write::Set(_, cell) if variable.timer().is_some() => {
                 variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
             }
+            Write::Set(_, cell)
+                if variable.table().is_some()
+                    && let Some(started) = self.timer_clocks.start_expiry(cell) =>
+            {
+                variable.effect(&Write::Set(key, started), timestamp)?
+            }
             _ => variable.effect(write, timestamp)?,
         };
         if let Write::Take(item) = write {

@@ -23,6 +23,7 @@ mod decider;
 mod enrolment;
 mod escrow;
 mod evaluate;
+mod expiry;
 mod extremes;
 mod firing;
 mod freezing;

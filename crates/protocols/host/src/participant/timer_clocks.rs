@@ -23,7 +23,9 @@ use tessel_base::{MachineTime, Time};
 use tessel_state::{Armed, Deadline, Position, Readings, State, TimerClock};
 use tessel_wire::jobs::Stage;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime};
+use tessel_wire::{
+    Delivery, Format, HostTime, Schedule, Span, Term, Value, VarId, WallTime, expiry,
+};
 
 use super::old_spans::OldSpans;
 use crate::{Step, rules, timing};
@@ -209,6 +211,25 @@ impl TimerClocks {
         if let Some((end, _)) = stage.end() {
             *end = self.rest_of(*end);
         }
+    }
+
+    /// What to store when `cell` is written to a table, if its entry expires after a delay.
+    #[inline]
+    pub(super) fn start_expiry(&mut self, cell: &Value) -> Option<Value> {
+        let schedule = match expiry::of(cell).filter(|_| self.are_logged())? {
+            Schedule::At(_) => return None,
+            Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } => {
+                self.start_span(Span::Delay, length)
+            }
+            // No library writes this.
+            Schedule::Running { expected, .. } => Schedule::At(expected),
+        };
+        expiry::with(cell, Some(schedule))
+    }
+
+    /// As [`Self::stop`], for a table's cell whose entry expires.
+    pub fn stop_expiry(&self, cell: &Value) -> Option<Value> {
+        expiry::with(cell, Some(self.rest_of(expiry::of(cell)?)))
     }
 
     fn rest_of(&self, schedule: Schedule) -> Schedule {

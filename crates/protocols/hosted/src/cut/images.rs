@@ -125,7 +125,7 @@ impl Images {
 
 /// Another cluster has other clocks, so a backup has what is left of each delay and lease.
 fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + Send {
-    let mut last_bag = None;
+    let (mut last_bag, mut last_table) = (None, None);
     state.into_mutations().map(move |mutation| match mutation {
         Mutation::Create(var, Shape::Bag, _) => {
             last_bag = Some(var);
@@ -137,6 +137,16 @@ fn stream(state: State, taken: TimerClocks) -> impl Iterator<Item = Mutation> + 
         {
             taken.stop_stage(&mut job.stage);
             Mutation::Cell(key, Cell { version, content: Content::Value(job.to_value()) })
+        }
+        Mutation::Create(var, Shape::Table | Shape::RecordTable, _) => {
+            last_table = Some(var);
+            mutation
+        }
+        Mutation::Cell(key, Cell { version, content: Content::Value(ref entry) })
+            if Some(key.var) == last_table
+                && let Some(stopped) = taken.stop_expiry(entry) =>
+        {
+            Mutation::Cell(key, Cell { version, content: Content::Value(stopped) })
         }
         Mutation::Create(var, Shape::Timer(cell), version) => {
             Mutation::Create(var, Shape::Timer(taken.stop(var, &cell)), version)

@@ -14,12 +14,12 @@ use std::iter::once;
 use imbl::OrdSet;
 use tessel_wire::inspect::Outline;
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId};
+use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId, expiry};
 
 pub(crate) use self::trie::Trie;
 use crate::behaviour::value_of;
 use crate::paging::{Refers, scan_page};
-use crate::{Behaviour, Mutations};
+use crate::{Behaviour, Mutations, TimerClock};
 
 /// How many written elements one listing covers.
 const LISTING_CELLS: usize = 1024;
@@ -34,6 +34,8 @@ pub struct Table {
     written: Trie,
     /// The version and the index of each written value that is empty.
     tombstones: OrdSet<(Timestamp, u64)>,
+    /// The deadline and the index of each entry that [expires](expiry).
+    expiries: OrdSet<((TimerClock, u64), u64)>,
     /// See [`Mutation::Purged`].
     purged: Timestamp,
     refers: Refers,
@@ -49,6 +51,7 @@ impl Table {
             empty,
             written: Trie::default(),
             tombstones: OrdSet::new(),
+            expiries: OrdSet::new(),
             purged: Timestamp::NEVER,
             refers: Refers::default(),
         }
@@ -62,6 +65,25 @@ impl Table {
     /// Whether the table has any tombstones.
     pub fn has_tombstones(&self) -> bool {
         !self.tombstones.is_empty()
+    }
+
+    /// Whether any of its entries expires.
+    pub fn has_expiries(&self) -> bool {
+        !self.expiries.is_empty()
+    }
+
+    /// The deadline and the index of each entry that expires by `clock`, soonest first.
+    pub fn expiries(&self, clock: TimerClock) -> impl Iterator<Item = (u64, u64)> {
+        let on_clock = self.expiries.range(((clock, 0), 0)..=((clock, u64::MAX), u64::MAX));
+        on_clock.map(|&((_, at_us), index)| (at_us, index))
+    }
+
+    /// The first of those deadlines on each clock.
+    pub fn alarms(&self) -> [Option<u64>; TimerClock::ALL.len()] {
+        TimerClock::ALL.map(|clock| {
+            let &((next, at_us), _) = self.expiries.get_next(&((clock, 0), 0))?;
+            (next == clock).then_some(at_us)
+        })
     }
 
     /// The latest version that the value at `index` may have had. It is `None` unless the value
@@ -109,12 +131,18 @@ impl Table {
         let tombstone =
             |cell: &Cell| cell.content.is_blank_at(index).then_some((cell.version, index));
         let added = tombstone(&new).filter(|_| takes_room);
+        let deadline = |cell: &Cell| Some((TimerClock::of(expiry::of(value_of(cell)?)?), index));
+        let new_deadline = deadline(&new);
         let old = match takes_room {
             true => self.written.insert(index, new),
             false => self.written.remove(index),
         };
         old.as_ref().and_then(tombstone).inspect(|old| _ = self.tombstones.remove(old));
         self.tombstones.extend(added);
+        if self.has_expiries() {
+            old.as_ref().and_then(deadline).inspect(|old| _ = self.expiries.remove(old));
+        }
+        self.expiries.extend(new_deadline);
         old.unwrap_or_else(|| self.unwritten(index).clone())
     }
 
