@@ -478,6 +478,7 @@ class Run:
             ("crowd", [remote[0]] * options.crowd),
             ("bystander", [local[-1]] * options.crowd),
             ("handles", [local[0], remote[1]] * options.handles),
+            ("stocker", [remote[1]] * options.shelves),
             ("pager", [remote[0]] * options.pages),
         ]:
             for machine in machines:
@@ -619,6 +620,11 @@ def parse_options():
         "--handles", action="store_true", help="add programs that close, fork and exit with handles"
     )
     parser.add_argument(
+        "--shelves",
+        action="store_true",
+        help="add a worker that loads records, and has some expire",
+    )
+    parser.add_argument(
         "--pages",
         action="store_true",
         help="add a worker that goes through a changing map by pages",
@@ -654,7 +660,7 @@ def parse_options():
     options.scenarios = options.scenarios or usual
     options.each = int(options.contention) if options.each is None else options.each
     options.reclaim_every = options.reclaim_every or (2 if options.contention else 1)
-    for name in ("bulk", "flood", "crowd", "handles", "pages", "languages", "tls"):
+    for name in ("bulk", "flood", "crowd", "handles", "pages", "shelves", "languages", "tls"):
         if options.contention and getattr(options, name):
             parser.error(f"--{name} is for the usual load, and not for --contention")
     if options.grown and (options.address or options.nodes < 3):

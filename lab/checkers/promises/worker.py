@@ -25,6 +25,7 @@ import handles
 import languages
 import load
 import lots
+import shelves
 from load import persist
 
 import tessel
@@ -483,6 +484,12 @@ def go_through_pages(t, world):
         record("expected", promise="S12", complaint=complaint)
 
 
+def stock_shelves(t, world):
+    rng = random.Random(f"{seed} {number}")
+    for promise, complaint in shelves.stock(t, world.hosts, rng, stopping):
+        record("expected", promise=promise, complaint=complaint)
+
+
 def use_language(t, world, natives):
     """Runs four tasks through one language's client. The untimed check has no parked calls."""
     client = languages.Client(role, addresses, t, world, f"loan{number}")
@@ -523,6 +530,8 @@ def main():
         address = other.stdout.readline().strip()
         assert address, "the other cluster did not start"
         jobs = [(run_programs, name, address) for name in handles.PROGRAMS]
+    elif role == "stocker":
+        jobs = [(stock_shelves, t, world)]
     elif role == "pager":
         jobs = [(go_through_pages, t, world)]
     elif role in languages.LANGUAGES:
