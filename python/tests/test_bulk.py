@@ -1,6 +1,8 @@
-"""What is particular to Python in `get_many`, `insert_many` and `load`."""
+"""What is particular to Python in `get_many`, `insert_many` and `load`; and a busy expiry."""
 
+import contextlib
 import dataclasses
+import datetime
 import itertools
 import threading
 
@@ -69,3 +71,23 @@ def test_a_load_does_not_drop_the_fields_that_its_class_lacks(t):
         t.load(older, {0: Older("fresh")})
     assert t.load(older, {n: Older("x" * 500_000) for n in range(1, 21)}) == 20
     assert t.atomically(lambda tx: (plain.get(tx, 0), plain.len(tx))) == (stored, 21)
+
+
+def test_a_record_expires_though_commits_across_hosts_keep_changing_its_count(t):
+    first, second = t.hosts()[:2]
+    bins, elsewhere = t.record_map(["count"], host=first), t.counter(0, host=second)
+    t.atomically(bins.insert, "busy", {"count": 0})
+
+    def raise_until_gone():
+        with contextlib.suppress(tessel.Misuse):
+            while True:
+                t.atomically(lambda tx: (bins.add(tx, "busy", "count"), elsewhere.add(tx)))
+
+    threads = [threading.Thread(target=raise_until_gone, daemon=True) for _ in range(16)]
+    for thread in threads:
+        thread.start()
+    t.atomically(elsewhere.take, 50)
+    assert t.atomically(bins.expire, "busy", datetime.timedelta(seconds=0.2))
+    for thread in threads:
+        thread.join()
+    assert t.atomically(bins.insert_many, {"busy": {"count": 1}}) == t.atomically(bins.len) == 1
