@@ -12,7 +12,7 @@ use super::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn transact<T: 'static>(
+pub fn transact<T: 'static>(
     world: &mut World,
     body: impl AsyncFn(&Tx) -> Result<T, Stop> + 'static,
 ) -> T {

@@ -7,6 +7,7 @@ mod busy_queues;
 mod copied;
 mod crowds;
 mod deciders;
+mod expiry;
 mod faults;
 mod filling;
 mod hot_data;
