@@ -428,6 +428,7 @@ class Run:
         workers = [self.hire("mixed", machine) for machine in self.machines]
         workers += [self.hire("shipper", machine) for machine in self.machines[-3:-1]]
         workers += [self.hire("picker", machine) for machine in self.machines[-3:-1]]
+        workers += [self.hire("stocker", self.machines[-1])] if self.options.shelves else []
         self.await_workers("ready", workers + self.hire_languages())
         self.probe_security()
         self.cause_trouble(self.trouble_workers)

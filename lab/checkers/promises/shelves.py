@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import itertools
+import math
+import os
 import random
 import threading
 import time
@@ -15,7 +17,8 @@ import tessel
 
 KEYS, EXPIRING = 1500, 60
 #: An entry has this long to go, counted only while its host keeps answering within `PAUSE`.
-LATE, PAUSE = 5.0, 0.5
+LATE = 5.0 if os.environ["TIMED"] == "1" else math.inf
+PAUSE = 0.5
 
 
 def stock(
