@@ -68,6 +68,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | checking and measuring | about | status |
 | --- | --- | --- |
 | [bulk](bulk.md) | `get_many`, `insert_many`, loads on many threads, and scans of record maps | current |
+| [expiry](expiry.md) | entries of a map that expire, and where their deadlines are kept | current |
 | [bugs](bugs/README.md) | every bug that was found, and how | current; open bugs are marked, and its last section lists what is not explained |
 | [small-print](small-print.md) | where the documents have caveats, and which of those no fix can remove | current |
 | [planted-bugs](planted-bugs.md) | 24 bugs planted outside the commit protocol, and which tests caught them | current |

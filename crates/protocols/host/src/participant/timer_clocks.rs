@@ -221,7 +221,7 @@ impl TimerClocks {
             Schedule::Unstarted(_, length) | Schedule::ByWallClock { length, .. } => {
                 self.start_span(Span::Delay, length)
             }
-            // No library writes this.
+            // The entry has been copied from a host that has another clock, as its map is spread anew.
             Schedule::Running { expected, .. } => Schedule::At(expected),
         };
         expiry::with(cell, Some(schedule))
