@@ -132,22 +132,7 @@ fn so_do_they_when_two_processes_run_as_one_node() {
 #[test]
 fn so_do_they_when_nodes_also_come_and_go_and_are_slow_to_save_their_maps() {
     let paths = ["node joined", "superseded process exited"];
-    let seeds = Vec::from_iter((0..SEEDS).filter(|&seed| seed != SUPERSEDED_SEED));
-    check_these_seeds(
-        &seeds,
-        Options { twins: true, reshapes: true, ..Options::default() },
-        &paths,
-    );
-}
-
-const SUPERSEDED_SEED: u64 = 1421;
-
-/// A node is replaced twice in a second, and its address keeps changing hands between two live processes.
-#[test]
-#[should_panic(expected = "node 2 was superseded for no reason")]
-fn known_issue_the_latest_process_of_a_node_is_not_superseded() {
-    let options = Options { twins: true, reshapes: true, ..Options::default() };
-    check_these_seeds(&[SUPERSEDED_SEED], options, &[]);
+    check_seeds(Options { twins: true, reshapes: true, ..Options::default() }, &paths);
 }
 
 #[test]
@@ -232,13 +217,9 @@ fn check_seeds(options: Options, rare_paths: &[&str]) {
 }
 
 fn check_many_seeds(count: u64, options: Options, rare_paths: &[&str]) {
-    check_these_seeds(&Vec::from_iter(0..count), options, rare_paths);
-}
-
-fn check_these_seeds(seeds: &[u64], options: Options, rare_paths: &[&str]) {
-    let reports: Vec<_> = seeds.par_iter().map(|&seed| run(seed, options)).collect();
+    let reports: Vec<_> = (0..count).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();
-    for (seed, report) in seeds.iter().zip(reports) {
+    for (seed, report) in reports.into_iter().enumerate() {
         report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         probes.merge(report.probes);
     }

@@ -74,9 +74,9 @@
 //! the later start is nearly always the greater. If its disk was rolled back and its clock is behind, it
 //! hears of a greater run before it has taken part. It then **outbids** that run, and asks its questions
 //! afresh, exactly as if it had restarted. A run that has already taken part has been **superseded**, and
-//! must stop. So has one whose rival started while this run was waiting for its peers. The rival's
-//! generation suggests that, but so would a dead run's if this node's clock is behind. A peer therefore
-//! says how old the rival is, and a rival that is older than this run is outbid.
+//! must stop. So has one whose rival started while this run was waiting for its peers. Generations cannot
+//! show that, since this node's clock may be behind. A peer therefore says how old the rival is, and only a
+//! rival that is older than this run is outbid.
 //!
 //! # Overrides
 //!
@@ -258,15 +258,17 @@ impl Node {
     fn meet_rival(&mut self, rival: Run, age: Option<u64>, now: Time) {
         self.note_taking_part();
         let own = self.run();
-        let seems_younger =
-            (own.generation..=self.fence.began.read(now).0).contains(&rival.generation);
         let own_age = now.0.saturating_sub(self.fence.began.at.0);
-        let is_younger = seems_younger && age.is_some_and(|age| age <= own_age);
+        let is_younger = age.is_some_and(|age| match age {
+            // The peer also says this if it has never met the rival, and the rival's clock was ahead.
+            0 => rival.generation <= self.fence.began.read(now).0,
+            _ => age <= own_age,
+        });
         if self.fence.has_taken_part || is_younger || rival.claim > own.claim {
             // A run does not say where it is.
             return self.give_way(AddressClaim { generation: rival.claim, address: String::new() });
         }
-        if seems_younger && age.is_none() {
+        if age.is_none() {
             // The peer will give the rival's age when it drops this run's next question.
             return;
         }
@@ -361,7 +363,7 @@ impl Node {
 }
 
 /// Node 1's original has been cut off since it started, so it has taken no part. Node 2 has met the
-/// replacement, so its own wall clock does not matter.
+/// replacement, so neither of their wall clocks matters.
 #[test]
 fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
     use tessel_wire::{ClusterId, Member, WallTime};
@@ -376,8 +378,8 @@ fn an_original_that_is_still_waiting_gives_way_to_its_replacement() {
         let fence = Fence::new(node, Runs::new(), began, 0);
         Node::start(node, map.clone(), stored, fence, seeds, 0, Time(0))
     };
-    for peers_clock in [0, 100, 3600] {
-        let (mut original, mut peer) = (start(one, 100), start(two, peers_clock));
+    for (own_clock, peers_clock) in [(100, 0), (100, 100), (100, 3600), (0, 100)] {
+        let (mut original, mut peer) = (start(one, own_clock), start(two, peers_clock));
         let replacement = Runs::from([(one, Run { claim: 0, generation: 105 * SECOND, nonce: 1 })]);
         peer.learn_runs(one, &replacement, None, Time(5 * SECOND));
         let now = Time(9 * SECOND);
