@@ -120,14 +120,21 @@ between restarts on clusters of any size.
 result, read or wakeup that rested on the lost disks. With `CommitsWaitForSecondMachine` off, 98 of 500 seeds failed, a
 few of them by the false alarm above. The other three rules have stories in `lab/sim/tests/stories/machines.rs`.
 
-## What the leap of terms misses
+## What the leap of terms missed
 
-A review of `replica/src/lost_terms.rs` found these by reading. None has been reproduced. Each needs a folder of the lost
-machine to come back.
+A review of `replica/src/lost_terms.rs` found three gaps by reading. Each needs a folder of the lost machine to come back, and each was
+then reproduced, in `replica/src/tests/lost_machine.rs` or `lab/sim/tests/dead_nodes/lost_machine.rs`.
 
-- Whether to leap goes by the current map. If a replacement has recorded another machine first, or its neighbour was
-  dismissed, no one leaps, and the copy can win with lost terms. Leaping whenever most voters show no log would close it.
-- A copy distrusts its configuration once a peer's log ends in a leapt term. A peer with only an earlier snapshot does not
-  show that, so the copy may skip a node and win. The answer's term should count too.
-- If the survivor's tail from before the leap conflicts with the copy's snapshot and reaches its index, no leapt entry
-  contradicts the copy, and it never catches up.
+| the gap | harm | now |
+| --- | --- | --- |
+| Whether to leap went by the current map, in which a replacement may already have recorded another machine. | A term had two leaders. | Any two blank replicas leap, wherever they are. A waived one counts as blank. |
+| A copy distrusted its configuration only if a peer's log ended in a leapt term. | It skipped the node with the last write. | The peer's own term counts. |
+| Only a leapt entry could contradict a copy, but the survivor's old tail may cover the copy's whole log. | It never caught up. | Any differing entry of a leader that has leapt does. |
+
+The second fix, as first sketched, would have brought back the floor that no one can reach. A leapt peer would have seemed to vouch
+for the lost configuration before any leapt entry existed. So it widens the wait, and leaves the floor alone.
+
+Two cases are still left out of the leap, because each looks like a routine start, which would otherwise pay for an election. Neither has been reproduced.
+
+- The survivor's log has no entry of any leader, as in a new host. The map's machines then decide, as before.
+- Neither blank replica is a voter in the map, as when a host grows. They may have become voters in a move that the map has yet to record.

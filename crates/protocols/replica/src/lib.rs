@@ -486,7 +486,7 @@ impl Replica {
             self.lag.hear_of(commit);
         }
         match body {
-            _ if self.is_contradicted_by(&body) => self.has_lost_commits = true,
+            _ if self.is_contradicted_by(term, &body) => self.has_lost_commits = true,
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Slowness { delays, probation_ticks } if current => {

@@ -6,18 +6,20 @@
 //! term has two leaders, and that no committed entry is lost. The invariant is that **nothing which only
 //! a lost machine had counts after its loss**. Three rules keep it:
 //!
-//! 1. A blank replica that finds another on its machine blank too **leaps** over the terms which they may
-//!    have used. Any entry of the new history then differs from each lost one, and outranks it.
-//! 2. A restarted replica does not trust a configuration from before a leap, if a peer has entries from after
-//!    the leap and knows only an older one. It waits for the nodes of both.
-//! 3. A replica is discarded once its leader has an entry from after a leap in the place of one that the
-//!    replica took for committed. Raft would never replace that entry.
+//! 1. A blank replica that finds another blank too **leaps** over the terms which they may have used. Any
+//!    entry of the new history then differs from each lost one, and outranks it. The map does not say where
+//!    the two were before the loss, since a replacement records its own machine.
+//! 2. A restarted replica does not trust a configuration from before a leap, if a peer has leapt and knows
+//!    only an older one. It waits for the nodes of both.
+//! 3. A replica from before a leap is discarded once a leader from after it has another entry in the place of
+//!    one that the replica took for committed. Raft would never replace that entry.
 
-use tessel_wire::Term;
 use tessel_wire::log::Point;
 use tessel_wire::replica::Body;
+use tessel_wire::{NodeId, Term};
 
 use super::Replica;
+use super::rejoin::FIRST;
 use crate::rules;
 
 /// Over twice as many elections as one machine is taken to hold while no other hears of them.
@@ -27,9 +29,9 @@ fn is_leap(from: Term, to: Term) -> bool {
     to.0.saturating_sub(from.0) > LEAP / 2
 }
 
-/// Keeps rule 2: whether the configuration `at` this point may be missing from a log with this `end`.
-pub fn may_be_lost(at: Point, end: Point) -> bool {
-    is_leap(at.term, end.term) && rules::LostConfigurationsAreDoubted.kept()
+/// Keeps rule 2: whether the configuration `at` this point may be unknown to a replica in this `term`.
+pub fn may_be_lost(at: Point, term: Term) -> bool {
+    is_leap(at.term, term) && rules::LostConfigurationsAreDoubted.kept()
 }
 
 impl Replica {
@@ -37,32 +39,46 @@ impl Replica {
     /// end in the term `last`.
     pub(super) fn last_lost_term(&self, last: Term) -> Option<Term> {
         let (machines, voters) = (&self.assignment.machines, &self.assignment.settled.voters);
-        let has_blank_neighbour = self.rejoin.nodes_asked().iter().any(|&node| {
+        // The followers of a new host start blank, and a leap would only cost it an election.
+        let has_been_led = last > FIRST.term;
+        let is_neighbour = |node| {
+            machines.are_together(self.me, node) && machines.are_apart(&self.assignment.visited)
+        };
+        let is_lost_too = |&node: &NodeId| {
             // Two newcomers have lost nothing.
             (voters.contains(&node) || voters.contains(&self.me))
-                && machines.are_together(self.me, node)
                 && self.rejoin.shows_no_log(node)
-        });
+                && (has_been_led || is_neighbour(node))
+        };
         let is_due = self.consensus.log().is_blank()
-            && has_blank_neighbour
-            && machines.are_apart(&self.assignment.visited)
+            && self.rejoin.nodes_asked().iter().any(is_lost_too)
             && rules::LostTermsAreLeapt.kept();
         is_due.then_some(Term(last.0.saturating_add(LEAP)))
     }
 
-    /// Keeps rule 3: whether a leader's `body` shows that what this replica took for committed was lost.
-    pub(super) fn is_contradicted_by(&self, body: &Body) -> bool {
-        let log = self.consensus.log();
-        let settled = log.settled_configuration().at.min(self.end());
+    /// Keeps rule 3: whether `body`, from the leader of `term`, shows that what this replica took for
+    /// committed was lost.
+    pub(super) fn is_contradicted_by(&self, term: Term, body: &Body) -> bool {
+        let (log, end) = (self.consensus.log(), self.end());
+        if !is_leap(end.term, term) || term < self.term() || log.is_blank() {
+            return false;
+        }
+        let settled = log.settled_configuration().at.min(end);
         let committed = self.consensus.committed().max(settled.index);
-        let is_new = |point: Point| !log.is_blank() && is_leap(self.end().term, point.term);
-        let contradicts = |point: Point| point.index <= committed && is_new(point);
+        let contradicts = |point: Point| {
+            let own = self.consensus.term_at(point.index);
+            point.index <= committed && own.map_or(point.term > end.term, |own| own != point.term)
+        };
         let is_contradicted = match body {
             Body::Append { after, entries, .. } => {
                 contradicts(*after) || entries.iter().any(|entry| contradicts(entry.point))
             }
             // A snapshot from before the host's first move would leave this replica's configuration in force.
-            Body::Chunk(chunk) if settled > self.assignment.settled.at => is_new(chunk.point),
+            Body::Chunk(chunk)
+                if settled > self.assignment.settled.at && chunk.point.index > committed =>
+            {
+                true
+            }
             Body::Chunk(chunk) => contradicts(chunk.point),
             _ => false,
         };

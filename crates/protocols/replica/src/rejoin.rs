@@ -46,7 +46,7 @@ use super::peers::Peers;
 use crate::{lost_terms, rules, timing};
 
 /// Where a founded log starts.
-const FIRST: Point = Point { term: Term(1), index: 1 };
+pub const FIRST: Point = Point { term: Term(1), index: 1 };
 
 /// See the [module](self).
 pub struct Rejoin {
@@ -392,10 +392,13 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.silent_ticks.remove(&from);
-        if lost_terms::may_be_lost(self.rejoin.known_replicas.since, end) {
-            known_replicas.since = known_replicas.since.max(self.rejoin.known_replicas.since);
+        let since = known_replicas.since;
+        if lost_terms::may_be_lost(self.rejoin.known_replicas.since, term) {
+            known_replicas.since = since.max(self.rejoin.known_replicas.since);
         }
         self.rejoin.hear_of(from, known_replicas);
+        // The peer has not vouched for a configuration that may be lost, so that must set no floor.
+        self.rejoin.vouched.insert(from, since);
         let is_first = self.rejoin.is_asking() && rules::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = match *answer {

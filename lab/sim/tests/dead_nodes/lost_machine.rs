@@ -1,8 +1,9 @@
 //! A and B share a machine, which goes on without C and is then destroyed. Once the host has recovered, B
 //! comes back on a copy of its folder from just before the loss.
 
-use tessel_sim::{Order, rules};
+use tessel_sim::{Order, Packet, rules};
 use tessel_wire::Standing;
+use tessel_wire::replica::Body;
 
 use super::*;
 
@@ -67,9 +68,20 @@ fn the_copy_does_not_keep_lost_writes_in_its_snapshot() {
     assert!(rules::LostCommitsAreDiscarded.broken_in(|| tell(&hardware, 0, story)).is_err());
 }
 
-/// By the copy, C has been dropped for D. But only B and C have the last write.
 #[test]
 fn the_copy_waits_for_a_node_that_only_a_lost_configuration_dropped() {
+    only_the_copy_has_dropped_c(Comeback::Old, |packet| packet.configurations().next().is_some());
+}
+
+#[test]
+fn so_it_does_if_its_peer_has_leapt_but_has_no_entry_from_after_the_leap() {
+    only_the_copy_has_dropped_c(Comeback::OldAnyway, |packet| {
+        matches!(packet.body(), Some(Body::Append { .. } | Body::Chunk(_)))
+    });
+}
+
+/// By the copy, C has been dropped for D. But only B and C have the last write, since A `misses` packets.
+fn only_the_copy_has_dropped_c(copy: Comeback, misses: fn(&Packet) -> bool) {
     needs(rules::LostConfigurationsAreDoubted, &Hardware { log_limit: 2, ..on("aabb") }, |world| {
         happen(world, [Fault::Kill(C)], 1000);
         world.hold(|packet| is_for(packet, D));
@@ -79,11 +91,11 @@ fn the_copy_waits_for_a_node_that_only_a_lost_configuration_dropped() {
         happen(world, [], 2000);
         happen(world, [Fault::Order(Order::Stand(C, Standing::Drained))], 100);
         elect_leaders(world);
-        world.hold(|packet| is_for(packet, A) && packet.configurations().next().is_some());
+        world.hold(move |packet| is_for(packet, A) && misses(packet));
         lose_machine(world);
         write(world, C)?;
         regroup(world, &[C]);
-        happen(world, restart(B, Comeback::Old), 2000);
+        happen(world, restart(B, copy), 2000);
         world.held().clear();
         world.release();
         happen(world, restart(C, Comeback::Intact).into_iter().chain([Fault::Heal]), 2000);

@@ -235,6 +235,11 @@ impl Consensus {
         Point { term: Term(log.last_term()), index: log.last_index() }
     }
 
+    /// The term of the base, or of an entry that is still in memory, flushed or not.
+    pub fn term_at(&self, index: u64) -> Option<Term> {
+        self.raft.raft_log.term(index).ok().filter(|&term| term > 0).map(Term)
+    }
+
     pub fn committed(&self) -> u64 {
         self.raft.raft_log.committed
     }

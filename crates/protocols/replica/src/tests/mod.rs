@@ -9,6 +9,7 @@ mod group;
 mod history;
 mod lagging;
 mod leading;
+mod lost_machine;
 mod moving;
 mod seeded;
 mod slow_machines;
