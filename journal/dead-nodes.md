@@ -60,4 +60,10 @@ even if the third is running. Among five, two old disks and a silent node can lo
 ## Evidence
 
 `lab/sim/tests/dead_nodes` has the models' counterexamples as stories, which give a wrong answer without their rules. The seeds' options are `--pairs`
-and `--five`, and the promise check's scenarios have the same names. No story shows rule 4 of `skipping.rs` to be needed by itself.
+and `--five`, and the promise check's scenarios have the same names.
+
+Rule 4 of `skipping.rs` turned out to be a second guard, and its story shows only that the host waits. A leader also waits for each voter to
+acknowledge the last configuration, and by rule 1 an untold voter is sent none. So `ShrinkingWaitsForRuns` switches off both waits for such a voter. The
+host then shrinks until one disk alone knows of a replacement. The guess was that turning that disk back would lose a write. It does not. The skipped
+node and the original still count five voters, so they need that third replica. If its map has the shrunken host, that sets a floor above their logs. If not, it waits
+for the two nodes that left. The rule stays, since it costs nothing and keeps the proof short.

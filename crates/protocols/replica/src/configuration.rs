@@ -248,7 +248,7 @@ impl Replica {
             let is_lost = |node: &&NodeId| had_five && is_leaver(node) && followers[node].is_lost();
             let second = next.voters.iter().find(is_lost);
             let mut others = next.voters.iter().filter(|&it| *it != self.me && Some(it) != second);
-            let are_well = others.all(|it| is_caught_up(it) && !self.may_be_untold(*it));
+            let are_well = others.all(|it| self.is_ready_to_shrink(*it, is_caught_up(it)));
             (are_well || !rules::OneStepAtATime.kept()).then_some(next)
         } else if next.voters.len() <= wanted.len() && are_ready {
             next.voters.push(next.learners.pop()?);

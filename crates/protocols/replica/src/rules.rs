@@ -69,6 +69,8 @@ tessel_base::rules! {
     LaterRunsVoidAcks,
     /// A candidate that does so forgets the earlier run's vote.
     LaterRunsVoidVotes,
+    /// A host of five shrinks only once each voter that stays has been told of the latest runs.
+    ShrinkingWaitsForRuns,
     /// In a pair, a restarted replica takes no part while an earlier run of its node could count.
     PairNeedsEndedRuns,
     /// After an override, the last of a pair counts each node that may have voted with its lost partner.

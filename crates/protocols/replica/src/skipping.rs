@@ -78,9 +78,10 @@ impl Replica {
         }
     }
 
-    /// Keeps rule 4: whether `node` must answer before another voter is removed.
-    pub(super) fn may_be_untold(&self, node: NodeId) -> bool {
-        self.assignment.may_have_five && self.peers.owes_answer(node)
+    /// Keeps rule 4: whether `node`, which stays, is ready for another voter to be removed.
+    pub(super) fn is_ready_to_shrink(&self, node: NodeId, is_caught_up: bool) -> bool {
+        let may_be_untold = self.assignment.may_have_five && self.peers.owes_answer(node);
+        if may_be_untold { !rules::ShrinkingWaitsForRuns.kept() } else { is_caught_up }
     }
 
     /// Gives `message` back, unless rule 1 has it wait.

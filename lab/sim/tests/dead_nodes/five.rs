@@ -240,6 +240,33 @@ fn a_host_does_not_shrink_onto_a_skipped_node_and_an_original() {
     });
 }
 
+/// C is replaced, and joins without B. If the host shrinks to A, B and C before B is told, only A knows of the
+/// replacement. A's disk then goes back. No answer is wrong even so, since B was sent no configuration.
+#[test]
+fn nor_does_it_leave_one_disk_to_know_of_the_replacement() {
+    let story = |voters: usize| {
+        move |world: &mut World| {
+            world.inflict(Fault::BackUp(A));
+            world.hold(|packet| {
+                could_tell(packet, B) || matches!(packet.message, PeerMessage::Runs(..))
+            });
+            happen(world, [Fault::Replace(C, Comeback::Intact)], SKIP_MS);
+            happen(world, [Fault::Order(Order::Replicas(Replication::Three))], 1500);
+            assert_eq!(replica(world, A).voters.len(), voters);
+            write(world, A)?;
+            regroup(world, &[A, B, C]);
+            happen(world, [Fault::Kill(A), Fault::Swap(C)], 100);
+            world.held().clear();
+            world.release();
+            happen(world, [Fault::Restart(A, Comeback::OldAnyway)], 2000);
+            attempt(world, B, Read(KEY), 1000);
+            Ok(())
+        }
+    };
+    holds(&five(), story(5));
+    rules::ShrinkingWaitsForRuns.broken_in(|| holds(&five(), story(3)));
+}
+
 fn drain(node: NodeId) -> Order {
     Order::Stand(node, tessel_wire::Standing::Drained)
 }
