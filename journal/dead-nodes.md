@@ -51,6 +51,23 @@ The proofs are in `replica/pairing.rs`, `node/rivals.rs` and `replica/skipping.r
 - The first stand-in was the member that had last been dropped. Amid a move, the gone node may have given the newcomer a vote, and committed writes with it. The
   survivor and the dropped member then outvoted the newcomer, and lost writes that a running node had. Both now stand in, so each quorum has both.
 
+## A cloned machine
+
+A pair takes another boot of the same hardware as proof that the earlier run is over. A clone with the same firmware id and network addresses
+defeats that, and no design that mends a power cut by itself can do better. Let C be dead, and compare these histories:
+
+1. A loses power and boots again. It must resume with B, and they commit a write.
+2. Nothing happens to A, and B restarts on its own disk. They must resume.
+3. A is paused, and its clone boots. The clone and B commit the write. The clone is cut off, A wakes, and B restarts on its disk from before the clone.
+
+Until the write, the clone and B see in the third history exactly what A and B see in the first, so they acknowledge it. Afterwards A and B
+see exactly what they see in the second, so they serve without it. To refuse the first is to need an operator after each reboot of a pair. To refuse the second is to
+have no pairs. A witness would be a third live machine, which would have replaced C. The story is an expected failure in `dead_nodes/pairs.rs`.
+
+Two different machines could also pass for one, since a nonce has room for only 22 bits of each id. A story with two such ids lost a write. A wider
+nonce would have changed every question and answer of format 0.2. So the members of a pair tell each other their whole ids, and save them with
+their trails. The digests remain for a run that died before it could say, or else a node that kept crashing would need an operator.
+
 ## The cost
 
 A commit among three pays two lookups in a small map for each message between replicas. That was not timed, and nor were five replicas. A clean stop

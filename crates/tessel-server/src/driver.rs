@@ -68,8 +68,9 @@ impl Driver {
             });
         })?;
         let began = WallClock { reading: SystemTime::now().into(), at: Time(0) };
-        let nonce = tenure.seat(&machine).nonce(system::random());
-        let fence = Fence::new(id, runs, began, nonce).after(predecessors);
+        let fence = Fence::new(id, runs, began, system::random())
+            .seated(id, tenure.seat(&machine))
+            .after(predecessors);
         let core = Core::start(id, map.clone(), stored, fence, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),

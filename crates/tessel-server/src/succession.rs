@@ -17,11 +17,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tessel_node::{Origin, Seat, add_predecessors, confirmed_claim};
+use tessel_node::{Origin, add_predecessors, confirmed_claim};
 use tessel_process::{LivenessLock, worker_process};
 use tessel_store::{Folder, Identity, Mark, Replacing};
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{AddressClaim, ClusterMap, NodeId, Predecessor, PredecessorId, Run, SessionId};
+use tessel_wire::{
+    AddressClaim, ClusterMap, NodeId, Predecessor, PredecessorId, Run, Seat, SessionId,
+};
 
 use crate::process::{Machine, machine_of};
 use crate::provenance::{LastStart, Occupant, Site, presence};

@@ -67,7 +67,7 @@ pub use freeze::Freeze;
 pub use hosting::{Hosting, Numbers};
 pub use ids::*;
 pub use map::*;
-pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Trail};
+pub use predecessor::{Predecessor, PredecessorId, Predecessors, RunState, Seat, Trail};
 pub use replication::Replication;
 pub use role::Role;
 pub use seal::Secret;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::Resource;
 use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
-use crate::{ClusterMap, HostId, NodeId, Run, RunState, Runs, TxId, reclaim, replica};
+use crate::{ClusterMap, HostId, NodeId, Run, RunState, Runs, Seat, TxId, reclaim, replica};
 
 /// A message is never delivered twice. It may be lost, or overtaken by much later ones, only if its
 /// link breaks. Both nodes learn of a break by the time that they next hear each other.
@@ -43,6 +43,8 @@ pub enum PeerMessage {
     Vouch(Run),
     /// Since format 0.3.
     Placement(crate::placement::Message),
+    /// Where this run of the sender's node is. Since format 0.3.
+    Seat(Run, Box<Seat>),
 }
 
 /// Passes between two nodes whose own link may be broken. A node that is not `to` forwards it there.

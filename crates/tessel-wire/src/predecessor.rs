@@ -66,6 +66,17 @@ pub struct Trail {
     pub runs: Vec<Run>,
     /// What the first of them has said of itself, if anything.
     pub first: Option<RunState>,
+    /// Where each of them that has said so is, by its nonce.
+    pub seats: BTreeMap<u64, Seat>,
+}
+
+/// What a node has found out about its run's machine. The default proves nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Identifies the running machine, if no other process on it has this node's lock.
+    pub lock: Option<u64>,
+    /// Identifies the hardware and its current boot, if the machine shows both.
+    pub boot: Option<(u64, u64)>,
 }
 
 /// What can become true of a run, and then stays so.

@@ -107,10 +107,10 @@ use std::collections::BTreeMap;
 use tessel_base::{Time, WallClock};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
-use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs};
+use tessel_wire::{AddressClaim, ClusterMap, HostId, NodeId, Predecessors, Run, Runs, Seat};
 
 use super::{Effect, Node};
-use crate::rules;
+use crate::{rules, seat};
 
 /// What a node knows of its own run and of the others'. See the [module](self).
 pub struct Fence {
@@ -136,6 +136,7 @@ pub struct Fence {
     superseded_by: Option<AddressClaim>,
     /// See `overrides.rs`.
     pub(super) predecessors: Predecessors,
+    pub(super) seat: Seat,
 }
 
 impl Fence {
@@ -156,6 +157,7 @@ impl Fence {
             has_taken_part: false,
             superseded_by: None,
             predecessors: Predecessors::default(),
+            seat: Seat::default(),
         }
     }
 
@@ -163,6 +165,13 @@ impl Fence {
     #[must_use]
     pub fn after(self, predecessors: Predecessors) -> Self {
         Self { predecessors, ..self }
+    }
+
+    /// Says where the run of the node `me` is.
+    #[must_use]
+    pub fn seated(mut self, me: NodeId, seat: Seat) -> Self {
+        self.known.entry(me).and_modify(|own| own.nonce = seat::nonce(seat, own.nonce));
+        Self { seat, ..self }
     }
 
     /// Puts this run at the address that `map` has for the node `me`.

@@ -63,7 +63,6 @@ use self::outbox::Outbox;
 pub use self::overrides::add_predecessors;
 use self::retirement::Retirement;
 use self::rivals::Rivals;
-pub use self::seat::Seat;
 use self::shortages::Shortages;
 use self::snapshots::{Snapshots, is_for_snapshots};
 use self::suspects::{Reports, Suspects};
@@ -506,6 +505,7 @@ impl Node {
             PeerMessage::Replica(host, message) => self.take_in(from, host, message, now),
             PeerMessage::Runs(runs, age) => self.learn_runs(from, &runs, Some(age), now),
             PeerMessage::RunState(run, state) => self.handle_run_state(from, run, state),
+            PeerMessage::Seat(run, seat) => self.handle_seat(from, run, *seat),
             PeerMessage::AskToVouch => self.handle_ask_to_vouch(from),
             PeerMessage::Vouch(run) => self.handle_vouch(from, run),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),

@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{Format, HostId, NodeId, Run, RunState, Trail};
+use tessel_wire::{Format, HostId, NodeId, Run, RunState, Seat, Trail};
 
 use crate::{Node, rules, seat};
 
@@ -38,6 +38,7 @@ impl Node {
     /// Notes a later run of `node`. Call this before that run is the known one.
     pub(crate) fn extend_trail(&mut self, node: NodeId, run: Run) {
         let trail = self.trail(node);
+        trail.seats.retain(|&nonce, _| trail.runs.iter().any(|run| run.nonce == nonce));
         trail.runs.push(run);
         if trail.runs.len() > LONGEST_TRAIL {
             trail.runs.remove(0);
@@ -50,7 +51,7 @@ impl Node {
         let (known, saved) = (self.fence.run_of(node), self.fence.predecessors.trails.get(&node));
         self.rivals.trails.entry(node).or_insert_with(|| {
             let saved = saved.filter(|trail| trail.runs.last() == known.as_ref());
-            saved.cloned().unwrap_or(Trail { runs: Vec::from_iter(known), first: None })
+            saved.cloned().unwrap_or(Trail { runs: Vec::from_iter(known), ..Trail::default() })
         })
     }
 
@@ -77,6 +78,9 @@ impl Node {
     /// unrivalled, or else asks it to vouch for that.
     pub(crate) fn compare_rivals(&mut self, peer: NodeId, host: HostId) {
         let Some(replica) = self.replicas.get(&host).map(|hosted| &hosted.replica) else { return };
+        if replica.guarantors().is_some() || replica.is_paired_with(peer) {
+            self.outbox.send(peer, PeerMessage::Seat(self.run(), self.fence.seat.into()));
+        }
         if replica.guarantors().is_some() {
             if let Some(run) = self.fence.predecessors.ended {
                 self.outbox.send(peer, PeerMessage::RunState(run, RunState::Ended));
@@ -103,13 +107,18 @@ impl Node {
         self.save_trail(from);
     }
 
+    pub(crate) fn handle_seat(&mut self, from: NodeId, run: Run, seat: Seat) {
+        self.trail(from).seats.insert(run.nonce, seat);
+        self.save_trail(from);
+    }
+
     pub(crate) fn handle_ask_to_vouch(&mut self, from: NodeId) {
-        let Trail { runs, first: Some(state) } = self.trail(from) else { return };
+        let trail @ Trail { runs, first: Some(state), .. } = &*self.trail(from) else { return };
         let Some((&latest, earlier)) = runs.split_last() else { return };
         // A run that confirms its claim is still the same process.
         let is_over = |&run: &Run| {
             Run { claim: latest.claim, ..run } == latest
-                || seat::excludes(latest, run)
+                || seat::excludes(latest, run, trail)
                 || !rules::EveryRunSinceMustBeOver.kept()
         };
         if earlier.iter().skip(usize::from(*state == RunState::Ended)).all(is_over) {

@@ -169,6 +169,32 @@ fn a_replacement_does_not_join_a_pair_while_its_original_may_wake() {
     });
 }
 
+/// A's original is paused on hardware 1. Its replacement boots on this `hardware`.
+fn replace_on(hardware: u64) -> impl Fn(&mut World) -> Verdict {
+    move |world| {
+        world.set_boot(A, 1, 1);
+        happen(world, restart(A, Comeback::Intact), 2000);
+        pair_up(world)?;
+        world.set_boot(A, hardware, 2);
+        replace_in_pair(world, Comeback::Intact);
+        write_and_wake_the_original(world);
+        Ok(())
+    }
+}
+
+/// Ids that differ by a large Fibonacci number have the same digest.
+#[test]
+fn nor_does_it_on_other_hardware_that_has_the_same_digest() {
+    holds(&three(), replace_on(1 + 12_586_269_025));
+}
+
+/// No node can tell this from a reboot (`journal/dead-nodes.md`).
+#[test]
+#[should_panic(expected = "InOrder")]
+fn known_issue_nor_does_it_on_a_clone_of_the_originals_machine() {
+    holds(&three(), replace_on(1));
+}
+
 /// The original knows that the pair is committed, and would not send an old B to C.
 #[test]
 fn nor_does_it_if_the_third_node_has_come_back_and_answered_it() {
