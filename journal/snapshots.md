@@ -58,9 +58,25 @@ Neither fell behind, and the third pair shows how much the machine's other work 
   variable failed with `NotFound`. A rerun now goes back to locks when its cut lacks a key.
 - **Dropping images with their replica.** A drain or a join, which is no fault, ended open snapshots.
 
+## Handles that outlast a failover
+
+Only the replica that took an image knows what it refers to. So the next leader reclaimed a variable that only a snapshot could still reach, and a
+handle from that snapshot failed with `NotFound`. The first three options were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Fail a snapshot that gives out handles after any change of leader. | A drain or a join, which is no fault, would end snapshots again. |
+| Log each reference that a write displaces. | Every commit beside a snapshot pays, for a rare event. |
+| Have each new leader reclaim nothing until the images' nodes have had time to speak. | Clusters that take no snapshots pay too. |
+| **Log that a term has images, as an export that their node renews.** | Chosen. It is one small entry in five seconds, and no new format. |
+
+A later leader that finds such a **cover** keeps everything that is older than its own term and that its host may have referred to. So after a failover, that garbage
+stays for up to a minute longer than the last snapshot of the earlier term. The readers' nodes renew the cover too, and an expired one
+cannot be renewed. While an image's node has had no renewal confirmed for 25 s, the image still gives plain values, but a read that would give a handle fails
+with `SnapshotLost`. A first version gave up for good at that point, and so failed a snapshot whose cover had never expired.
+
 ## What it costs
 
 An image has one copy, so its snapshot is lost if that node restarts. If its replica moves, the node
-keeps the image, except for dormant variables, which were in the replica's files. Only the replica that took an
-image keeps what the image refers to, so another leader may reclaim that. The memory
+keeps the image, except for dormant variables, which were in the replica's files. The memory
 that it pins is estimated from what writes displace, and is not measured.

@@ -106,6 +106,22 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// Whether it has a value that refers to a variable.
+    pub fn has_refs(&self) -> bool {
+        let refers = |value: &Value| !value.refs().is_empty();
+        match self {
+            Self::Seen(seen) => seen.iter().any(|seen| match &seen.found {
+                crate::Found::Value(value) | crate::Found::Item { value, .. } => refers(value),
+                crate::Found::Listing(listing) => listing.items.iter().any(refers),
+                _ => false,
+            }),
+            Self::Page(Page { contents: Contents::Values(values), .. }) => {
+                values.iter().any(refers)
+            }
+            _ => false,
+        }
+    }
+
     /// Roughly how many bytes of data it has.
     pub fn weight(&self) -> usize {
         match self {

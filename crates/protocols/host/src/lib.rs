@@ -48,6 +48,7 @@ use tessel_wire::{
 
 use self::alarms::Alarms;
 use self::claims::Claims;
+pub use self::participant::covers::cover_of;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 pub use self::participant::{Owner, TimerClocks, wake_dormant};
 use self::request::{Asker, Commit, Firing, Wait, Work};

@@ -136,6 +136,8 @@ tessel_base::rules! {
     ImagesCastVotes,
     /// A collection keeps what a snapshot's image refers to where the live state no longer does.
     ImagesKeepReferences,
+    /// While an earlier leader's image may be read, a collection keeps whatever that could refer to.
+    LaterLeadersKeepForImages,
 
     // Reclaiming.
 

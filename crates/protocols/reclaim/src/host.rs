@@ -265,6 +265,7 @@ impl Server {
         self.note_missing(collection, missing, leader, step)?;
         let snapshot = self.snapshots.remove(&collection.0)?;
         let horizon = leader.participant().revoke_late(snapshot.id, step).max(snapshot.horizon);
+        let horizon = horizon.max(leader.participant().horizon_of_images(step.speculative.state()));
         if missing.silent_sponsored.is_some() {
             leader.participant().drop_spare_horizons(snapshot.id, step);
         }

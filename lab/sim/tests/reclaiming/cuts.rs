@@ -1,6 +1,8 @@
 //! What a cut keeps from being reclaimed, and for how long.
 
+use tessel_sim::Packet;
 use tessel_sim::history::End;
+use tessel_wire::{Query, host};
 
 use crate::*;
 
@@ -26,18 +28,37 @@ fn images_keep_references() {
     });
 }
 
-/// Host 1's next leader knows nothing of the image, and lets the variable go.
+fn depose_first_leader(world: &mut World) {
+    world.hold(|packet| {
+        matches!(packet.message, PeerMessage::Replica(HostId(1), _))
+            && [packet.from, packet.to].contains(&ONE)
+    });
+}
+
+fn change_leader_for_a_while(world: &mut World) {
+    depose_first_leader(world);
+    world.run_for(MINUTE * 3 / 2);
+    world.release();
+    world.run_for(4 * MINUTE);
+}
+
+#[test]
+fn they_do_so_under_another_leader() {
+    holds(3, |world| grab_from_a_cut(world).map(|_| change_leader_for_a_while(world)));
+}
+
+/// The rerun takes its handle at once. Host 1's next leader hears nothing of the image, and lets the variable go.
 #[test]
 fn reruns_adopt_from_cuts() {
     needs(rules::RerunsAdoptFromCuts, 3, |world| {
-        grab_from_a_cut(world)?;
-        world.hold(|packet| {
-            matches!(packet.message, PeerMessage::Replica(HostId(1), _))
-                && [packet.from, packet.to].contains(&ONE)
-        });
-        world.run_for(MINUTE * 3 / 2);
-        world.release();
-        world.run_for(4 * MINUTE);
+        let call = world.call(2, [Read(B), Grab(A), Sleep(2 * MINUTE)]);
+        world.run_for(ms(100));
+        plant(world, 0, 2, A)?;
+        world.run_for(2 * MINUTE);
+        assert!(world.history().calls[call].attempts[1].is_on_cut);
+        transact(world, 0, [Set(A)])?;
+        world.hold(is_renewal);
+        change_leader_for_a_while(world);
         Ok(())
     });
 }
@@ -95,22 +116,43 @@ fn a_snapshot_ends_only_once_the_handles_from_its_scans_are_safe() {
     assert_eq!(is_safe.try_recv(), Ok(true));
 }
 
-#[test]
-#[should_panic(expected = "the next leader let the variable go")]
-fn known_issue_a_snapshot_keeps_what_it_refers_to_under_another_leader() {
+fn is_renewal(packet: &Packet) -> bool {
+    matches!(packet.request(), Some(host::Request::Query(_, query)) if matches!(**query, Query::Export(..)))
+}
+
+/// Only a snapshot of `reader` refers to a variable, and takes `step` after two minutes. For most of that time,
+/// another node leads the host. Returns where the variable was then, and whether the snapshot succeeded.
+fn snapshot_under_another_leader(
+    reader: usize,
+    step: Step,
+    depose: fn(&mut World),
+) -> (Residence, bool) {
     let world = &mut World::ready(3, 3, 0).unwrap();
-    let var = plant(world, 0, 2, A).unwrap();
-    let call = world.snapshot(2, [Sleep(2 * MINUTE), Trace(A)]);
+    let writer = (reader + 1) % 3;
+    let var = plant(world, writer, 2, A).unwrap();
+    let call = world.snapshot(reader, [Sleep(2 * MINUTE), step]);
     world.run_for(ms(100));
-    transact(world, 0, [Set(A)]).unwrap();
-    world.hold(|packet| {
-        matches!(packet.message, PeerMessage::Replica(HostId(1), _))
-            && [packet.from, packet.to].contains(&ONE)
-    });
+    transact(world, writer, [Set(A)]).unwrap();
+    depose(world);
     world.run_for(MINUTE * 3 / 2);
     let residence = world.residence(var);
     world.release();
-    world.run_for(MINUTE);
-    assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
-    assert!(residence != Residence::Gone, "the next leader let the variable go");
+    world.inflict(Fault::Heal);
+    world.run_for(2 * MINUTE);
+    assert_eq!(world.residence(var), Residence::Gone);
+    (residence, matches!(world.history().calls[call].end, Some((_, End::Done))))
+}
+
+#[test]
+fn a_snapshot_keeps_what_it_refers_to_under_another_leader() {
+    let story = || snapshot_under_another_leader(2, Trace(A), depose_first_leader);
+    assert!(matches!(story(), (Residence::Live | Residence::Dormant, true)));
+    assert_eq!(rules::LaterLeadersKeepForImages.broken_in(story), (Residence::Gone, true));
+}
+
+#[test]
+fn one_whose_nodes_cannot_reach_that_leader_fails_instead_of_giving_a_dead_handle() {
+    let story = || snapshot_under_another_leader(0, Read(A), |it| it.inflict(Fault::Isolate(ONE)));
+    assert_eq!(story(), (Residence::Gone, false));
+    assert_eq!(rules::ReferencesNeedCover.broken_in(story), (Residence::Gone, true));
 }

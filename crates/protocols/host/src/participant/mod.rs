@@ -19,6 +19,7 @@ mod access;
 mod batch;
 mod clock;
 mod commit;
+pub mod covers;
 mod decider;
 mod enrolment;
 mod escrow;

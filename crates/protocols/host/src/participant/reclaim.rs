@@ -113,14 +113,22 @@ impl Participant {
     }
 
     pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
+        if self.is_expired_cover(var, step.state()) {
+            return Answer::Conflict;
+        }
         self.barrier.record([var]);
+        self.log_export(var, life_ms, step);
+        Answer::Holds { clock: self.clock.show(step), term: self.term }
+    }
+
+    pub(super) fn log_export(&mut self, var: VarId, life_ms: u64, step: &mut Step) {
         // The next leader continues from the logged time, which is never more than has really
         // passed.
         let until = self.led_ms(step).saturating_add(life_ms);
         if step.state().exports().get(&var).is_none_or(|&known| known < until) {
+            self.log_time(step);
             step.speculative.mutation(Mutation::Export(var, Some(until)));
         }
-        Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
     /// An export that is in force now was a root in every snapshot that this host has taken since
@@ -133,7 +141,7 @@ impl Participant {
     }
 
     /// For how long the host has had a leader, over all its terms.
-    fn led_ms(&self, step: &Step) -> u64 {
+    pub(super) fn led_ms(&self, step: &Step) -> u64 {
         step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
     }
 }

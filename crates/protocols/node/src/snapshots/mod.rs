@@ -4,11 +4,12 @@
 //! - For any node's readers, it makes [cuts](tessel_hosted::cut) (`cutter`). Readers turn to the node
 //!   that leads the first of their hosts, so those that wait together share one cut.
 //! - It answers reads from its replicas' images, a little in each turn of the event loop (this file).
-//!   Scans give way to commits (`scans`).
+//!   Scans give way to commits (`scans`). It has later leaders keep what the images refer to (`covers`).
 //!
 //! An image stays at the node that took it, even if its replica moves away. So these messages go to
 //! nodes, and not through the gateway's search for leaders.
 
+mod covers;
 mod cutter;
 mod post;
 mod readers;
@@ -22,11 +23,13 @@ use tessel_gateway::Outgoing;
 use tessel_host::Owner;
 use tessel_hosted::cut::Images;
 use tessel_io::Effect;
+use tessel_wire::backup::Order;
 use tessel_wire::host::{self, FromHost, ToHost};
 use tessel_wire::snapshot::{CutId, Failure, Message, Read, Reply, Request};
 use tessel_wire::worker::{self, FromWorker};
 use tessel_wire::{Format, HostId, NodeId};
 
+use self::covers::Covers;
 use self::cutter::Cutter;
 pub use self::post::is_for_snapshots;
 use self::post::{Asker, Caller, Ids, Post};
@@ -34,6 +37,7 @@ use self::readers::Readers;
 use self::reads::Reads;
 use self::scans::Scans;
 use super::Node;
+use crate::rules;
 
 /// A turn answers no further read once its answers have this many bytes.
 const BYTES_PER_TURN: usize = 64 << 10;
@@ -50,6 +54,7 @@ pub struct Snapshots {
     asked: VecDeque<Asked>,
     stalled: Vec<Asked>,
     scans: Scans<Asked>,
+    covers: Covers,
     /// The images of replicas that have been discarded, for as long as they have readers.
     detached: Vec<(HostId, Images)>,
 }
@@ -65,8 +70,17 @@ type Asked = (Asker, CutId, Read);
 
 impl Snapshots {
     pub fn new(seed: u64) -> Self {
-        let (parts, out, asked, stalled, detached) = Default::default();
-        Self { ids: Ids::new(seed), parts, out, asked, stalled, scans: Scans::new(), detached }
+        let (parts, out, asked, stalled, covers, detached) = Default::default();
+        Self {
+            ids: Ids::new(seed),
+            parts,
+            out,
+            asked,
+            stalled,
+            scans: Scans::new(),
+            covers,
+            detached,
+        }
     }
 
     pub fn note_commit(&mut self) {
@@ -99,6 +113,7 @@ impl Snapshots {
         let serve_at = if self.asked.is_empty() { Time::NEVER } else { Time(0) };
         let sweeps = self.detached.iter().map(|(_, images)| images.next_timer());
         let serve_at = sweeps.fold(serve_at.min(self.scans.next_timer()), Time::min);
+        let serve_at = serve_at.min(self.covers.next_timer());
         serve_at.min(readers.next_timer()).min(reads.next_timer()).min(cutter.next_timer())
     }
 }
@@ -143,6 +158,9 @@ impl Node {
     }
 
     pub(super) fn handle_snapshot_reply(&mut self, from: NodeId, message: FromHost, now: Time) {
+        if self.snapshots.covers.on_reply(message.id, &message.reply) {
+            return;
+        }
         let (Parts { readers, reads, cutter }, mut post) = self.snapshot_parts(now);
         match message.reply {
             reply if cutter.awaits(message.id) => cutter.on_reply(message.id, reply, &mut post),
@@ -159,6 +177,7 @@ impl Node {
         if now < self.snapshots.next_timer() {
             return;
         }
+        self.poll_covers(now);
         self.answer_reads(now);
         self.snapshots.detached.retain_mut(|(_, images)| {
             images.poll_leases(now, effects);
@@ -170,6 +189,21 @@ impl Node {
         cutter.poll(&mut post);
     }
 
+    fn poll_covers(&mut self, now: Time) {
+        if now >= self.snapshots.covers.next_timer() {
+            let mut covers = std::mem::take(&mut self.snapshots.covers);
+            covers.prune(|host, cut| self.images(host, cut).is_some_and(|images| images.has(cut)));
+            covers.renew(&mut self.snapshot_parts(now).1);
+            self.snapshots.covers = covers;
+        }
+    }
+
+    /// A cover that was last renewed before this has ended. The rest of its life is left for the reader to
+    /// tell the hosts of its handles.
+    fn oldest_cover(&self, now: Time) -> Time {
+        now - self.gateway.holds().pace.snapshot_lease() * 5 / 6
+    }
+
     fn tell_replica(&mut self, asker: Asker, message: Message, now: Time) -> Option<Reply> {
         let until = now + self.gateway.holds().pace.snapshot_lease();
         let host = asker.host;
@@ -177,6 +211,13 @@ impl Node {
             (Message::Pace | Message::Order(..), None) => return Some(lost(host)),
             (Message::Pace, Some(hosted)) => return Some(hosted.pace(now)),
             (Message::Order(cut, order), Some(hosted)) => {
+                if let Order::Hold = order {
+                    let Some((leader, mut step)) = hosted.as_leader(now) else {
+                        return Some(lost(host));
+                    };
+                    leader.participant().cover_images(until - now, &mut step);
+                    self.snapshots.covers.begin((host, cut), leader.term(), now);
+                }
                 let report = hosted.obey(Owner::Snapshot(cut), order, now, &mut self.from_leaders);
                 hosted.images().keep_for_cutter(cut, until);
                 return Some(Reply::Report(report));
@@ -217,7 +258,13 @@ impl Node {
                 None => Some(lost(asker.host)),
             };
             bytes += MIN_ANSWER_BYTES + reply.as_ref().map_or(0, Reply::weight);
+            let is_covered =
+                self.snapshots.covers.is_renewed_after((asker.host, cut), self.oldest_cover(now))
+                    || !rules::ReferencesNeedCover.kept();
             match reply {
+                Some(reply) if !is_covered && reply.has_refs() => {
+                    self.snapshot_parts(now).1.reply(asker, lost(asker.host))
+                }
                 Some(reply) => self.snapshot_parts(now).1.reply(asker, reply),
                 None => self.snapshots.stalled.push((asker, cut, read)),
             }

@@ -13,6 +13,7 @@ use tessel_base::{ConnId, Time};
 use tessel_wire::snapshot::{Cut, Failure, Message, Reply, Scope};
 use tessel_wire::{NodeId, Priority, RequestId, limits};
 
+use super::covers;
 use super::post::{Caller, Post};
 use crate::timing;
 
@@ -129,6 +130,7 @@ impl Readers {
         }
         for (cut, readers) in renewals.into_values() {
             tell_images(cut, &Message::Keep(cut.id, readers), post);
+            cut.images.iter().for_each(|image| _ = covers::renew(image.host, image.term, post));
         }
         if let Some(next) = self.open.values().map(|it| it.renew_at.min(it.ends)).min() {
             self.wake_at(next.max(now + timing::HEARTBEAT));
