@@ -331,8 +331,7 @@ fn a_claim_that_moves_its_item_into_its_guard_is_prompt() {
 
 /// Claims stand all the time, and each item would be theirs in the turn in which it comes.
 #[test]
-#[should_panic(expected = "the pop starved")]
-fn known_issue_a_parked_pop_gets_an_item_though_newer_claims_stand() {
+fn a_parked_pop_gets_an_item_though_newer_claims_stand() {
     holds(|world| {
         let [jobs] = queues(world, [1])?;
         let pop = begin(world, 1, [Pop(jobs)]);
@@ -344,6 +343,43 @@ fn known_issue_a_parked_pop_gets_an_item_though_newer_claims_stand() {
             world.run_for(ms(15));
         }
         assert!(is_done(world, pop), "the pop starved");
+        Ok(())
+    });
+}
+
+/// The pop is woken for each item that is left for it, and then retries after all.
+#[test]
+fn a_pop_that_leaves_its_items_seldom_holds_up_the_claims() {
+    holds(|world| {
+        let [jobs] = queues(world, [1])?;
+        begin(world, 1, [Pop(jobs), Retry]);
+        let mut prompt = 0;
+        for _ in 0..200 {
+            let call = begin(world, 2, [claim(&[jobs])]);
+            transact(world, 0, [Put(jobs)])?;
+            prompt += usize::from(is_done(world, call));
+        }
+        assert!(prompt >= 170, "only {prompt} claims were served at once");
+        world.inflict(Fault::KillWorker(1));
+        Ok(())
+    });
+}
+
+/// Twelve claims wait, so each is sent back to rerun several times before its turn comes.
+#[test]
+fn claims_keep_their_places_in_line_when_they_rerun() {
+    holds(|world| {
+        let [jobs] = queues(world, [1])?;
+        let calls = Vec::from_iter((0..12).map(|_| {
+            let worker = world.start_worker(NodeId(2));
+            world.run_for(ms(25));
+            begin(world, worker, [claim(&[jobs])])
+        }));
+        for call in calls {
+            transact(world, 0, [Put(jobs)])?;
+            assert!(is_done(world, call), "a later claim has passed call {call}");
+            world.run_for(ms(200));
+        }
         Ok(())
     });
 }

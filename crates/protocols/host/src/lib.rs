@@ -488,6 +488,7 @@ impl Leader {
         let view = self.participant.view(step);
         let holds = |key, bounds| self.participant.within_since(key, bounds, view).is_some();
         self.claims.uses.note_query(query, holds);
+        self.note_vain_pops(query.asks(), step);
         self.scheduler.lift_barrier(asker);
         Ok(())
     }

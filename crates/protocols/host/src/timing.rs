@@ -31,6 +31,8 @@ pub const INHERITED_COUNT_WAIT: Duration = part(WAKE_DEADLINE, 1, 2);
 
 /// How long an item is kept for a claim whose other participants are preparing.
 pub const PROMISE_TIMEOUT: Duration = COMMIT_WAIT_TIMEOUT;
+/// How long a claim's place in line is kept for its rerun.
+pub const PLACE_KEPT: Duration = UNREACHABLE_AFTER;
 /// The longest that a look waits at the guard's host.
 pub const LOOK_TIMEOUT: Duration = part(LOST_AFTER, 1, 2);
 

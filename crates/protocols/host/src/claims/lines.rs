@@ -14,7 +14,7 @@ use tessel_wire::{Key, NodeId, Part, ReadCondition, Timestamp, TxId};
 
 use crate::request::{Asker, Commit};
 
-/// A claim's place in its lines: when its call began, and then its number in the order of arrival.
+/// A claim's place in its lines: when its call first stood, and then its number in the order of arrival.
 pub type Ticket = (Timestamp, u64);
 
 /// A claim that waits for an item, or for a look at its guard.
@@ -93,10 +93,10 @@ impl Lines {
         Some((ticket, &self.standing[&ticket]))
     }
 
-    pub fn add(&mut self, claim: Standing) -> Ticket {
+    pub fn add(&mut self, place: Timestamp, claim: Standing) -> Ticket {
         self.arrivals += 1;
         let proposal = &claim.commit.proposal;
-        let ticket = (proposal.priority.drawn, self.arrivals);
+        let ticket = (place, self.arrivals);
         for key in keys_of(&proposal.part) {
             self.by_key.entry(key).or_default().insert(ticket);
         }

@@ -4,7 +4,7 @@
 //! A claim that finds no item **stands** in [`lines`], with no lock, and commits in the turn in which
 //! an item comes. One that has other participants only awaits the item, which is then
 //! [promised](promises) to it while they prepare. One that prefers another host's items is served as
-//! [`guards`] describes.
+//! [`guards`] describes. Ordinary [`pops`] get a place in the line too.
 //!
 //! - A claim that stands has had no effect. It is validated as a new commit is when its turn comes, so
 //!   a fence withdraws it.
@@ -15,6 +15,8 @@
 mod guards;
 mod lines;
 mod looks;
+mod places;
+mod pops;
 mod promises;
 mod uses;
 
@@ -24,11 +26,12 @@ use std::time::Duration;
 use tessel_base::Time;
 use tessel_wire::deferred::{MAX_PATIENCE, Returned, TakeFirst, Unmet};
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Key, NodeId, ReadCondition, Refusal, TxId, VarId};
+use tessel_wire::{Ask, Key, NodeId, ReadCondition, Refusal, TxId, VarId, Want};
 
 use self::guards::Guards;
 use self::lines::{Lines, Standing, Ticket, fingerprint};
 use self::looks::Looks;
+use self::places::Places;
 use self::promises::{Promises, len_of};
 use self::uses::Uses;
 use crate::participant::{AsOf, Obstacle, evaluate};
@@ -39,6 +42,7 @@ use crate::{Leader, MAX_WAITING, Step, rules, timing, wake_dormant};
 #[derive(Clone, Debug, Default)]
 pub struct Claims {
     lines: Lines,
+    places: Places,
     promises: Promises,
     guards: Guards,
     looks: Looks,
@@ -254,7 +258,7 @@ impl Leader {
             return Err(Refusal::Conflict.into());
         }
         let is_impatient = until <= step.now;
-        let ticket = claims.lines.add(Standing {
+        let claim = Standing {
             asker,
             commit: Commit { stands_until: Some(until), ..commit.clone() },
             only_awaits,
@@ -262,7 +266,8 @@ impl Leader {
             fingerprint: fingerprint(part, step.state()),
             disturbances: 0,
             waits: 0,
-        });
+        };
+        let ticket = claims.lines.add(claims.places.take(&claim, step.now), claim);
         let take = part.claim().expect("only a claim stands");
         let after = commit.proposal.id.born.max(commit.votes.unwrap_or_default());
         claims.guards.add(take, ticket, after, is_impatient);
@@ -300,6 +305,11 @@ impl Leader {
             if !claim.take().sources.iter().any(|source| source.var.head() == key) {
                 continue;
             }
+            let pops = &mut self.claims.promises.pops;
+            if pops.are_ahead_of(key.var, ticket.0) && self.watches.has_consumers(key) {
+                pops.serve(key.var, step);
+                break;
+            }
             free -= 1;
             if claim.only_awaits {
                 let claim = self.claims.remove(ticket);
@@ -314,9 +324,28 @@ impl Leader {
         true
     }
 
+    /// Gives a place in line to a woken pop whose prefetch, these `asks`, has found that claims left it nothing.
+    pub(crate) fn note_vain_pops(&mut self, asks: &[Ask], step: &Step) {
+        for Ask { key, .. } in asks.iter().rev().take_while(|it| it.want == Want::SpeculativeTake) {
+            if self.claims.lines.has_line(*key)
+                && len_of(key.var, step.state()) == Some(0)
+                && !asks.iter().any(|it| matches!(it.want, Want::Item { .. }))
+            {
+                let place = self.participant.draw_priority(step.now).drawn;
+                self.claims.promises.pops.join(key.var, place, step.now);
+            }
+        }
+    }
+
     /// Ends the waits that are over, and asks this node, `me`, for the looks that are needed.
     pub(crate) fn poll_claims(&mut self, me: NodeId, step: &mut Step) {
         while let Some(var) = self.claims.promises.next_lapsed(step.now) {
+            self.claims.stir(var.head());
+        }
+        while let Some(var) = self.claims.promises.pops.review_next(
+            |var| self.claims.lines.has_line(var.head()) && self.watches.has_consumers(var.head()),
+            step,
+        ) {
             self.claims.stir(var.head());
         }
         while let Some(ticket) = self.claims.lines.next_expired(step.now) {
@@ -343,7 +372,11 @@ impl Leader {
     }
 
     fn turn_away(&mut self, ticket: Ticket, why: Unmet, step: &Step) {
-        let (asker, no) = (self.claims.leave(ticket).asker, Vote::No(Refusal::Unmet(why)));
+        let claim = self.claims.leave(ticket);
+        if why == Unmet::Woken {
+            self.claims.places.keep(&claim, ticket, step.now);
+        }
+        let (asker, no) = (claim.asker, Vote::No(Refusal::Unmet(why)));
         match why == Unmet::Woken && rules::WakeWaitsForDisk.kept() {
             true => self.participant.outbox().when_durable(asker, Reply::Vote(no), step),
             false => self.reply(asker, Reply::Vote(no)),

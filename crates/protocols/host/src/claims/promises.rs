@@ -10,6 +10,7 @@ use tessel_base::Time;
 use tessel_state::{State, Variable};
 use tessel_wire::{TxId, VarId};
 
+use super::pops::Pops;
 use crate::rules;
 use crate::timing;
 
@@ -27,11 +28,15 @@ pub struct Promises {
     lapses: VecDeque<(Time, TxId)>,
     /// When each **offer** lapses. It is a promise to whichever claim another host sends here.
     offers: BTreeMap<VarId, VecDeque<Time>>,
+    pub pops: Pops,
 }
 
 impl Promises {
     /// How many of a variable's items are promised to no one.
     pub fn free(&self, var: VarId, state: &State) -> usize {
+        if self.pops.have_turn(var, state) {
+            return 0;
+        }
         let promised = self.counts.get(&var).copied().unwrap_or(0);
         let promised = if rules::ItemsArePromised.kept() { promised } else { 0 };
         len_of(var, state).unwrap_or(0).saturating_sub(promised)
@@ -82,7 +87,7 @@ impl Promises {
 
     pub fn next_timer(&self) -> Time {
         let offers = self.offers.values().map(|lapses| lapses[0]);
-        offers.chain(self.lapses.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
+        offers.chain(self.lapses.front().map(|it| it.0)).fold(self.pops.next_timer(), Time::min)
     }
 
     fn uncount(&mut self, var: VarId) {

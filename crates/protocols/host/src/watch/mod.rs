@@ -487,6 +487,11 @@ impl Watches {
         }
     }
 
+    /// Whether some node has consumers parked on the bag or queue with this head.
+    pub fn has_consumers(&self, key: Key) -> bool {
+        self.offers.has_subscribers(key)
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.for_disk.is_empty()
     }

@@ -61,6 +61,10 @@ impl Offers {
         true
     }
 
+    pub fn has_subscribers(&self, key: Key) -> bool {
+        self.rotations.contains_key(&key)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (Key, Asker)> {
         self.rotations
             .iter()
