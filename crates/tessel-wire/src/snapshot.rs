@@ -112,6 +112,7 @@ impl Reply {
         match self {
             Self::Seen(seen) => seen.iter().any(|seen| match &seen.found {
                 crate::Found::Value(value) | crate::Found::Item { value, .. } => refers(value),
+                crate::Found::Jobs(_) => true,
                 crate::Found::Listing(listing) => listing.items.iter().any(refers),
                 _ => false,
             }),

@@ -148,19 +148,10 @@ impl Thing {
         Some(thing)
     }
 
-    /// Whether `ops` take one of its items. That is a change even if they store the same item again.
-    pub fn loses_item(&self, key: Key, ops: &[Op]) -> bool {
-        let (mut has_lost, mut branches) = (false, Vec::new());
-        for op in ops {
-            match op {
-                Op::On(on, pop @ Act::Pop(_)) if *on == key => has_lost |= self.clone().allows(pop),
-                Op::On(..) => {}
-                Op::Branch => branches.push(has_lost),
-                Op::Keep => drop(branches.pop()),
-                Op::Undo => has_lost = branches.pop().expect("only a branch that began can end"),
-            }
-        }
-        has_lost
+    /// Whether `ops` may change which item a bag gives next. The model keeps a bag's items in no order.
+    pub fn may_be_reordered(&self, key: Key, ops: &[Op]) -> bool {
+        matches!(self, Self::Bag(items) if items.iter().any(|item| *item != items[0]))
+            && ops.iter().any(|op| matches!(op, Op::On(on, Act::Pop(_)) if *on == key))
     }
 
     /// The variables that it refers to.

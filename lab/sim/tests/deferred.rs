@@ -384,6 +384,34 @@ fn claims_keep_their_places_in_line_when_they_rerun() {
     });
 }
 
+/// Takes an item from a bag or queue that has `count`, and puts it back. Returns whether that wakes a call.
+fn putting_back_wakes(world: &mut World, items: Items, count: usize) -> Verdict<bool> {
+    transact(world, 0, vec![Put(items); count])?;
+    let worker = world.start_worker(NodeId(2));
+    let parked = begin(world, worker, [Pop(items), Retry]);
+    world.run_for(ms(100));
+    let put_back = claim_into(&[items], Store::Items(items, None));
+    transact(world, 2, [put_back.clone()])?;
+    transact(world, 2, [Set(C), put_back])?;
+    world.run_for(ms(1500));
+    world.inflict(Fault::KillWorker(worker));
+    Ok(world.history().calls[parked].attempts.len() > 1)
+}
+
+#[test]
+fn putting_an_item_back_wakes_no_one_unless_that_changes_the_order() {
+    for count in [1, 2] {
+        holds(|world| {
+            let [queue] = queues(world, [1])?;
+            let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)])?[0]);
+            for items in [queue, bag] {
+                assert_eq!(putting_back_wakes(world, items, count)?, count > 1);
+            }
+            Ok(())
+        });
+    }
+}
+
 /// An older claim gets the item. The other's patience ends while a large entry is in the log.
 #[test]
 fn a_claim_hears_of_a_durable_change_though_a_large_entry_follows() {

@@ -51,6 +51,11 @@ impl Items {
         matches!(self.shape, Shape::Bag)
     }
 
+    /// Whether it keeps records of jobs.
+    pub fn has_jobs(&self) -> bool {
+        self.jobs.is_some()
+    }
+
     /// Its records of jobs, of which it may have none.
     pub fn jobs(&self) -> &Jobs {
         self.jobs.as_deref().unwrap_or_else(|| &NO_JOBS)

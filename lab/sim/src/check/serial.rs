@@ -15,6 +15,8 @@ use crate::verdict::{Promise, Verdict};
 pub struct Serial<'a> {
     history: &'a History,
     changes: BTreeMap<Key, Vec<Change<'a>>>,
+    /// The commits that left a bag with the same items, but perhaps in another order.
+    reorderings: BTreeMap<Key, Vec<Change<'a>>>,
 }
 
 /// A commit that left a key different.
@@ -30,7 +32,7 @@ impl<'a> Serial<'a> {
         let mut commits: Vec<_> =
             history.commits.values().filter_map(|c| Some((c.timestamp()?, c))).collect();
         commits.sort_by_key(|(timestamp, _)| *timestamp);
-        let mut serial = Self { history, changes: BTreeMap::new() };
+        let mut serial = Self { history, changes: BTreeMap::new(), reorderings: BTreeMap::new() };
         for (timestamp, commit) in commits {
             let ops = &history.attempt(commit.attempt).ops;
             for key in model::keys(ops, |_| true) {
@@ -41,13 +43,12 @@ impl<'a> Serial<'a> {
                         commit.attempt
                     ));
                 };
-                if thing != *before || before.loses_item(key, ops) {
-                    serial.changes.entry(key).or_default().push(Change {
-                        timestamp,
-                        commit,
-                        thing,
-                    });
-                }
+                let list = match thing != *before {
+                    true => &mut serial.changes,
+                    false if thing.may_be_reordered(key, ops) => &mut serial.reorderings,
+                    false => continue,
+                };
+                list.entry(key).or_default().push(Change { timestamp, commit, thing });
             }
         }
         Ok(serial)
@@ -55,6 +56,11 @@ impl<'a> Serial<'a> {
 
     pub(super) fn changes(&self, key: Key) -> &[Change<'a>] {
         self.changes.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// The commits that may wake a call which has read `key`.
+    pub(super) fn news(&self, key: Key) -> impl Iterator<Item = &Change<'a>> {
+        self.changes(key).iter().chain(self.reorderings.get(&key).into_iter().flatten())
     }
 
     /// Every key that some commit changed.

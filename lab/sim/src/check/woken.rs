@@ -104,7 +104,7 @@ fn had_news(history: &History, serial: &Serial, parked: &Attempt, next: &Attempt
             commit.sent < next.began && *applied >= parked.began
         };
         let mut keys = parked.deferred.iter().flat_map(|it| it.0.keys()).chain(read);
-        return keys.any(|key| serial.changes(key).iter().any(is_news));
+        return keys.any(|key| serial.news(key).any(is_news));
     }
     // A missing element is watched at its variable's head, and one commit creates both.
     let missing = model::keys(&parked.ops, |act| matches!(act, Act::NotFound));
@@ -119,7 +119,7 @@ fn had_news(history: &History, serial: &Serial, parked: &Attempt, next: &Attempt
         .iter()
         .filter(|seen| read.contains(&seen.key.var.head()) || read.contains(&seen.key))
         .any(|seen| {
-            serial.changes(seen.key).iter().any(|change| {
+            serial.news(seen.key).any(|change| {
                 let may_be_late = loosely.contains(&seen.key) && change.commit.hosts.len() > 1;
                 change.commit.sent < next.began && (change.timestamp > seen.version || may_be_late)
             })

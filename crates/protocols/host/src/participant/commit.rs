@@ -18,6 +18,7 @@ use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Key, Shape, Timestamp, Write};
 
 use super::jobs::JobWrites;
+use super::put_back;
 use super::recovery::Recovery;
 use super::validate::Valid;
 use super::{Participant, Prepared, View};
@@ -131,10 +132,13 @@ impl Participant {
         }
         let mut changed = Vec::new();
         let mut writes = proposal.part.writes.iter();
+        let unchanged = put_back::unchanged_by(proposal, results, step.state());
+        let has_effect =
+            |write: &&Write| unchanged.is_empty() || !unchanged.contains(&write.cell().var);
         for member in &proposal.members {
             let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
             self.clock.raise(timestamp, step);
-            for write in writes.by_ref().take(member.writes as usize) {
+            for write in writes.by_ref().take(member.writes as usize).filter(has_effect) {
                 self.apply_write(write, version.max(timestamp), &mut jobs, &mut changed, step);
             }
             if member.id != proposal.id {
@@ -142,7 +146,7 @@ impl Participant {
                 step.speculative.mutation(Mutation::Outcome(member.id, outcome));
             }
         }
-        for write in writes {
+        for write in writes.filter(has_effect) {
             let result = write.stored_result().map(|number| results.get(usize::from(number)));
             let stored = result
                 .and_then(|it| write.storing(it.map(|it| it.value.clone()).unwrap_or_default()));

@@ -37,6 +37,7 @@ mod outbox;
 mod outcome;
 mod pause;
 mod purge;
+mod put_back;
 mod read;
 mod reclaim;
 mod recovery;

@@ -1,0 +1,82 @@
+//! Takes and puts that leave a bag or queue exactly as it was. Like a write of the same bytes, they are not
+//! applied, so they change no version and wake no one.
+//!
+//! The order counts, in a bag too. A consumer that puts an item back expects to get another one next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_state::{State, Variable};
+use tessel_wire::deferred::Returned;
+use tessel_wire::host::Proposal;
+use tessel_wire::{Value, VarId, Write};
+
+/// The most items that are compared, besides those that a commit has put.
+const MAX_COMPARED: usize = 1024;
+
+/// The indexes that a commit takes from one bag or queue, and the items that it puts there.
+#[derive(Default)]
+struct Traffic<'a> {
+    taken: BTreeSet<u64>,
+    put: Vec<&'a Value>,
+}
+
+/// The bags and queues that a proposal would leave as they are. In a batch, so must each member.
+pub fn unchanged_by(proposal: &Proposal, results: &[Returned], state: &State) -> BTreeSet<VarId> {
+    let mut vars = unchanged(&proposal.part.writes, results, state);
+    let mut rest = &proposal.part.writes[..];
+    for member in &proposal.members {
+        let Some(writes) = rest.split_off(..member.writes as usize).filter(|_| !vars.is_empty())
+        else {
+            break;
+        };
+        let by_member = unchanged(writes, results, state);
+        for var in writes.iter().map(|it| it.cell().var).filter(|it| !by_member.contains(it)) {
+            vars.remove(&var);
+        }
+    }
+    vars
+}
+
+fn unchanged(writes: &[Write], results: &[Returned], state: &State) -> BTreeSet<VarId> {
+    if !may_put_back(writes) {
+        return BTreeSet::new();
+    }
+    let mut all = BTreeMap::<VarId, Traffic>::new();
+    for write in writes {
+        match *write {
+            Write::Take(item) => _ = all.entry(item.var).or_default().taken.insert(item.index),
+            Write::Put(var, ref value) => all.entry(var).or_default().put.push(value),
+            Write::PutResult(var, number) => match results.get(usize::from(number)) {
+                Some(result) => all.entry(var).or_default().put.push(&result.value),
+                None => return BTreeSet::new(),
+            },
+            _ => {}
+        }
+    }
+    all.into_iter().filter(|(var, it)| it.cancels_out(*var, state)).map(|(var, _)| var).collect()
+}
+
+/// A test that allocates nothing, and that most commits fail.
+fn may_put_back(writes: &[Write]) -> bool {
+    let (mut takes, mut puts) = (0_u64, 0_u64);
+    for write in writes {
+        match write {
+            Write::Job(..) => return false,
+            Write::Take(item) => takes |= 1 << (item.var.serial % u64::BITS),
+            Write::Put(var, _) | Write::PutResult(var, _) => puts |= 1 << (var.serial % u64::BITS),
+            _ => {}
+        }
+    }
+    takes & puts != 0
+}
+
+impl Traffic<'_> {
+    fn cancels_out(&self, var: VarId, state: &State) -> bool {
+        let items = state.variable(var).and_then(Variable::items).filter(|it| !it.has_jobs());
+        let (Some(items), Some(&first)) = (items, self.taken.first()) else { return false };
+        let kept = items.items.range(first..).filter(|(index, _)| !self.taken.contains(index));
+        let after = kept.map(|(_, item)| item).chain(self.put.iter().copied());
+        let before = items.items.range(first..).map(|(_, item)| item);
+        self.taken.len() == self.put.len() && before.take(self.put.len() + MAX_COMPARED).eq(after)
+    }
+}
