@@ -74,15 +74,25 @@ pub enum Mutation {
     Goodbye(SessionId, bool),
     /// A reading of the clocks that delays and leases go by. Since format 0.3.
     Time(HostTime),
-    /// Sets or drops the record that a key went from the first version to the second only by commits
-    /// that a leader had inherited undecided. Since format 0.3.
-    Inherited(Key, Option<(Timestamp, Timestamp)>),
+    /// Sets or drops the record of a key's last change, by commits that a leader had inherited undecided.
+    /// Since format 0.3.
+    Inherited(Key, Option<InheritedChange>),
     /// Sets or drops the record that this value of a table was purged with this version. At the table's
     /// head, it is the latest version of any purged value that has no record. Since format 0.3.
     PurgedKey(Key, Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),
+}
+
+/// The rest of a [`Mutation::Inherited`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedChange {
+    /// Only such commits took the key from this version to the version that they `made`.
+    pub before: Timestamp,
+    pub made: Timestamp,
+    /// Whether a commit that was not inherited with them has since prepared to change the key.
+    pub is_followed: bool,
 }
 
 /// The rest of a [`Mutation::Unborn`], which covers a range of ids.

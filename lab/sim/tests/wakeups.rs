@@ -746,10 +746,21 @@ fn nor_does_it_wake_a_call_that_saw_more_than_a_page_of_items() {
     assert_sleeps_through_a_failover(world, call);
 }
 
-/// The third leader cannot tell its inherited commit from one that began under the second.
+/// The log tells the third leader that its inherited commit did not begin under the second.
 #[test]
-#[should_panic(expected = "the parked call was rerun for nothing")]
-fn known_issue_nor_do_two_failovers_that_each_decide_a_commit_on_its_counter() {
+fn nor_do_two_failovers_that_each_decide_a_commit_on_its_counter() {
+    assert!(!reruns_after_two_failovers(|_, _| {}), "the parked call was rerun for nothing");
+}
+
+#[test]
+fn but_a_commit_that_began_between_them_does() {
+    assert!(reruns_after_two_failovers(|world, counter| {
+        world.hold(|it| is_about_a_decision(it) && [it.from, it.to].contains(&NodeId(5)));
+        commit(world, 4, [Set(VarId::root(HostId(5)).at(1)), Add(counter, 1)]);
+    }));
+}
+
+fn reruns_after_two_failovers(meanwhile: fn(&mut World, Key)) -> bool {
     let world = &mut ready(5);
     let counter = world.create(0, [Create(HOST, Shape::One(Content::Count(0)))]).unwrap()[0].head();
     world.hold(|packet| matches!(packet.request(), Some(Request::Decide(..))));
@@ -762,13 +773,14 @@ fn known_issue_nor_do_two_failovers_that_each_decide_a_commit_on_its_counter() {
     let state = world.node(world.leader(HOST).unwrap()).unwrap().state(HOST).unwrap().state();
     assert_eq!(state.cell(counter).unwrap().content, Content::Count(1));
     assert!(!has_rerun(world, call));
+    meanwhile(world, counter);
     // The lead goes back to the host's home.
     world.inflict(Fault::Restart(TWO, Comeback::Intact));
     world.run_for(ms(1000));
     assert_eq!(world.leader(HOST), Some(TWO));
     world.release();
     world.run_for(ms(3000));
-    assert!(!has_rerun(world, call), "the parked call was rerun for nothing");
+    has_rerun(world, call)
 }
 
 /// The bag's length ends up as the call saw it.

@@ -527,6 +527,7 @@ impl Leader {
         let valid = self.participant.validate(commit, &policy, step)?;
         self.claims.uses.note_part(&proposal.part);
         if commit.is_prepare() {
+            self.watches.inheritance.on_prepare(&proposal.part, step);
             self.participant.prepare(asker, valid, step);
             self.scheduler.large.on_logged(proposal, step.speculative.head());
         } else {

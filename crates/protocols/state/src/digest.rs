@@ -169,7 +169,14 @@ mod tests {
             Mutation::Watermark(Timestamp(3)),
             Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
-            Mutation::Inherited(var(1).head(), Some((Timestamp(1), Timestamp(2)))),
+            Mutation::Inherited(
+                var(1).head(),
+                Some(tessel_wire::log::InheritedChange {
+                    before: Timestamp(1),
+                    made: Timestamp(2),
+                    is_followed: false,
+                }),
+            ),
             Mutation::PurgedKey(var(3).at(9), Some(Timestamp(2))),
             Mutation::Time(tessel_wire::HostTime { leases_us: 7, ..Default::default() }),
             fence(1),

@@ -38,7 +38,7 @@ pub use set::VarSet;
 pub use speculative::{Changed, FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use tessel_shapes::{Items, Table, TimerClock, Variable, page};
 use tessel_wire::jobs::JobKey;
-use tessel_wire::log::{Configuration, Mutation, Outcome};
+use tessel_wire::log::{Configuration, InheritedChange, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
     Cell, Content, HostId, HostTime, Key, NodeId, Priority, Recollection, Schedule, SessionId,
@@ -74,7 +74,7 @@ pub struct State {
     exports: OrdMap<VarId, u64>,
     pins: OrdMap<(Key, Priority), Timestamp>,
     purged_keys: PurgedKeys,
-    inherited: OrdMap<Key, (Timestamp, Timestamp)>,
+    inherited: OrdMap<Key, InheritedChange>,
     unborn: Unborn,
     configuration: Box<Configuration>,
 }
@@ -252,7 +252,7 @@ impl State {
     }
 
     /// See [`Mutation::Inherited`].
-    pub fn inherited(&self) -> &OrdMap<Key, (Timestamp, Timestamp)> {
+    pub fn inherited(&self) -> &OrdMap<Key, InheritedChange> {
         &self.inherited
     }
 

@@ -4,6 +4,7 @@
 //! This leader first has the key's older version, and then applies the write under a new one. Neither is
 //! the version that the call read, and yet nothing has changed for it. So a report says if only inherited
 //! transactions have changed a key since some earlier version. The log has that too, for later leaders.
+//! They continue the record with the transactions that are still undecided, unless a newer one may be among those.
 //!
 //! The call may instead have read a write that was lost, and the decision may take as long as another host
 //! is down. Others can use a counter or a collection meanwhile, so its watchers wait only for a moment.
@@ -12,8 +13,8 @@ use rustc_hash::FxHashMap;
 use tessel_base::Time;
 use tessel_state::State;
 use tessel_wire::host::Inherited;
-use tessel_wire::log::Mutation;
-use tessel_wire::{Content, Format, Key, Timestamp};
+use tessel_wire::log::{InheritedChange, Mutation};
+use tessel_wire::{Content, Format, Key, Part, Timestamp, Write};
 
 use crate::Step;
 use crate::participant::{Intents, Prepared};
@@ -39,12 +40,14 @@ struct Undecided {
     before: Timestamp,
     /// Whether its watchers still wait for the decisions.
     is_awaited: bool,
+    /// See [`InheritedChange::is_followed`].
+    is_followed: bool,
 }
 
 /// Drops the logged records of the keys that have changed since. So a key has a record only while, and
 /// for one term after, an inherited commit is its last.
 pub fn drop_outdated(step: &mut Step) {
-    for (key, (_, made)) in step.state().inherited().clone() {
+    for (key, InheritedChange { made, .. }) in step.state().inherited().clone() {
         if !step.state().heap().is_dormant(key.var) && step.state().version(key) != made {
             step.speculative.mutation(Mutation::Inherited(key, None));
         }
@@ -53,15 +56,24 @@ pub fn drop_outdated(step: &mut Step) {
 
 impl Inheritance {
     pub fn new(intents: &Intents, state: &State, now: Time) -> Self {
-        let mut undecided = FxHashMap::default();
+        let (mut undecided, mut continued) = (FxHashMap::default(), FxHashMap::default());
         for key in intents.transactions().flat_map(keys_to_change) {
             let version = state.version(key);
-            let unchanged =
-                Undecided { transactions: 0, version, before: version, is_awaited: true };
+            let earlier =
+                state.inherited().get(&key).filter(|it| it.made == version && !it.is_followed);
+            let before = earlier.map_or(version, |it| it.before);
+            continued.extend(earlier.map(|_| (key, (version, committed(key, before, state)))));
+            let unchanged = Undecided {
+                transactions: 0,
+                version,
+                before,
+                is_awaited: true,
+                is_followed: false,
+            };
             undecided.entry(key).or_insert(unchanged).transactions += 1;
         }
         let counts_wait_until = (!undecided.is_empty()).then(|| now + timing::INHERITED_COUNT_WAIT);
-        Self { undecided, committed: FxHashMap::default(), counts_wait_until }
+        Self { undecided, committed: continued, counts_wait_until }
     }
 
     pub fn next_timer(&self) -> Time {
@@ -94,7 +106,7 @@ impl Inheritance {
             Some(&(made, _)) => (version < made || is_awaited).then_some(Inherited::Undecided),
             None if is_awaited => Some(Inherited::Undecided),
             None => {
-                let &(before, made) = state.inherited().get(&key)?;
+                let &InheritedChange { before, made, .. } = state.inherited().get(&key)?;
                 (version == made && state.version(key) == made)
                     .then(|| committed(key, before, state))
             }
@@ -105,6 +117,21 @@ impl Inheritance {
         if let Some(it) = self.undecided.get_mut(&key).filter(|it| it.version != state.version(key))
         {
             (it.version, it.before) = (state.version(key), state.version(key));
+        }
+    }
+
+    /// Takes in a part that this leader is about to prepare.
+    pub fn on_prepare(&mut self, part: &Part, step: &mut Step) {
+        if self.undecided.is_empty() && step.state().inherited().is_empty() {
+            return;
+        }
+        for key in part.writes.iter().map(Write::cell) {
+            self.undecided.entry(key).and_modify(|it| it.is_followed = true);
+            if let Some(&change) = step.state().inherited().get(&key).filter(|it| !it.is_followed) {
+                let is_current = change.made == step.state().version(key);
+                let change = InheritedChange { is_followed: true, ..change };
+                step.speculative.mutation(Mutation::Inherited(key, is_current.then_some(change)));
+            }
         }
     }
 
@@ -119,7 +146,12 @@ impl Inheritance {
             {
                 self.committed.insert(key, (version, committed(key, it.before, step.state())));
                 if format >= Format::V0_3 && rules::InheritanceIsLogged.kept() {
-                    step.speculative.mutation(Mutation::Inherited(key, Some((it.before, version))));
+                    let change = InheritedChange {
+                        before: it.before,
+                        made: version,
+                        is_followed: it.is_followed,
+                    };
+                    step.speculative.mutation(Mutation::Inherited(key, Some(change)));
                 }
             }
             it.transactions -= 1;

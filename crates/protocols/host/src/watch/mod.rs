@@ -71,7 +71,7 @@ pub struct Watches {
     /// Each key's watches, oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
-    inheritance: Inheritance,
+    pub inheritance: Inheritance,
     recent: RecentChanges,
     /// The bags and queues that have changed since the last poll, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
