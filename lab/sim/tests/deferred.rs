@@ -412,6 +412,29 @@ fn putting_an_item_back_wakes_no_one_unless_that_changes_the_order() {
     }
 }
 
+/// The claim's connection breaks while its host is down, so its worker must ask whether it has committed.
+#[test]
+fn a_claim_that_was_handed_back_gets_an_item_in_time_once_the_outage_ends() {
+    for outage_ms in (3000..4000).step_by(25) {
+        let story = |world: &mut World| {
+            let [jobs] = queues(world, [1])?;
+            let call = begin(world, 2, [claim(&[jobs])]);
+            [1, 2].into_iter().for_each(|it| world.inflict(Fault::Kill(NodeId(it))));
+            world.inflict(Fault::Disconnect(2));
+            world.run_for(ms(outage_ms));
+            for node in [1, 2].map(NodeId) {
+                world.inflict(Fault::Restart(node, tessel_sim::Comeback::Intact));
+            }
+            let producer = world.start_worker(NodeId(1));
+            transact(world, producer, [Put(jobs)])?;
+            world.run_for(tessel_base::timing::MAX_WAKE_DELAY);
+            assert!(is_done(world, call), "the claim was late after {outage_ms} ms");
+            Ok(())
+        };
+        tessel_gateway::with_stuck_limit(Some(0), || tell(0, story)).unwrap();
+    }
+}
+
 /// An older claim gets the item. The other's patience ends while a large entry is in the log.
 #[test]
 fn a_claim_hears_of_a_durable_change_though_a_large_entry_follows() {

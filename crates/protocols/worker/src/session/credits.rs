@@ -107,8 +107,9 @@ impl Credits {
     }
 
     #[cold]
-    pub fn set_aside(&mut self, id: RequestId, now: Time) {
-        self.set_aside.push_back((now + timing::SET_ASIDE_PAUSE, id));
+    pub fn set_aside(&mut self, id: RequestId, until: Time) {
+        let place = self.set_aside.partition_point(|&(due, _)| due <= until);
+        self.set_aside.insert(place, (until, id));
     }
 
     pub fn forget_set_aside(&mut self) {

@@ -437,8 +437,9 @@ impl Session {
                 return Ok(());
             }
             Response::Stuck if !is_commit => {
-                self.open.get_mut(&id).expect("it is open").unsend();
-                self.credits.set_aside(id, now);
+                let open = self.open.get_mut(&id).expect("it is open");
+                open.unsend();
+                self.credits.set_aside(id, now + open.pause_if_stuck());
                 return Ok(());
             }
             Response::Again if is_resolve || park => {

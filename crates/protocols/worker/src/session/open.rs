@@ -1,6 +1,7 @@
 //! One request, from when a call makes it until the call collects its response.
 
 use std::task::Waker;
+use std::time::Duration;
 
 use tessel_wire::deferred::Unmet;
 use tessel_wire::worker::{Request, Response};
@@ -10,7 +11,7 @@ use super::holds::Holds;
 use super::room::Need;
 use super::{Hosts, Use};
 use crate::Error;
-use crate::rules;
+use crate::{rules, timing};
 
 /// A request whose response has not been collected.
 pub struct Open {
@@ -27,6 +28,7 @@ pub struct Open {
     resolving: bool,
     /// Whether it is a claim that may be waiting for an item. Until it is in doubt it counts as a park.
     pub stands: bool,
+    was_claim: bool,
     /// Whether a call still wants the response. Only a commit outlives its call.
     pub wanted: bool,
     pub waker: Option<Waker>,
@@ -40,9 +42,11 @@ pub enum Stage {
 
 impl Open {
     pub fn new(request: Request, enrolled_at: Vec<HostId>, need: Option<Need>) -> Self {
+        let stands = request.may_stand();
         Self {
             need,
-            stands: request.may_stand(),
+            stands,
+            was_claim: stands,
             request,
             enrolled_at,
             stage: Stage::Unsent,
@@ -99,6 +103,11 @@ impl Open {
             }
             _ => None,
         }
+    }
+
+    /// How long it is set aside once the gateway has handed it back.
+    pub fn pause_if_stuck(&self) -> Duration {
+        if self.was_claim { timing::CLAIM_SET_ASIDE_PAUSE } else { timing::SET_ASIDE_PAUSE }
     }
 
     /// Whether it is to wait for a connection however long that takes.
