@@ -46,3 +46,6 @@ anew, each running delay becomes the date at which it was expected to end.
 
 Half of the simulator's runs with timers also replace, raise and expire records, and check each against a note
 that was written with it. Without the rule `CountsExpireWithRecords`, 27 of 60 seeds fail.
+
+The first version took a work queue for a map, since a queue also has a table, of its ids. No lease then ended.
+Every seed with timers showed that, but the failures were at first put down to unfinished work on the queues.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tessel_base::Time;
-use tessel_state::{Position, TimerClock};
+use tessel_state::{Position, TimerClock, Variable};
 use tessel_wire::{Access, Ask, Key, Part, Priority, Query, RequestId, Taken, VarId, Want, Write};
 
 use crate::participant::{Obstacle, as_plain_item};
@@ -78,7 +78,7 @@ impl Leader {
         let (start, priority) = (step.speculative.head(), self.participant.draw_priority(step.now));
         for &queue in &queues {
             let share = SLICE_JOBS.div_ceil(queues.len());
-            if step.state().table(queue).is_none() {
+            if step.state().variable(queue).and_then(Variable::map).is_none() {
                 self.alarms.ringing.insert(queue, share);
                 let firing = Firing { timer: queue, target: queue, entry: None, priority };
                 let asker = self.alarms.new_asker();

@@ -91,6 +91,11 @@ impl Variable {
         if let Self::Table(table) = self { Some(table) } else { Some(&self.jobs()?.named) }
     }
 
+    /// As [`Self::table`], but not for the table of ids that a work queue has.
+    pub fn map(&self) -> Option<&Table> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
     /// The variable's jobs, if it is a bag that is known to be a work queue.
     pub fn jobs(&self) -> Option<&Jobs> {
         self.items()?.jobs.as_deref()

@@ -382,7 +382,7 @@ impl Heap {
 type Alarms = [Option<u64>; TimerClock::ALL.len()];
 
 fn alarms_of(variable: &Variable) -> Alarms {
-    match variable.table() {
+    match variable.map() {
         Some(table) => table.alarms(),
         None => variable.jobs().map(|jobs| jobs.order().alarms()).unwrap_or_default(),
     }
@@ -390,7 +390,7 @@ fn alarms_of(variable: &Variable) -> Alarms {
 
 fn may_move_alarm(variable: &Variable, index: u64, new: &Cell) -> bool {
     let Content::Value(value) = &new.content else { return false };
-    match variable.table() {
+    match variable.map() {
         Some(table) => table.has_expiries() || expiry::of(value).is_some(),
         None => index > TALLY && variable.jobs().is_some(),
     }

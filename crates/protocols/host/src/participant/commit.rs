@@ -201,7 +201,7 @@ impl Participant {
                 variable.effect(&Write::Set(key, self.timer_clocks.start(cell)), timestamp)?
             }
             Write::Set(_, cell)
-                if variable.table().is_some()
+                if variable.map().is_some()
                     && let Some(started) = self.timer_clocks.start_expiry(cell) =>
             {
                 variable.effect(&Write::Set(key, started), timestamp)?
