@@ -36,3 +36,14 @@ def test_mistakes_are_named(t):
         t.atomically(lambda tx: tx.ordered_map().range(tx, stop=3))
     with pytest.raises(tessel.Misuse, match='"expires" is not a list'):
         t.ordered_map(indexes={"expiry": "expires"})
+
+
+def test_a_wait_on_a_range_ends_with_a_delay_or_a_timeout(t):
+    lots, delay = t.ordered_map(), tessel.Delay(0.05)
+
+    def wait(tx):
+        tx.check(lots.first(tx))
+
+    assert t.atomically(lambda tx: tx.or_else(wait, lambda tx: [delay.wait(tx)])) == [None]
+    with pytest.raises(tessel.Timeout):
+        t.atomically(wait, timeout=0.05)

@@ -49,6 +49,14 @@
     - { tx: [ordered-map.first, $m, [range, { index: day, after: 4 }]], gives: [] }
     - { tx: [new.ordered_map, [schema, { most: [list, count] }, [list, count]]], fails: Misuse }
 
+- case: the bulk calls keep an ordered map's index
+  steps:
+    - tx: [let, m, [new.ordered_map, [schema, { day: [list, day] }, [list]]]]
+    - do: [load, $m, 300, 200, { day: 5 }, { day: 6 }, { day: 7 }]
+    - { tx: [insert_many, $m, [list, [list, 3, { day: 1 }], [list, 900, { day: 2 }], [list, 3, { day: 4 }]]], gives: 1 }
+    - { tx: [ordered-map.range, $m, [range, { index: day, limit: 3 }]], gives: [[900, { day: 2 }], [3, { day: 4 }], [100, { day: 6 }]] }
+    - { tx: [get_many, $m, 0, 901], gives: [[{ day: 7 }], []] }
+
 - case: a page of a range is resumed among entries that tie
   steps:
     - tx: [do, [let, m, [new.ordered_map, [schema, { sku: [list, sku] }, [list]]]], [repeat, 3, [ordered-map.insert, $m, $i, { sku: tea }]]]

@@ -70,7 +70,11 @@ fn write(key: &Dynamic, out: &mut Entry) -> Result<()> {
         },
         Dynamic::Binary(bytes) => write_run(BYTES, bytes, out),
         Dynamic::Array(items) => match (items.first().and_then(Mark::of), &items[..]) {
-            (Some(Mark::Time), [_, text]) => write(text, out)?,
+            (Some(Mark::Time), [_, given]) => {
+                // A key must sort as it does once it has been stored, in its canonical spelling.
+                let stored = given.as_str().and_then(text::time).map(Dynamic::from);
+                write(stored.as_ref().unwrap_or(given), out)?
+            }
             (Some(Mark::Decimal), _) => {
                 return unordered("a decimal; use a whole number of its smallest unit");
             }

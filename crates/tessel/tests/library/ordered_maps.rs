@@ -136,26 +136,48 @@ async fn a_map_that_grows_and_empties_agrees_with_a_sorted_map() {
     }
 }
 
-/// Has 32 tasks insert the numbers below `count`, and returns how many of their calls were rerun.
-async fn append(tessel: &Tessel, log: &TOrderedMap<u32, u32>, count: u32) -> u32 {
-    let (next, reruns) = (AtomicU32::new(0), AtomicU32::new(0));
+/// Has 32 tasks insert the numbers below `count`, which opens inboxes.
+async fn append(tessel: &Tessel, log: &TOrderedMap<u32, u32>, count: u32) {
+    let next = AtomicU32::new(0);
     let task = async |_| {
         while let key = next.fetch_add(1, Ordering::Relaxed)
             && key < count
         {
-            let insert = async |tx: &Tx| log.insert(tx, key, key).await.map(|_| tx.attempt() > 1);
-            reruns.fetch_add(tessel.atomically(insert).await.unwrap().into(), Ordering::Relaxed);
+            tessel.atomically(async |tx| log.insert(tx, key, key).await).await.unwrap();
         }
     };
     in_time(join_all((0..32).map(task))).await;
-    reruns.into_inner()
+}
+
+#[tokio::test]
+async fn bulk_calls_keep_the_indexes() {
+    on_one_host_and_two(async |here, there| {
+        let map = here.spread_ordered_map::<Place, Lot>(&schema()).await.unwrap();
+        let rng = &mut Rng::with_seed(2);
+        // Many of the keys come more than once.
+        let entries = Vec::from_iter((0..9000).map(|_| (place(rng), lot(rng))));
+        let (some, rest) = entries.split_at(2000);
+        here.atomically(async |tx| map.insert_many(tx, some).await).await.unwrap();
+        here.load(&map, rest.to_vec(), drop).await.unwrap();
+        let spoiled = [some, &[(place(rng), Lot { count: u64::MAX, ..lot(rng) })]].concat();
+        assert!(
+            here.atomically(async |tx| Ok(map.insert_many(tx, &spoiled).await.is_err()))
+                .await
+                .unwrap()
+        );
+        let model = Model::from_iter(entries);
+        for seed in 0..10 {
+            there.atomically(async |tx| compare(tx, &map, &model, seed).await).await.unwrap();
+        }
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn keys_that_ascend_from_many_tasks_are_paged_in_order() {
     let (tessel, _folder) = alone().await;
     let log = tessel.ordered_map(&Schema::new()).await.unwrap();
-    println!("{} calls were rerun", append(&tessel, &log, 6000).await);
+    append(&tessel, &log, 6000).await;
     let read = async |tx: &Tx| {
         let (mut keys, mut range) = (Vec::new(), Some(Range::all().reverse()));
         while let Some(rest) = range {

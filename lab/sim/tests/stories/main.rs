@@ -19,6 +19,7 @@ mod machines;
 mod outages;
 mod slow_machines;
 mod timestamps;
+mod trees;
 mod wait_queues;
 
 use std::cell::Cell;
