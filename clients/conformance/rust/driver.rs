@@ -68,12 +68,13 @@ async fn load(
     keys: usize,
     values: &[Dynamic],
 ) -> tessel::Result<u64> {
-    use tessel::{Kind, TMap, TRecordMap, TSpreadMap};
+    use tessel::{Kind, TMap, TOrderedMap, TRecordMap, TSpreadMap};
     let entries = (0..count).map(|i| (i % keys, values[i * values.len() / count].clone()));
     let (tessel, note) = (tessel(), |loaded: u64| driver(|it| it.notes.push(loaded.into())));
     match map.kind() {
         Kind::SpreadMap => tessel.load(&map.cast::<TSpreadMap<_, _>>()?, entries, note).await,
         Kind::RecordMap => tessel.load(&map.cast::<TRecordMap<_, _>>()?, entries, note).await,
+        Kind::OrderedMap => tessel.load(&map.cast::<TOrderedMap<_, _>>()?, entries, note).await,
         _ => tessel.load(&map.cast::<TMap<_, _>>()?, entries, note).await,
     }
 }
