@@ -64,7 +64,7 @@ Until the write, the clone and B see in the third history exactly what A and B s
 see exactly what they see in the second, so they serve without it. To refuse the first is to need an operator after each reboot of a pair. To refuse the second is to
 have no pairs. A witness would be a third live machine, which would have replaced C. The story is an expected failure in `dead_nodes/pairs.rs`.
 
-Two different machines could also pass for one, since a nonce has room for only 22 bits of each id. A story with two such ids lost a write. A wider
+Two different machines could also pass for one, since a nonce has room for only 22 bits of each id. A story now uses two such ids. A wider
 nonce would have changed every question and answer of format 0.2. So the members of a pair tell each other their whole ids, and save them with
 their trails. The digests remain for a run that died before it could say, or else a node that kept crashing would need an operator.
 

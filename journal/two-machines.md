@@ -122,10 +122,10 @@ few of them by the false alarm above. The other three rules have stories in `lab
 
 ## What the leap of terms missed
 
-A review of `replica/src/lost_terms.rs` found three gaps by reading. Each needs a folder of the lost machine to come back, and each was
-then reproduced, in `replica/src/tests/lost_machine.rs` or `lab/sim/tests/dead_nodes/lost_machine.rs`.
+A review of `replica/src/lost_terms.rs` found three gaps by reading. Each needs a folder of the lost machine to come back, and each now
+has a test, in `replica/src/tests/lost_machine.rs` or `lab/sim/tests/dead_nodes/lost_machine.rs`.
 
-| the gap | harm | now |
+| the gap | harm, by reading | now |
 | --- | --- | --- |
 | Whether to leap went by the current map, in which a replacement may already have recorded another machine. | A term had two leaders. | Any two blank replicas leap, wherever they are. A waived one counts as blank. |
 | A copy distrusted its configuration only if a peer's log ended in a leapt term. | It skipped the node with the last write. | The peer's own term counts. |

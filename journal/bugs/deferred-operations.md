@@ -14,7 +14,7 @@ was possible in the state that its body went on to read.
 | A worker of format 0.2 that resolved a newer worker's commit was sent results that it could not decode. | By reading. | It is sent only the timestamp. |
 | The record of a dead worker's take kept the variables in its results for as long as the record could be resolved (P5). | One of 5,000 seeds. | Once the session is known to be gone, results with handles are dropped from the record. |
 | A parked ordinary pop got none of 100 items, while three claims stood. A claim takes an item in the turn in which it comes, and the pop needs a round trip. | A story. | The pops [get a place in line](#pops-among-claims). |
-| A claim went to the back of its line each time that it was rerun, so later claims passed it. | A story with twelve claims. | The host keeps its place for its session's next claim. Keeping the call's priority would have let a worker forge its age, and pass read barriers. |
+| A claim went to the back of its line each time that it was rerun, so later claims passed it. | By reading. | The host keeps its place for its session's next claim. Keeping the call's priority would have let a worker forge its age, and pass read barriers. |
 | A claim whose connection broke in an outage woke late afterwards. Its worker asked for the outcome only once a second. | A story that ends the outage at forty different times. | It asks four times a second. |
 | A take and a put of the same item woke parked calls (P4), and the checker excused that. | By reading the checker. | A host skips such writes if they leave the same items in the same order. A bag's order counts too, or a consumer that puts an item back would get it again for ever. The checker knows no order in a bag, so it still allows a wakeup if the bag's items differ. |
 
