@@ -1,6 +1,7 @@
 //! Collections that are spread anew while other connections use them.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -118,4 +119,32 @@ async fn a_blind_write_finds_the_new_part_and_a_kept_element_is_missing() {
         tessel.atomically(async |tx| array.at(tx, 3).await?.get(tx).await).await.unwrap(),
         6
     );
+}
+
+#[tokio::test]
+async fn entries_expire_while_they_are_moved_and_afterwards() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let tessel = cluster.worker(0).await;
+    let fill = async |tx: &Tx| {
+        let map = tx.spread_map::<u64, u64>(FIRST)?;
+        for ms in (1..300).map(|it| it * 10).chain([3_600_000]) {
+            map.insert(tx, ms, ms).await?;
+            assert!(map.expire(tx, ms, Duration::from_millis(ms)).await?);
+        }
+        Ok(map)
+    };
+    let map = tessel.atomically(fill).await.unwrap();
+    for hosts in [&tessel.hosts().await.unwrap(), FIRST] {
+        spread(&tessel, &map.clone().erase(), hosts).await;
+    }
+    let last_expiry = tessel.atomically(async |tx| {
+        for ms in (1..300).rev().map(|it| it * 10) {
+            if map.get(tx, ms).await?.is_some() {
+                return tx.retry();
+            }
+        }
+        map.expires(tx, 3_600_000).await
+    });
+    assert!(in_time(last_expiry).await.unwrap().is_some());
 }
