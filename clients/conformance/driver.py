@@ -47,7 +47,7 @@ async def older(tx, source, target):
 
 class Driver:
     t = kept_tx = None
-    variables, notes, commands = {}, [], {}
+    variables, notes, commands, feeds = {}, [], {}, {}
 
 
 async def evaluate(tx, expression):
@@ -205,6 +205,15 @@ async def resolved(_, id):
     return results and [plain(it.get()) for it in results]
 
 
+async def open_feed(_, slot, name, of):
+    Driver.feeds[slot] = await Driver.t.feed(name, of)
+
+
+async def read_feed(_, slot, count):
+    transactions = [await anext(Driver.feeds[slot]) for _ in range(count)]
+    return [[[c.op, c.key, c.field, c.value, c.old] for c in it.changes] for it in transactions]
+
+
 def frozen(key):
     return tuple(map(frozen, key)) if isinstance(key, list) else key
 
@@ -264,6 +273,15 @@ FUNCTIONS = {
     "wrap": lambda tx, var: var.modify(tx, lambda value: [value]),
     "older": older,
     "scan": scan,
+    "position": lambda tx: tx.position(),
+    "feed.open": open_feed,
+    "feed.read": read_feed,
+    "feed.position": lambda _, slot: Driver.feeds[slot].position(),
+    "feed.save": lambda _, slot, position: Driver.feeds[slot].save(position),
+    "feed.save_in": lambda tx, slot, position: Driver.feeds[slot].save_in(tx, position),
+    "feed.seek": lambda _, slot, position: Driver.feeds[slot].seek(position),
+    "feed.close": lambda _, slot: Driver.feeds[slot].close(),
+    "feed.drop": lambda _, name: Driver.t.drop_feed(name),
     "wait_out": lambda tx, delay: delay.wait(tx),
     "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),
     "read_vars": lambda tx, *cells: tx.read_many(cells),

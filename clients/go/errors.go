@@ -20,6 +20,7 @@ var (
 	ErrFull         = errors.New("tessel: full")
 	ErrLeaseLost    = errors.New("tessel: lease lost")
 	ErrSnapshotLost = errors.New("tessel: snapshot lost")
+	ErrFeedLost     = errors.New("tessel: feed lost")
 	ErrMisuse       = errors.New("tessel: misuse")
 	ErrFolder       = errors.New("tessel: unusable folder")
 )
@@ -48,7 +49,7 @@ var errorKinds = map[string]error{
 	"WrongType": ErrWrongType, "Overflow": ErrOverflow, "Misuse": ErrMisuse, "Folder": ErrFolder,
 	"Timeout": context.DeadlineExceeded, "Cancelled": context.Canceled, "Forgotten": ErrForgotten,
 	"LeaseLost": ErrLeaseLost, "Full": ErrFull,
-	"SnapshotLost": ErrSnapshotLost,
+	"SnapshotLost": ErrSnapshotLost, "FeedLost": ErrFeedLost,
 }
 
 func replyError(kind, message string) error {

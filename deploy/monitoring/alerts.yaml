@@ -124,6 +124,13 @@ groups:
           summary: 'The {{ $labels.resource }} of {{ $labels.instance }} is nearly full'
           description: 'Transactions that would store more fail as `Full`. Drain a backlog, or give the node more.'
 
+      - alert: TesselConsumerBehind
+        expr: tessel_feed_kept_bytes > tessel_feed_limit_bytes / 2 or tessel_feed_lost == 1
+        labels: { severity: warning }
+        annotations:
+          summary: 'The consumer {{ $labels.consumer }} is far behind host {{ $labels.host }}'
+          description: 'Start it again, or drop it if it is no longer wanted. See `tessel feed --list`.'
+
       - alert: TesselCertificateExpiring
         expr: tessel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -8,6 +8,7 @@ use pyo3::prelude::*;
 use tessel::binding::Holder;
 use tessel::blocking::Tessel;
 use tessel::{AnyHandle, DoubtId, Dynamic, Error, NodeOptions};
+use tessel_ffi::feed::Feeds;
 use tessel_ffi::{Fault, holds, operations, span};
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -25,6 +26,7 @@ pub struct Session {
     /// The runtime that has the connection's timers.
     pub runtime: Handle,
     pub closed: CancellationToken,
+    pub feeds: Feeds,
 }
 
 impl Session {
@@ -96,6 +98,7 @@ impl Connection {
         // No body can commit after this, so none can make a handle that the connection must hold.
         session.closed.cancel();
         *lock(holder) = None;
+        session.feeds.clear();
         let (tessel, background) = (lock(&session.tessel).take(), lock(background).take());
         py.detach(|| {
             background.map(JoinHandle::join);
@@ -159,6 +162,15 @@ impl Connection {
         self.ask(None, |tessel| async move { Ok(Reply::Value(tessel.new_host().await?.0.into())) })
     }
 
+    /// See [`Feeds::ask`].
+    fn feed(&self, verb: &str, timeout: Option<f64>, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+        let (feeds, args) = (&self.session()?.feeds, crate::tx::arguments(&args)?);
+        self.ask(timeout, |tessel| {
+            let work = feeds.ask(tessel, verb, args);
+            async move { Ok(Reply::Value(work?.await?)) }
+        })
+    }
+
     fn hosts(&self) -> PyResult<Task> {
         self.ask(None, |tessel| async move { Ok(Reply::Value(operations::hosts(&tessel).await?)) })
     }
@@ -214,7 +226,12 @@ impl Connection {
         let closed = CancellationToken::new();
         let _close_on_drop = closed.clone().drop_guard();
         let runtime = with_thread_locals(|| tessel.block_on(async { Handle::current() }));
-        let session = Arc::new(Session { tessel: Mutex::new(Some(tessel)), runtime, closed });
+        let session = Arc::new(Session {
+            tessel: Mutex::new(Some(tessel)),
+            runtime,
+            closed,
+            feeds: Feeds::default(),
+        });
         Self(Local::new(Open { session, holder, background: Mutex::default(), _close_on_drop }))
     }
 

@@ -88,6 +88,15 @@ impl Tx {
         self.task(|tx| async move { operations::name(&tx, &verb, &name, target).await })
     }
 
+    fn position(&self) -> PyResult<Task> {
+        self.task(|tx| async move { tessel_ffi::feed::position(&tx).await })
+    }
+
+    fn save_feed(&self, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+        let (feeds, args) = (self.0.get()?.1.session.feeds.clone(), arguments(&args)?);
+        self.task(|tx| async move { feeds.save_in(&tx, args).await })
+    }
+
     fn read_many(&self, cells: Vec<PyRef<Reference>>) -> PyResult<Task> {
         let cells: Vec<_> = cells.iter().map(|cell| cell.handle.clone()).collect();
         self.task(|tx| async move { operations::read_many(&tx, &cells).await })
@@ -114,7 +123,7 @@ impl Tx {
     }
 }
 
-fn arguments(args: &[Bound<PyAny>]) -> PyResult<Arguments> {
+pub fn arguments(args: &[Bound<PyAny>]) -> PyResult<Arguments> {
     args.iter().map(values::from_python).collect()
 }
 

@@ -28,6 +28,7 @@ from ._errors import (
     BadValue,
     Closed,
     Error,
+    FeedLost,
     Forgotten,
     Full,
     InDoubt,
@@ -43,6 +44,7 @@ from ._errors import (
     Unreachable,
     WrongType,
 )
+from ._feed import Change, Feed, Transaction
 from ._handle import Handle
 from ._jobs import Claim, JobCounts, JobInfo, Lease, TTimer, TWorkQueue
 from ._kinds import (
@@ -81,6 +83,10 @@ __all__ = [
     "Closed",
     "Delay",
     "Error",
+    "Change",
+    "Feed",
+    "FeedLost",
+    "Transaction",
     "Forgotten",
     "Full",
     "Handle",

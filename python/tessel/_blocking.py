@@ -12,6 +12,7 @@ from . import _arrival, _dropped, _greenlets, _native
 from ._attempt import Attempt, Then
 from ._client import Addresses, Client, Folder, give_up, routes
 from ._errors import Misuse, TooLarge
+from ._feed import Feed, ask, listed
 from ._handle import Handle
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
@@ -224,6 +225,10 @@ class Snapshot(Tx):
             items, position = page
             yield from items
 
+    def position(self) -> str:
+        """The snapshot has exactly the transactions that the feed has up to this position."""
+        return str(self._wait(self._native.position(), "position", None))
+
     _admit_thread, _revive_at = admit_any_thread, revive_and_forget
 
 
@@ -331,6 +336,26 @@ class Tessel(Client):
                 finally:
                     chunk.interrupt()
         return load.finish()
+
+    def feed(
+        self,
+        name: str | None = None,
+        of: Handle | Iterable[Handle] = (),
+        *,
+        keep_bytes: int | None = None,
+        timeout: float | None = None,
+    ) -> Feed:
+        """Opens a consumer, to follow the changes `of` some variables, or else of everything.
+
+        A new consumer starts now, and any other at its saved position. One with no name saves
+        nothing. Each host keeps up to `keep_bytes` (256 MiB unless given) of changes for it. It
+        gets `FeedLost` if it falls further behind, or is opened again elsewhere.
+        """
+        return Feed(self, ask(self, "feed.open", timeout, name, listed(of), keep_bytes))
+
+    def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
+        """Ends the consumer with this name, if there is one, so that nothing is kept for it."""
+        ask(self, "feed.drop", timeout, name)
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of

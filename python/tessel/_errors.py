@@ -53,6 +53,10 @@ class SnapshotLost(Error):
     """A snapshot has passed its lifetime or a limit, or has lost a node. Take another."""
 
 
+class FeedLost(Error):
+    """A consumer of the feed has fallen too far behind, or has been taken over or dropped."""
+
+
 class Misuse(Error, ValueError):
     """A mistake in the program, such as a nested `atomically` or a retry that read nothing."""
 

@@ -42,6 +42,8 @@ from ._bell import complete
 from ._client import Addresses, Client, Folder, give_up, routes, transactional
 from ._deferred import Deferred
 from ._errors import Closed, InDoubt, TooLarge
+from ._feed import AsyncFeed as Feed
+from ._feed import ask, listed
 from ._handle import Handle
 from ._jobs import Claim, Target, TWorkQueue
 from ._kinds import (
@@ -70,7 +72,7 @@ from ._values.overwriting import Loss
 if TYPE_CHECKING:
     from ._jobs import Span
 
-__all__ = ["Cancelled", "Snapshot", "Tessel", "Tx", "connect", "open", "transactional"]
+__all__ = ["Cancelled", "Feed", "Snapshot", "Tessel", "Tx", "connect", "open", "transactional"]
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -335,6 +337,10 @@ class Snapshot(Tx):
             for item in items:
                 yield item
 
+    async def position(self) -> str:
+        """See `tessel.Snapshot.position`."""
+        return str(await self._wait(self._native.position(), "position", None))
+
     _revive_at = revive_and_forget
 
 
@@ -434,6 +440,21 @@ class Tessel(Client):
         while chunk := load.gather():
             await _settle(load.note_stored(chunk, await chunk.store()))
         return load.finish()
+
+    async def feed(
+        self,
+        name: str | None = None,
+        of: Handle | Iterable[Handle] = (),
+        *,
+        keep_bytes: int | None = None,
+        timeout: float | None = None,
+    ) -> Feed:
+        """See `tessel.Tessel.feed`."""
+        return Feed(self, await ask(self, "feed.open", timeout, name, listed(of), keep_bytes))
+
+    async def drop_feed(self, name: str, *, timeout: float | None = None) -> None:
+        """See `tessel.Tessel.drop_feed`."""
+        await ask(self, "feed.drop", timeout, name)
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""

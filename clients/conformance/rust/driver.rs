@@ -42,6 +42,7 @@ struct Driver {
     variables: HashMap<String, (Dynamic, Vec<AnyHandle>)>,
     stock: Stock,
     delays: Vec<Delay>,
+    feeds: HashMap<String, tessel::feed::Feed>,
     /// A result is known by its number, as it is to a client of the ABI.
     results: HashMap<u64, Later<Dynamic>>,
     stock_result: Option<Later<Stock>>,
@@ -77,6 +78,40 @@ async fn load(
         Kind::OrderedMap => tessel.load(&map.cast::<TOrderedMap<_, _>>()?, entries, note).await,
         _ => tessel.load(&map.cast::<TMap<_, _>>()?, entries, note).await,
     }
+}
+
+async fn feed(tx: Option<&Tx>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
+    let slot = args.text()?;
+    let feed =
+        || driver(|it| it.feeds.get(&slot).cloned()).ok_or(Error::Misuse("it is closed".into()));
+    Ok(match verb {
+        "open" => {
+            let name = args.optional(Arguments::text)?;
+            let of = args.value().as_array().unwrap().iter().flat_map(binding::unheld).collect();
+            let feed = tessel()
+                .feed_with(tessel::feed::Options { name, of, ..Default::default() })
+                .await?;
+            nil(driver(|it| it.feeds.insert(slot, feed)))
+        }
+        "read" => {
+            let (count, mut all) = (args.number()?, Vec::<Dynamic>::new());
+            let plain = |it: tessel::feed::Change| {
+                let field = it.field.map_or(NIL, Dynamic::from);
+                Dynamic::Array(vec![it.op.word().into(), it.key, field, it.value, it.old])
+            };
+            while all.len() < count {
+                let next = feed()?.next().await?.into_iter();
+                all.extend(next.map(|it| it.changes.into_iter().map(plain).collect::<Dynamic>()));
+            }
+            all.into()
+        }
+        "position" => feed()?.position().to_string().into(),
+        "save" => nil(feed()?.save(args.text()?.parse()?).await?),
+        "save_in" => nil(feed()?.save_in(tx.unwrap(), args.text()?.parse()?).await?),
+        "seek" => nil(feed()?.seek(args.text()?.parse()?).await?),
+        "close" => nil(driver(|it| it.feeds.remove(&slot)).unwrap().close().await?),
+        _ => nil(tessel().drop_feed(&slot).await?),
+    })
 }
 
 /// Where an expression is evaluated.
@@ -230,6 +265,7 @@ impl<'a> Place<'a> {
                 nil(driver(|it| it.tessel.replace(tessel)))
             }
             "close" => nil(driver(|it| it.tessel.take()).unwrap().close().await),
+            "position" => self.tx().position().await?.to_string().into(),
             "hosts" => operations::hosts(&tessel()).await?,
             "new_host" => tessel().new_host().await?.0.into(),
             "resolve" => operations::resolve(&tessel(), &args.text()?.parse()?).await?.into(),
@@ -382,6 +418,7 @@ impl<'a> Place<'a> {
                 self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()
             }
             _ => match name.split_once('.').expect("there is no such expression") {
+                ("feed", verb) => feed(self.tx, verb, args).await?,
                 ("new", kind) => {
                     if kind.ends_with("ordered_map") {
                         let (schema, hosts) = values.split_last().unwrap();

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import type { JobInfo } from "../src/index.js";
 import { Claim, Delay, Handle, Later, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
+import type { Feed } from "../src/index.js";
 
 /** An error that a body throws itself. */
 class Thrown extends Error {
@@ -19,6 +20,7 @@ let tessel: Tessel;
 let keptTx: Tx;
 let notes: unknown[] = [];
 const variables = new Map<string, any>();
+const feeds: Record<string, Feed> = {};
 const commands = new Map<number, AbortController>();
 
 async function evaluate(place: Place, expression: any): Promise<any> {
@@ -124,6 +126,23 @@ const functions: Table = {
   at_time: (_, seconds) => new Date(1000 * seconds),
   max_tries: (_, queue) => queue.maxTries,
   dead_letters: (_, queue) => queue.deadLetters(),
+
+  position: ({ tx }) => tx.position(),
+  "feed.open": async (_, slot, name, of) => void (feeds[slot] = await tessel.feed(name, of)),
+  async "feed.read"(_, slot, count) {
+    const all = [];
+    for await (const { changes } of feeds[slot]!) {
+      all.push(changes.map((it) => [it.op, it.key, it.field, it.value, it.old]));
+      if (all.length === count) break;
+    }
+    return all;
+  },
+  "feed.position": (_, slot) => feeds[slot]!.position(),
+  "feed.save": (_, slot, position) => feeds[slot]!.save(position),
+  "feed.save_in": ({ tx }, slot, position) => feeds[slot]!.saveIn(tx, position),
+  "feed.seek": (_, slot, position) => feeds[slot]!.seek(position),
+  "feed.close": (_, slot) => feeds[slot]!.close(),
+  "feed.drop": (_, name) => tessel.dropFeed(name),
 
   fail: () => Promise.reject(new Thrown()),
   retry: ({ tx }) => tx.retry(),

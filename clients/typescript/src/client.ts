@@ -1,6 +1,7 @@
 import { Call, refuseNesting } from "./call.js";
 import { TesselError } from "./errors.js";
 import "./classes.js";
+import { Feed } from "./feed.js";
 import { FloatsRead } from "./floats.js";
 import { claimOf } from "./jobs.js";
 import { type Handle, type Kind, type TMap, ofKind } from "./kinds.js";
@@ -129,6 +130,30 @@ export class Tessel {
       return this.#ask<number>({ ...options, timeout }, "load", ...args);
     };
     return load(entries, store, options?.progress);
+  }
+
+  /**
+   * Opens the consumer with this name, to follow the changes `of` some variables, or else of
+   * everything. A new consumer starts now, and any other at its saved position. With `null` for a
+   * name it saves nothing.
+   *
+   * Each host keeps up to `keepBytes` of changes for a consumer (256 MiB unless given). It fails
+   * with `FeedLost` if it falls further behind, or is opened again elsewhere.
+   */
+  async feed(
+    name: string | null,
+    of: Handle[] = [],
+    options?: Options & { keepBytes?: number },
+  ): Promise<Feed> {
+    refuseNesting();
+    const number = await this.#ask<number>(options, "feed.open", name, of, options?.keepBytes);
+    return new Feed(this.#ask.bind(this), number);
+  }
+
+  /** Ends the consumer with this name, if there is one, so that nothing is kept for it. */
+  async dropFeed(name: string, options?: Options): Promise<void> {
+    refuseNesting();
+    await this.#ask(options, "feed.drop", name);
   }
 
   /** The hosts that variables can be made on. */

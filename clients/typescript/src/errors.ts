@@ -13,6 +13,7 @@ export type ErrorCode =
   | "LeaseLost"
   | "Full"
   | "SnapshotLost"
+  | "FeedLost"
   | "Misuse"
   | "Folder";
 

@@ -143,6 +143,11 @@ export class Tx {
     }
   }
 
+  /** A snapshot has exactly the transactions that the feed has up to this position. */
+  position(): Promise<string> {
+    return this.scope.ask("position", []);
+  }
+
   /** The same attempt, but making its variables on `host`: `tx.on(host).var(0)`. */
   on(host: number): Tx {
     return new Tx(this.scope, this.attempt, this.reason, host);

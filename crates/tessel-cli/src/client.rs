@@ -11,7 +11,7 @@ use crate::settings::DEFAULT_ADDRESS;
 /// A healthy node answers at once, so one that takes longer is reported as silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Client {
     /// Any of the cluster's nodes, separated by commas
     #[arg(long, short, value_name = "HOST:PORT", value_delimiter = ',')]

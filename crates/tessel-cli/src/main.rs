@@ -7,6 +7,7 @@ mod backup;
 mod certs;
 mod client;
 mod console;
+mod feed;
 mod gone;
 mod handover;
 mod health;
@@ -17,6 +18,7 @@ mod json;
 mod logging;
 mod membership;
 mod memory;
+mod moment;
 mod node;
 mod overrule;
 mod path;
@@ -77,6 +79,8 @@ enum Command {
     Set(variables::Set),
     /// Print a variable's value each time it changes
     Watch(variables::Watch),
+    /// Print each committed transaction as a line of JSON, or manage the consumers of that feed
+    Feed(feed::Follow),
     /// List the registered names
     Names(variables::Names),
     /// Count, list, show, cancel and retry the jobs of a work queue
@@ -115,7 +119,7 @@ enum Command {
     /// Follow and finish an upgrade to a new release
     #[command(subcommand)]
     Upgrade(upgrade::Upgrade),
-    /// Write a consistent snapshot of a running cluster to a file
+    /// Write a consistent snapshot of a running cluster to a file, or keep a folder current
     Backup(backup::Backup),
     /// Print all the data of a running cluster, or of a backup, as lines of JSON
     Dump(backup::Dump),
@@ -153,6 +157,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Get(get) => get.run(),
         Command::Set(set) => set.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Feed(feed) => feed.run(),
         Command::Names(names) => names.run(),
         Command::Jobs(jobs) => jobs.run(),
         Command::Why(why) => why.run(),

@@ -49,6 +49,8 @@ pub enum ErrorKind {
     LeaseLost,
     /// A snapshot has passed its lifetime or a limit, or has lost a node.
     SnapshotLost,
+    /// A consumer of the feed has fallen too far behind, or has been taken over or dropped.
+    FeedLost,
     /// The program made a mistake.
     Misuse,
     /// A folder of data or of certificates cannot be used.
@@ -106,6 +108,7 @@ impl From<Error> for Fault {
             Full(_) => ErrorKind::Full,
             LeaseLost => ErrorKind::LeaseLost,
             Snapshot(_) => ErrorKind::SnapshotLost,
+            FeedLost(_) => ErrorKind::FeedLost,
             Open { .. } => ErrorKind::Folder,
             _ => ErrorKind::Misuse,
         };

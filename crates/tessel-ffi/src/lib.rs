@@ -9,6 +9,7 @@
 //! - [`Call`] is the library's retry loop, advanced one attempt at a time.
 //! - [`operations`] names every operation on every kind of variable.
 //! - [`later`] has those that a host runs at the commit, and their results.
+//! - [`feed`] has the feeds that a connection has open.
 //! - [`Limit`] ends a call's waits at its deadline, or when it is cancelled.
 //! - [`holds`] keeps the variables that the client has handles on.
 //! - [`Fault`] sorts errors into the [`ErrorKind`]s that every language has.
@@ -20,6 +21,7 @@ mod arguments;
 pub mod bulk;
 mod call;
 mod fault;
+pub mod feed;
 pub mod holds;
 mod jobs;
 pub mod later;

@@ -11,7 +11,7 @@
 //! chunks cannot be dropped or reordered.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -135,7 +135,20 @@ pub struct Writer<'a> {
     written: usize,
 }
 
+/// Where a [`Writer`] has stopped.
+#[derive(Clone, Copy)]
+pub struct End(Format, u32, usize);
+
 impl<'a> Writer<'a> {
+    /// Goes on with a file that is still open where another writer left it.
+    pub fn resume(file: &'a File, path: &'a Path, End(format, crc, written): End) -> Self {
+        Self { file, path, format, crc, written }
+    }
+
+    pub fn end(&self) -> End {
+        End(self.format, self.crc, self.written)
+    }
+
     pub fn start(file: &'a File, path: &'a Path, owner: Owner, format: Format) -> Result<Self> {
         let mut writer = Self { file, path, format, crc: 0, written: 0 };
         writer.write_header(owner)?;
@@ -245,6 +258,10 @@ impl Reader {
 
     pub fn size(&self) -> Result<u64> {
         Ok(self.file.metadata().doing("examine", &self.path)?.len())
+    }
+
+    pub fn is_at_end(&mut self) -> Result<bool> {
+        Ok(self.file.stream_position().doing("examine", &self.path)? >= self.size()?)
     }
 
     pub fn damage(&self, problem: impl ToString) -> StoreError {

@@ -19,6 +19,7 @@
 //!   touches come back blank, or the start fails if one of them is its host's only replica.
 
 pub mod archive;
+pub mod changes;
 mod dormant;
 mod error;
 mod file;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deferred::Returns;
 use crate::log::Mutation;
-use crate::{HostId, Term, TxId};
+use crate::{HostId, Term, Timestamp, TxId};
 
 /// The orders, in the sequence in which they are given. Each goes to every host before the next
 /// goes to any.
@@ -26,6 +26,10 @@ pub enum Order {
     Next,
     /// As `Settle`, with the results that prepared transactions are to store. Since format 0.3.
     SettleWith(Vec<TxId>, Vec<(TxId, Arc<Returns>)>),
+    /// As `Hold`, but gets `Held`. This and the next are since format 0.3.
+    HoldAndTell,
+    /// Raises the clock to the cut's stamp, and then does as `Release` does.
+    ReleaseAbove(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,4 +44,6 @@ pub enum Report {
     Lapsed,
     /// As `Lacks`, with the results that the image has of the other transactions. Since format 0.3.
     Found(Vec<TxId>, Vec<(TxId, Arc<Returns>)>),
+    /// With the host's clock. Since format 0.3.
+    Held(Timestamp),
 }

@@ -114,10 +114,26 @@ impl Demand {
                     self.add_enrolment(&enrolment.adopted, enrolment.sponsors);
                     check_holder(&enrolment.holder)?
                 }
+                Query::Feed(request) => self.add_feed(request)?,
                 Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }
         self.add_hosts(queries.iter().map(|(host, _)| *host))
+    }
+
+    fn add_feed(&mut self, request: &crate::feed::Request) -> Verdict {
+        use crate::feed::Want;
+        let (name, done) = match &request.want {
+            Want::Status(stamps) => return at_most(stamps.len(), limits::CONSUMERS, "consumers"),
+            Want::Subscribe(name, _) | Want::Unsubscribe(name) => (name, Timestamp::NEVER),
+            Want::Keep(name, done) => (name, *done),
+            Want::Read { name, done, vars, .. } => {
+                self.keys += vars.as_ref().map_or(0, Vec::len);
+                (name, *done)
+            }
+        };
+        require(done <= request.at, "a consumer cannot be ahead of its clock")?;
+        crate::feed::check_name(name)
     }
 
     fn add_snapshot(&mut self, request: &snapshot::Request) -> Verdict {

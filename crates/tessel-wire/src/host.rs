@@ -64,6 +64,8 @@ pub enum Request {
     Saw(Arc<Look>, Sight),
     /// It is for the node that it is sent to, whether or not that leads.
     Snapshot(Box<snapshot::Message>),
+    /// Passes on to a new host what the directory has said of the feed.
+    Introduced(Box<feed::Reply>),
 }
 
 impl From<snapshot::Message> for Request {

@@ -11,6 +11,7 @@
 //! - [`deferred`]: the operations that a host runs as it commits.
 //! - [`jobs`]: how a work queue stores its jobs.
 //! - [`backup`] and [`snapshot`]: between whoever cuts or reads one state of a cluster, and its hosts.
+//! - [`feed`]: between a consumer of changes and the hosts.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
 //! - [`limits`] and [`demand`]: how large any of it may be.
@@ -30,6 +31,7 @@ pub mod consistency;
 pub mod deferred;
 pub mod demand;
 pub mod expiry;
+pub mod feed;
 pub mod fields;
 pub mod format;
 pub mod frame;

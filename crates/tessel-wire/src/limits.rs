@@ -43,3 +43,9 @@ pub const SNAPSHOT_BYTES: usize = 1 << 30;
 pub const SNAPSHOT_LIFETIME: std::time::Duration = std::time::Duration::from_secs(3600);
 /// The keys in one request to read a snapshot.
 pub const SNAPSHOT_KEYS: usize = 512;
+/// The consumers of the feed.
+pub const CONSUMERS: usize = 64;
+/// A consumer's name.
+pub const CONSUMER_NAME_BYTES: usize = 128;
+/// The changes that one host keeps for a consumer, unless the consumer asks for another amount.
+pub const BACKLOG_BYTES: u64 = 256 << 20;

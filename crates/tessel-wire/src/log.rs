@@ -80,9 +80,32 @@ pub enum Mutation {
     /// Sets or drops the record that this value of a table was purged with this version. At the table's
     /// head, it is the latest version of any purged value that has no record. Since format 0.3.
     PurgedKey(Key, Option<Timestamp>),
+    /// Since format 0.3.
+    Feed(feed::Edit),
+    /// Sets or drops the record that a host which joined its cluster knows the feed's consumers. All its
+    /// readings are above this timestamp. Since format 0.3.
+    Born(Option<Timestamp>),
     /// Alone in its entry: a compressed `Vec<Mutation>`, which a replica expands before it applies any.
     #[cfg(next_format)]
     Packed(Bytes),
+}
+
+impl Mutation {
+    /// The variable whose content it sets, if it sets any. Backups and the feed have these mutations.
+    pub fn variable(&self) -> Option<VarId> {
+        match *self {
+            Self::Create(var, ..) => Some(var),
+            Self::Cell(key, _) | Self::Cells(key, _) | Self::Item(key, _) => Some(key.var),
+            _ => None,
+        }
+    }
+
+    /// Whether a backup includes it. A backup has the variables, and a timestamp bound over their
+    /// versions. The rest of a state describes this cluster's nodes, workers and transactions, which a
+    /// restored cluster must not wait for.
+    pub fn is_backed_up(&self) -> bool {
+        self.variable().is_some() || matches!(self, Self::TimestampBound(_))
+    }
 }
 
 /// The rest of a [`Mutation::Inherited`].

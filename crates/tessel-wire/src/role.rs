@@ -112,6 +112,7 @@ impl Request {
                 | Query::Confirm { .. }
                 | Query::Export(..)
                 | Query::Import(_)
+                | Query::Feed(_)
                 | Query::Recollect(_) => true,
             })
         };

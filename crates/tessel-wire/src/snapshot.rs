@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{Order, Report};
-use crate::{HostId, Key, NodeId, Priority, Seen, Term, Value, Want};
+use crate::{HostId, Key, NodeId, Priority, Seen, Term, Timestamp, Value, Want};
 
 /// Names a cut, by the node that made it and a number that the node never uses again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ impl Scope {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     pub id: CutId,
+    /// The cut has exactly the transactions whose [stamps](crate::feed::Position) are at most this.
+    pub stamp: Timestamp,
     /// In the order of their hosts.
     pub images: Vec<ImageAt>,
 }
@@ -170,4 +172,6 @@ pub enum Failure {
     TooMany(HostId),
     #[error("snapshots need format 0.3; `tessel upgrade finalise` ends the upgrade")]
     OldFormat,
+    #[error("host {0} joined as it was taken, so it has no position in the feed; take another")]
+    Joined(HostId),
 }

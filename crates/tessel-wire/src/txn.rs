@@ -499,6 +499,8 @@ pub enum Query {
     /// As a first `Read`, but answered only when a `Confirm` would be. A transaction that reads no
     /// more, and writes nothing, then needs no second round.
     ConfirmedRead(Vec<Ask>),
+    /// Gets `Feed`, as `Confirm` gets `Holds`. Since format 0.3.
+    Feed(Box<crate::feed::Request>),
 }
 
 impl Query {
@@ -513,6 +515,7 @@ impl Query {
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
+            Self::Feed(ref request) => request.at,
             _ => Timestamp::NEVER,
         }
     }
@@ -535,6 +538,8 @@ pub enum Answer {
     /// A condition no longer holds, or a read without a lock keeps being overtaken. Rerun, with locks.
     Conflict,
     Recollection(Recollection),
+    /// Since format 0.3.
+    Feed(Box<crate::feed::Reply>),
 }
 
 /// What a host can tell of a commit that some participant has no record of.

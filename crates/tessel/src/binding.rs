@@ -304,3 +304,13 @@ impl Fork {
         self.lock.as_ref().map(|(_, lock)| lock)
     }
 }
+
+/// The position in the feed of a backup's cut, which has this stamp and these hosts.
+pub async fn position_of_cut(
+    tessel: &Tessel,
+    stamp: tessel_wire::Timestamp,
+    hosts: &[crate::HostId],
+) -> Result<tessel_wire::feed::Position, Error> {
+    let has = |host| hosts.contains(&host);
+    tessel.link().worker.position_of_cut(stamp, has).await.map_err(Error::from_core)
+}

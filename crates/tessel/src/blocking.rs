@@ -200,6 +200,10 @@ impl Tessel {
         fn names(prefix: &str) -> Result<Vec<(String, AnyHandle)>>;
         fn export(handle: &impl Handle, life: Duration) -> Result<String>;
         fn import<H: Handle>(text: &str) -> Result<H>;
+        fn feed(name: &str, of: impl IntoIterator<Item = AnyHandle>) -> Result<crate::feed::Feed>;
+        fn feed_with(options: crate::feed::Options) -> Result<crate::feed::Feed>;
+        fn drop_feed(name: &str) -> Result<()>;
+        fn feeds() -> Result<Vec<crate::feed::Consumer>>;
         fn hosts() -> Result<Vec<HostId>>;
         fn new_host() -> Result<HostId>;
         fn map() -> Result<Arc<ClusterMap>>;

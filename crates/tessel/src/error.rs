@@ -80,6 +80,8 @@ pub enum Error {
     LeaseLost,
     #[error("the snapshot cannot be used: {0}")]
     Snapshot(crate::SnapshotFailure),
+    #[error("the consumer of the feed cannot go on: {0}")]
+    FeedLost(crate::feed::Loss),
 
     #[error("the transaction retried without reading anything, so nothing could ever wake it")]
     EmptyRetry,
@@ -131,6 +133,7 @@ impl Error {
             Core::Negative(amount) => Self::Negative(amount),
             Core::LeaseLost => Self::LeaseLost,
             Core::Snapshot(why) => Self::Snapshot(why),
+            Core::Feed(lapse) => Self::FeedLost(crate::feed::Loss::Lapsed(lapse)),
             Core::EmptyRetry => Self::EmptyRetry,
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },

@@ -90,7 +90,7 @@ impl Tx {
         })
     }
 
-    async fn find(&self, name: &str) -> Attempt<Option<AnyHandle>> {
+    pub(crate) async fn find(&self, name: &str) -> Attempt<Option<AnyHandle>> {
         self.map_of(name)?.get(self, name).await
     }
 

@@ -29,6 +29,7 @@ import depot
 import detours
 import elastic
 import faults
+import feeds
 import filling
 import joins
 import judge
@@ -446,6 +447,8 @@ class Run:
 
     def cause_trouble(self, *meanwhile):
         """Deals the faults, with each of `meanwhile` on a thread. Then tells workers to stop."""
+        self.feed_audit = feeds.Audit(self) if self.options.feed else None
+        meanwhile += (self.feed_audit.trouble,) if self.feed_audit else ()
         threads = [threading.Thread(target=job, daemon=True) for job in meanwhile]
         for thread in threads:
             thread.start()
@@ -519,6 +522,8 @@ class Run:
 
     def audit(self, record):
         """Resolves each doubt a second time, and surveys the final state and some backups."""
+        if self.feed_audit and self.has_recovered:
+            self.feed_audit.judge([fault["name"] for fault in record.events["fault"]])
         try:
             with self.attempt(tessel.connect, self.cluster.addresses()) as t:
                 for call in (call for call in record.calls.values() if call.outcome == "InDoubt"):
@@ -549,6 +554,7 @@ class Run:
                 target=self.survey_backup, args=(name, self.rng.randint(1, 4), receipts)
             )
             for name in self.rng.sample(backups, min(4, len(backups)))
+            + ["followed"] * bool(self.feed_audit and self.has_recovered)
         ]
         for survey in surveys:
             survey.start()
@@ -631,6 +637,9 @@ def parse_options():
         help="add a worker that goes through a changing map by pages",
     )
     parser.add_argument(
+        "--feed", action="store_true", help="add a consumer of the feed, and a continuous backup"
+    )
+    parser.add_argument(
         "--languages",
         type=lambda names: languages.LANGUAGES if names == "all" else names.split(","),
         default=[],
@@ -661,7 +670,8 @@ def parse_options():
     options.scenarios = options.scenarios or usual
     options.each = int(options.contention) if options.each is None else options.each
     options.reclaim_every = options.reclaim_every or (2 if options.contention else 1)
-    for name in ("bulk", "flood", "crowd", "handles", "pages", "shelves", "languages", "tls"):
+    extras = ("bulk", "flood", "crowd", "handles", "pages", "shelves", "feed", "languages", "tls")
+    for name in extras:
         if options.contention and getattr(options, name):
             parser.error(f"--{name} is for the usual load, and not for --contention")
     if options.grown and (options.address or options.nodes < 3):

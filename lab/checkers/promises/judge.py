@@ -337,7 +337,8 @@ def backups(record):
     taken = {event["file"]: event for event in record.events["backup"]}
     for survey in (survey for survey in record.events["survey"] if survey["of"] != "final"):
         backup, state = taken[survey["of"]], survey.get("state")
-        promise = "D7" if int(survey["of"][len("backup") :]) % 2 else "D5"
+        number = survey["of"].removeprefix("backup")
+        promise = "F3" if number == "followed" else "D7" if int(number) % 2 else "D5"
         record.examined[promise] += 1
         if not state:
             yield promise, f"{survey['of']}: {survey['error']}"

@@ -229,6 +229,7 @@ impl Machine for LeaderModel {
             host::Output::Send(to, reply) | host::Output::SendLater(to, reply) => {
                 Output::Send(Message::from_host(to, reply))
             }
+            host::Output::Introduce(_) => unreachable!("no host joins the model's cluster"),
             host::Output::Release(id, it) => {
                 Output::Release(Interned::new((id, it.hosts.clone())), it.timestamp)
             }

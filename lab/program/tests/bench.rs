@@ -159,6 +159,11 @@ fn dispatch_with_several_hosts_on_each_node() {
 }
 
 #[test]
+fn dispatch_with_a_feed() {
+    passes_alone("dispatch --bins 5000 --seconds 2 --feed", "feed_lag_p99_ms feed_transactions");
+}
+
+#[test]
 fn dispatch_with_a_stock_take() {
     passes_alone("dispatch --bins 5000 --seconds 2 --stock-take", "stock_take_s stock_takes");
 }

@@ -11,6 +11,7 @@ pub mod deferred;
 mod dice;
 mod ending;
 mod expiry_load;
+mod feed;
 mod hazard;
 pub mod history;
 mod job_events;
@@ -37,6 +38,7 @@ use tessel_base::Rule;
 use tessel_gateway::with_stuck_limit;
 
 pub use self::dice::{ms, us};
+pub use self::feed::FeedAudit;
 pub use self::report::{Probes, Report};
 pub use self::work::{KindStep, Patience, Step};
 pub use self::world::Hardware;
@@ -94,6 +96,8 @@ pub struct Options {
     pub grows: bool,
     /// Whether programs on the trees of ordered maps run too. It cannot be combined with `restores`.
     pub trees: bool,
+    /// Whether a consumer follows the feed. It cannot be combined with `restores`.
+    pub feed: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -107,6 +111,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
     (plan.has_timers, plan.has_snapshots) = (options.timers, options.snapshots);
     plan.has_trees = options.trees;
+    plan.has_feed = options.feed;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];

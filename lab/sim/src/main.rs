@@ -87,6 +87,9 @@ struct Arguments {
     /// Add programs on the trees that ordered maps are made of
     #[arg(long, conflicts_with_all = ["restore", "hours"])]
     trees: bool,
+    /// Add a consumer of the feed, and check that replaying it gives every later backup
+    #[arg(long, conflicts_with_all = ["restore", "hours"])]
+    feed: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -124,6 +127,7 @@ fn main() -> ExitCode {
         snapshots: arguments.snapshots,
         grows: arguments.grow,
         trees: arguments.trees,
+        feed: arguments.feed,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -46,6 +46,7 @@ pub(crate) struct Plan {
     pub has_timers: bool,
     pub has_snapshots: bool,
     pub has_trees: bool,
+    pub has_feed: bool,
 }
 
 impl Plan {
@@ -102,6 +103,7 @@ impl Plan {
             has_timers: false,
             has_snapshots: false,
             has_trees: false,
+            has_feed: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

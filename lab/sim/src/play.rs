@@ -7,6 +7,7 @@ use tessel_host::RandomScheduler;
 use crate::check::residue::Fences;
 use crate::dice::Dice;
 use crate::expiry_load::ExpiryLoad;
+use crate::feed::FeedAudit;
 use crate::job_load::JobLoad;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
@@ -32,6 +33,13 @@ pub fn play(
     let expiry_load = (plan.has_timers && dice.chance(0.5))
         .then(|| ExpiryLoad::create(world, dice))
         .transpose()?;
+    let feed = plan.has_feed.then(FeedAudit::default);
+    // Otherwise the consumer begins amid the load.
+    if let Some(feed) = feed.as_ref().filter(|_| dice.chance(0.5)) {
+        feed.keep_running(world, dice.pick(&world.workers()), dice.seed());
+        world.run_until("the consumer to begin", |_| feed.has_begun())?;
+        feed.back_up(world);
+    }
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
         for _ in 0..plan.tasks {
@@ -63,6 +71,10 @@ pub fn play(
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
         interlude(world, &mut nemesis);
+        if let Some(feed) = &feed {
+            feed.keep_running(world, dice.pick(&world.workers()), dice.seed());
+            dice.chance(0.5).then(|| feed.back_up(world));
+        }
         if wall_clocks_jump {
             TimerLoad::set_a_clock(world, dice);
         }
@@ -86,6 +98,7 @@ pub fn play(
 
     world.settle()?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
+    feed.map_or(Ok(()), |feed| feed.judge(world))?;
     if let Some(tree_load) = tree_load {
         tree_load.conclude(world)?;
     }

@@ -1,5 +1,7 @@
 //! Stories of clusters that have more hosts than nodes, and grow, shrink and even out their load.
 
+use std::cell::Cell;
+
 use tessel_placement::hosts::made_for;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
@@ -79,16 +81,32 @@ fn a_cluster_grows_from_three_nodes_to_twelve_and_back_amid_crashes() {
         };
         let made = new_host(world, 1);
         let parked = world.call(0, [AwaitChange(VarId::root(made).at(1))]);
+        let mut founders = 0;
         for size in [12, 3, 5] {
             while world.nodes().len() != size {
                 disturb(world);
                 let before = world.nodes();
                 let leave = Order::Stand(before[before.len() - 1], Standing::Leaving);
                 let order = if before.len() < size { Order::Grow } else { leave };
-                insist(world, order, |world| world.nodes() != before);
+                // No host can move while one of its replicas is absent.
+                let can_move = |world: &World| {
+                    let map = world.map();
+                    let mut vacant =
+                        map.hosts.iter().skip(1).filter(|it| map.owner(*it.0).is_none());
+                    vacant.any(|(_, replicas)| replicas.iter().all(|&node| map.is_active(node)))
+                };
+                let could_move = Cell::new(can_move(world));
+                insist(world, order, |world| {
+                    let is_done = world.nodes() != before;
+                    if !is_done {
+                        could_move.set(can_move(world));
+                    }
+                    is_done
+                });
+                founders += usize::from(size == 5 && !could_move.get());
             }
         }
-        assert_eq!(world.map().hosts.len(), 14, "the last two joiners took over hosts");
+        assert_eq!(world.map().hosts.len(), 14 + founders, "the last two joiners took over hosts");
         assert_eq!(world.history().calls[parked].attempts.len(), 1);
         world.judge(Fences::MayStay).unwrap();
     }

@@ -695,3 +695,21 @@ fn deferred_operations_need_their_rules() {
         seeds_with_options_need(rule, Options { deferred: true, ..Options::default() });
     }
 }
+
+#[test]
+fn the_feed_needs_its_rules() {
+    use rules::*;
+    for rule in [
+        StampsAreLoggedReadings,
+        MarksAwaitDecisions,
+        FeedShowsOnlyDurable,
+        CutsRaiseClocks,
+        CountsFollowTheFeed,
+    ] {
+        seeds_with_options_need(rule, Options { feed: true, ..Options::default() });
+    }
+    seeds_with_options_need(
+        MarksAwaitLooks,
+        Options { feed: true, deferred: true, ..Options::default() },
+    );
+}

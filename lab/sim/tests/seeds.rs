@@ -100,6 +100,18 @@ fn so_do_they_beside_snapshots_and_slow_readers() {
 }
 
 #[test]
+fn so_does_the_feed_while_hosts_fail_join_and_move() {
+    let (feed, paths) =
+        (Options { feed: true, ..Options::default() }, ["feed: a replay gave a later backup"]);
+    check_many_seeds(SEEDS / 3, Options { reshapes: true, ..feed }, &paths);
+    check_many_seeds(
+        SEEDS / 5,
+        Options { deferred: true, timers: true, kinds: true, ..feed },
+        &paths,
+    );
+}
+
+#[test]
 fn so_do_they_when_workers_have_sponsors() {
     let paths = ["reclaim: sponsors listed", "reclaim: sponsors unlisted", "reclaim: went dormant"];
     check_seeds(Options { sponsors: true, ..Options::default() }, &paths);

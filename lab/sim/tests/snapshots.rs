@@ -148,8 +148,8 @@ fn a_crowd_of_readers_shares_its_cuts_and_pauses_writers_for_under_a_hundredth_o
         while world.step(next) {
             for order in orders.take() {
                 match order {
-                    Order::Hold => (cuts, held_at) = (cuts + 1, world.now()),
-                    Order::Release => paused += world.now() - held_at,
+                    Order::HoldAndTell => (cuts, held_at) = (cuts + 1, world.now()),
+                    Order::ReleaseAbove(_) => paused += world.now() - held_at,
                     _ => {}
                 }
             }
@@ -303,7 +303,8 @@ fn images_cast_votes() {
 fn cut_holds_commits() {
     needs(rules::BackupHoldsCommits, |world| {
         world.hold(|packet| {
-            packet.to == TWO && matches!(message(packet), Some(Message::Order(_, Order::Hold)))
+            packet.to == TWO
+                && matches!(message(packet), Some(Message::Order(_, Order::HoldAndTell)))
         });
         let snapshot = world.snapshot(0, [Read(A), Read(B)]);
         while world.held().is_empty() {

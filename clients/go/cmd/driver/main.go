@@ -209,6 +209,16 @@ func (p place) functions() map[string]any {
 		"capacity": func(queue any) (any, error) { return property(queue, "Capacity") },
 		"delay":    func(span any) tessel.Delay { return tessel.NewDelay(seconds(span)) },
 
+		"position":      p.tx.Position,
+		"feed.open":     func(slot string, name any, of []any) error { return openFeed(p.ctx, slot, name, of) },
+		"feed.read":     func(slot string, count int) ([]any, error) { return readFeed(p.ctx, feedIn(slot), count) },
+		"feed.position": func(slot string) (tessel.Position, error) { return feedIn(slot).Position(p.ctx) },
+		"feed.save":     func(slot string, at any) error { return feedIn(slot).Save(p.ctx, position(at)) },
+		"feed.save_in":  func(slot string, at any) error { return feedIn(slot).SaveIn(p.tx, position(at)) },
+		"feed.seek":     func(slot string, at any) error { return feedIn(slot).Seek(p.ctx, position(at)) },
+		"feed.close":    func(slot string) error { return feedIn(slot).Close() },
+		"feed.drop":     func(name string) error { return client.DropFeed(p.ctx, name) },
+
 		"schema":          makeSchema,
 		"range":           makeRange,
 		"seconds":         seconds,
@@ -587,7 +597,7 @@ var errorKinds = map[error]string{
 	tessel.ErrBadValue: "BadValue", tessel.ErrWrongType: "WrongType", tessel.ErrOverflow: "Overflow",
 	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten", tessel.ErrLeaseLost: "LeaseLost",
 	tessel.ErrFull:         "Full",
-	tessel.ErrSnapshotLost: "SnapshotLost",
+	tessel.ErrSnapshotLost: "SnapshotLost", tessel.ErrFeedLost: "FeedLost",
 }
 
 func describe(err error) (kind, message string) {

@@ -93,6 +93,7 @@ impl Gateway {
             }
             (Purpose::Results(_), Reply::Vote(_)) => {}
             (Purpose::Look(number), Reply::Sight(it)) => self.looks.on_sight(number, it, transport),
+            (Purpose::Introduction(host), Reply::Answer(it)) => self.on_introduction(host, it),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
             (Purpose::Watch, Reply::Versions(changes)) => parking.on_versions(term, &changes, now),
             (Purpose::Tidy, Reply::Done) => {}

@@ -14,6 +14,7 @@
 //! | `combiner` | batches of calls on hot variables |
 //! | `parking` | parked transactions, their watches, and the order of waking |
 //! | `looks` | the questions that one host has for another, about its claims' guards |
+//! | `introductions` | a new host's question for the directory, about the feed |
 //!
 //! Each part owns its state, sends through the transport, and calls no other part. `request` takes
 //! a worker's request from state to state, and `events` routes what the parts report.
@@ -25,6 +26,7 @@ mod coordinator;
 mod events;
 pub mod holds;
 mod ids;
+mod introductions;
 mod looks;
 mod parking;
 mod poll;
@@ -71,6 +73,8 @@ pub struct Gateway {
     combiner: Combiner,
     parking: Parking,
     looks: Looks,
+    /// The new hosts for which the directory has been asked about the feed.
+    introducing: std::collections::BTreeSet<HostId>,
 }
 
 /// Inputs and outputs.
@@ -89,6 +93,7 @@ impl Gateway {
             combiner,
             parking,
             looks,
+            introducing: Default::default(),
         }
     }
 

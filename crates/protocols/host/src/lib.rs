@@ -1,6 +1,6 @@
 //! The leader of a host, which makes every decision about the host's variables.
 //!
-//! A [`Leader`] lives for one term, and only dispatches between five parts:
+//! A [`Leader`] lives for one term, and only dispatches between six parts:
 //!
 //! - The `participant` is the commit kernel. It decides what is true: what a read returns, whether a
 //!   transaction is valid, and what is logged. It never looks at a priority, a lock or a lease.
@@ -10,6 +10,7 @@
 //! - `claims` runs deferred operations, and keeps the takes that wait for an item.
 //! - `watch` tells gateways when keys change.
 //! - `timers` says which due timer to fire next, and `alarms` does the same for the jobs of work queues.
+//! - `feed` serves the consumers of changes.
 //!
 //! Whatever must outlive the term goes through the [`SpeculativeState`] into the log. Locks, wait
 //! queues and watches are soft state, which gateways set up again at the next leader.
@@ -21,6 +22,7 @@
 mod alarms;
 mod claims;
 mod expiries;
+mod feed;
 mod participant;
 mod request;
 pub mod rules;
@@ -48,6 +50,7 @@ use tessel_wire::{
 
 use self::alarms::Alarms;
 use self::claims::Claims;
+use self::feed::Feed;
 pub use self::participant::covers::cover_of;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 pub use self::participant::{Owner, TimerClocks, wake_dormant};
@@ -89,6 +92,8 @@ pub enum Output {
     SendLater(NodeId, FromHost),
     /// Ask this node's gateway to release a batch, so that its participants forget it.
     Release(TxId, Arc<Arrival>),
+    /// Ask this node's gateway to bring a new host what the directory knows of the feed.
+    Introduce(HostId),
 }
 
 /// See the [module](self).
@@ -101,6 +106,7 @@ pub struct Leader {
     timers: Timers,
     alarms: Alarms,
     held_up: expiries::HeldUp,
+    feed: Feed,
     /// How many messages the leader has received and sent.
     messages: u64,
 }
@@ -113,8 +119,8 @@ impl Leader {
         let timers = Timers::new(step.state());
         watch::drop_outdated_inheritance(step);
         let watches = Watches::new(participant.view(step).intents, step);
-        let (claims, alarms, held_up) = Default::default();
-        Self { participant, scheduler, claims, watches, timers, alarms, held_up, messages: 0 }
+        let (claims, alarms, held_up, feed) = Default::default();
+        Self { participant, scheduler, claims, watches, timers, alarms, held_up, feed, messages: 0 }
     }
 
     /// The clocks by which timers fire. They must be advanced before each turn.
@@ -169,6 +175,7 @@ impl Leader {
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
         self.participant.purge(step);
+        self.poll_feed(step, out);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
         self.set_alarms(step);
     }
@@ -220,6 +227,7 @@ impl Leader {
         (self.participant.next_timer())
             .min(self.scheduler.next_timer())
             .min(self.claims.next_timer())
+            .min(self.feed.next_timer())
             .min(self.watches.next_timer())
             .min(self.alarms.next_timer())
             .min(self.timers.next_timer(&self.participant.timer_clocks))
@@ -311,6 +319,15 @@ impl Leader {
             {
                 self.reply(asker, Reply::Busy)
             }
+            Request::Commit(_) | Request::CommitLast(..)
+                if self.is_newborn(step.state()) && rules::NewHostsAwaitIntroduction.kept() =>
+            {
+                self.reply(asker, Reply::Busy)
+            }
+            Request::Query(_, ref query) if let Query::Feed(request) = &**query => {
+                self.serve_feed(asker, request, step)
+            }
+            Request::Introduced(reply) => self.on_introduced(*reply, step),
             Request::Query(priority, query) => {
                 self.submit(asker, Work::Query(priority, query), step)
             }

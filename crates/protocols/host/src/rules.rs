@@ -192,4 +192,19 @@ tessel_base::rules! {
 
     /// Nor does a call rerun a commit whose record may have been dropped, after `tessel gone`.
     ForgottenIsNotRerun,
+
+    // The feed.
+
+    /// A prepared part is recorded with the reading at which it was accepted, and not with its timestamp.
+    StampsAreLoggedReadings,
+    /// A closed mark stays below the reading of every undecided part.
+    MarksAwaitDecisions,
+    /// It also stays below the timestamps that a look at a guard may give to claims.
+    MarksAwaitLooks,
+    /// A consumer is shown only what is durable.
+    FeedShowsOnlyDurable,
+    /// A new host accepts no part until it knows the consumers.
+    NewHostsAwaitIntroduction,
+    /// The end of a cut's pause raises each host's clock to the highest that any had in it.
+    CutsRaiseClocks,
 }

@@ -87,3 +87,10 @@ pub const SHORTEST_PAUSE: Duration = part(HEARTBEAT, 1, 500);
 pub const LONG_PAUSE: Duration = KEEPALIVE;
 /// How much rest the writers may be owed before snapshots wait, so that a few in a row need not.
 pub const REST_OWED: Duration = times(WAKE_DEADLINE, 2);
+
+/// How often a new host asks to be introduced to the feed's consumers.
+pub const INTRODUCTION_INTERVAL: Duration = Duration::from_millis(50);
+/// A temporary consumer of the feed is dropped once it has been silent for this long.
+pub const TEMPORARY_CONSUMER_LIFETIME: Duration = Duration::from_secs(60);
+/// The longest pause between two slices of trimming a backlog.
+pub const TRIM_REST: Duration = Duration::from_millis(1);

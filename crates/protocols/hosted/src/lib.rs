@@ -65,6 +65,8 @@ pub struct HostedReplica {
     epoch: u64,
     shrink: Shrink,
     shortage: Option<Shortage>,
+    /// Whether the host was added after its cluster was founded.
+    is_latecomer: bool,
     /// The earliest time for the next slice of a recount.
     recount_at: Time,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
@@ -86,10 +88,17 @@ impl HostedReplica {
             epoch: 0,
             shrink: Shrink::new(node),
             shortage: None,
+            is_latecomer: false,
             recount_at: Time(0),
             waiting_probes: BTreeMap::new(),
             sleep: Sleep::NEVER,
         }
+    }
+
+    /// Tells the replica whether its host is among those that the cluster of this `map` was founded with.
+    #[must_use]
+    pub fn in_cluster(self, map: &ClusterMap) -> Self {
+        Self { is_latecomer: Some(&self.host) > map.name_hosts.last(), ..self }
     }
 
     /// The leader and its state, if it is here and takes mutations.
@@ -157,6 +166,11 @@ impl HostedReplica {
     /// Carries out one order of a cut.
     pub fn obey(&mut self, owner: Owner, order: Order, now: Time, out: &mut Vec<Output>) -> Report {
         self.follow_lead(now, out);
+        // A leader that is handing over can log no new bound for its clock.
+        if matches!(order, Order::ReleaseAbove(_)) && self.as_leader(now).is_none() {
+            self.abandon_cut(owner, now);
+            return Report::Lapsed;
+        }
         let mut step = Step { speculative: self.replica.speculative_mut(), now };
         self.images.obey(owner, (self.host, order), self.leader.as_mut(), &mut step)
     }
@@ -307,7 +321,10 @@ impl HostedReplica {
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
-        let leader = Leader::new(self.host, term, self.round, &mut step);
+        let mut leader = Leader::new(self.host, term, self.round, &mut step);
+        if self.is_latecomer {
+            leader.set_latecomer();
+        }
         let clocks = self.leader.insert(leader).clocks();
         clocks.catch_up(self.replica.agreed_time().unwrap_or(0));
         clocks.advance(self.machine_time, self.replica.format());

@@ -594,6 +594,10 @@ impl Node {
             let (to, reply, urgent) = match output {
                 Output::Send(to, reply) => (to, reply, true),
                 Output::SendLater(to, reply) => (to, reply, false),
+                Output::Introduce(host) => {
+                    self.gateway.introduce(host, now);
+                    continue;
+                }
                 Output::Release(id, arrival) => {
                     self.gateway.release(id, arrival.hosts.clone(), arrival.timestamp, now);
                     continue;

@@ -371,7 +371,8 @@ impl Node {
         if self.is_retiring() {
             replica.retire();
         }
-        self.replicas.insert(host, HostedReplica::new(host, self.id, replica));
+        let hosted = HostedReplica::new(host, self.id, replica).in_cluster(self.map());
+        self.replicas.insert(host, hosted);
     }
 
     fn arrivals(&self) -> Vec<(HostId, Configuration)> {

@@ -152,6 +152,7 @@ impl Server {
             }
             Request::VoidHorizons => {
                 leader.participant().void_horizons(step);
+                leader.lapse_consumers(step);
                 leader.participant().log_time(step);
                 Some(Reply::Done)
             }

@@ -403,10 +403,12 @@ impl Reclaimer {
     }
 
     /// Has each leader that follows an override void its horizons, before any collection reads them.
+    /// It also ends its consumers of the feed.
     fn void_horizons(&mut self, site: &mut Site) {
         for (&host, led) in self.led.iter_mut().filter(|(_, led)| led.is_overridden) {
             let Some((leader, step)) = &mut site.leader(host) else { continue };
             leader.participant().void_horizons(step);
+            leader.lapse_consumers(step);
             led.is_overridden = false;
         }
     }

@@ -42,6 +42,8 @@ impl State {
             unborn,
             configuration,
             time,
+            backlog,
+            born,
             // The index of timers is derived from the variables.
             timers: _,
         } = self;
@@ -72,6 +74,8 @@ impl State {
         let outcomes = outcomes.chain(purged_keys.map(|it| hash(frame::encode(&it))));
         let time = (time != Default::default()).then(|| hash(frame::encode(&time)));
         let outcomes = outcomes.chain(time);
+        let feed = backlog.into_mutations().chain(born.map(|it| Mutation::Born(Some(it))));
+        let outcomes = outcomes.chain(feed.map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);

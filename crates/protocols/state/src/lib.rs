@@ -4,6 +4,7 @@
 //! It changes only by [`Mutation`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
 
+mod backlog;
 mod digest;
 mod dormant;
 mod fetch;
@@ -14,6 +15,7 @@ mod living;
 mod purged_keys;
 mod recount;
 mod references;
+mod replay;
 pub mod rules;
 mod set;
 mod speculative;
@@ -22,6 +24,7 @@ mod unborn;
 
 use std::collections::BTreeSet;
 
+pub use backlog::Backlog;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};
@@ -77,6 +80,8 @@ pub struct State {
     inherited: OrdMap<Key, InheritedChange>,
     unborn: Unborn,
     configuration: Box<Configuration>,
+    backlog: Backlog,
+    born: Option<Timestamp>,
 }
 
 /// Takes back one mutation.
@@ -87,6 +92,9 @@ enum Undo {
     /// Where variables were, and the referrers that were unlisted with them.
     Places(Vec<(VarId, Place)>, Referrers),
     Referrer(HostId, Vec<VarId>),
+    /// Where the backlog ended.
+    Entries(u64),
+    Backlog(Box<Backlog>),
     Nothing,
 }
 
@@ -130,6 +138,16 @@ impl State {
         variable
             .table()
             .filter(|_| variable.items().is_none() || JobKey::of(key.index) == JobKey::Named)
+    }
+
+    /// What the host keeps for the feed.
+    pub fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    /// See [`Mutation::Born`].
+    pub fn born(&self) -> Option<Timestamp> {
+        self.born
     }
 
     /// The timers that are armed.
@@ -354,12 +372,17 @@ impl State {
         )
         .chain(self.unborn.into_entries().map(|(var, it)| Mutation::Unborn(var, Some(it))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
+        .chain(self.born.map(|born| Mutation::Born(Some(born))))
+        .chain(self.backlog.into_mutations())
         .chain(outcomes)
         .chain(self.variables.into_mutations())
     }
 
     fn exchange(&mut self, mutation: Mutation) -> Undo {
         self.index_timer(&mutation);
+        if self.backlog.is_in_part() {
+            self.record(&mutation);
+        }
         use std::mem::replace;
         let inverse = match mutation {
             #[cfg(next_format)]
@@ -411,6 +434,8 @@ impl State {
             Mutation::PurgedKey(key, new) => {
                 Some(Mutation::PurgedKey(key, self.purged_keys.set(key, new)))
             }
+            Mutation::Feed(edit) => return self.edit_backlog(edit),
+            Mutation::Born(new) => Some(Mutation::Born(replace(&mut self.born, new))),
             Mutation::Obsolete(..) => None,
             Mutation::Birth(var, born) => {
                 self.variables.set_birth(var, born).map(|old| Mutation::Birth(var, old))
@@ -539,6 +564,8 @@ impl State {
                     self.variables.references.set_referrer(var, host, false);
                 }
             }
+            Undo::Entries(end) => self.backlog.truncate(end),
+            Undo::Backlog(old) => self.backlog = *old,
             Undo::Nothing => {}
         }
     }

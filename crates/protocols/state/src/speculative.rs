@@ -75,6 +75,7 @@ impl SpeculativeState {
         if let Mutation::Outcome(id, Some(outcome)) = &mutation {
             self.shown.iter_mut().for_each(|shown| shown.push((*id, outcome.clone())));
         }
+        debug_assert!(!self.state.would_miss(&mutation), "the feed records every change");
         frame::encode_into(&mutation, &mut self.batch);
         self.batched += 1;
         self.undo.push_back(self.state.exchange(mutation));

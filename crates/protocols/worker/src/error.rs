@@ -53,6 +53,8 @@ pub enum Error {
     Closed,
     #[error("the snapshot cannot be used: {0}")]
     Snapshot(tessel_wire::snapshot::Failure),
+    #[error("the consumer cannot go on: {0}")]
+    Feed(tessel_wire::feed::Lapse),
     #[error("{0}")]
     Invalid(String),
 }

@@ -71,6 +71,12 @@ impl Reader {
         })
     }
 
+    /// The cut's position in the feed.
+    pub async fn position(&self) -> Result<tessel_wire::feed::Position, Error> {
+        let has = |host| self.cut.images.binary_search_by_key(&host, |it| it.host).is_ok();
+        self.lease.worker.position_of_cut(self.cut.stamp, has).await
+    }
+
     /// Answers all of these, from their hosts side by side.
     pub async fn look_up(&self, wants: Vec<(Key, Want)>) -> Result<Vec<(Key, Want, Seen)>, Error> {
         let mut by_host = BTreeMap::<HostId, VecDeque<_>>::new();

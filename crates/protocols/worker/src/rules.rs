@@ -102,4 +102,9 @@ tessel_base::rules! {
     DeferredStepsComeLast,
     /// A commit whose results hold references is released only on a connection that its decider has enrolled.
     ReleasesFollowHolds,
+
+    // The feed.
+
+    /// A consumer adds up the changes to a count in the feed's order, and not in its host's.
+    CountsFollowTheFeed,
 }

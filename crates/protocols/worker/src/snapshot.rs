@@ -102,6 +102,13 @@ impl Tx {
         })
     }
 
+    /// A snapshot has exactly the transactions that the feed has up to this position.
+    pub async fn position(&self) -> Result<tessel_wire::feed::Position, Stop> {
+        let why = "only a snapshot has a position in the feed, and not a transaction";
+        let reader = self.snapshot_reader().map_err(|_| Error::Refused(why.into()))?;
+        Ok(reader.position().await?)
+    }
+
     /// Asks now for the pages that [`Self::scan`] is soon to be called for.
     pub fn scan_ahead(&self, from: impl IntoIterator<Item = impl Into<Scan>>) -> Result<(), Stop> {
         let reader = self.snapshot_reader()?;

@@ -19,6 +19,8 @@ pub struct Cut {
     pub format: Format,
     /// How long commits were paused, from the first order until the last host resumed.
     pub held: Duration,
+    /// Its place in the feed, unless the cluster is of format 0.2.
+    pub stamp: Option<Timestamp>,
     lines: BTreeMap<HostId, Line>,
 }
 
@@ -31,9 +33,17 @@ impl Cut {
             let line = Probe { address, cluster: map.cluster, node, timeout }.open();
             lines.insert(host, line.map_err(lost(host))?);
         }
-        let mut cut =
-            Self { cluster: map.cluster, format: map.formats.in_use, held: Duration::ZERO, lines };
-        cut::cut(&cut.hosts(), &mut cut)?;
+        let mut cut = Self {
+            cluster: map.cluster,
+            format: map.formats.in_use,
+            held: Duration::ZERO,
+            stamp: None,
+            lines,
+        };
+        match cut.format >= Format::V0_3 {
+            true => cut.stamp = Some(cut::stamped_cut(&cut.hosts(), &mut cut)?),
+            false => cut::cut(&cut.hosts(), &mut cut)?,
+        }
 
         // The images may refer to variables of a host that joined after the survey.
         let directory = survey.replicas(HostId::DIRECTORY);
@@ -87,7 +97,10 @@ impl Leaders for Cut {
     type Error = anyhow::Error;
 
     fn order(&mut self, orders: Vec<(HostId, Order)>) -> Result<Vec<Report>> {
-        let holds = matches!(orders.first(), Some((_, Order::Hold | Order::Release)));
+        let holds = matches!(
+            orders.first(),
+            Some((_, Order::Hold | Order::HoldAndTell | Order::Release | Order::ReleaseAbove(_)))
+        );
         let (started, mut hosts) = (Instant::now(), Vec::new());
         for (host, order) in orders {
             self.line(host).send(Request::Backup(host, order)).map_err(lost(host))?;

@@ -1,7 +1,9 @@
 //! `tessel backup`, `dump` and `restore`.
 
 mod dump;
+mod follow;
 mod leaders;
+mod replay;
 mod source;
 mod transplant;
 
@@ -16,29 +18,48 @@ use serde_json::json;
 use tessel_server::Restoring;
 use tessel_store::StoreError;
 use tessel_store::archive::{self, Archive, Contents};
-use tessel_wire::{ClusterMap, HostId};
+use tessel_wire::{ClusterMap, HostId, WallTime};
 
 use self::leaders::{Cut, is_forbidden};
 use self::source::Source;
 use self::transplant::{Ids, Transplant};
 use crate::client::{Client, seconds};
 use crate::init::wait_until_whole;
+use crate::moment;
 use crate::output::{counted, note, say};
 
 /// The pause before another attempt. A failed cut may have paused commits, so they need time to
 /// catch up.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const UNCHANGED: &str = "nothing was restored";
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// The file to write, which must not exist yet
+    /// The file to write, which must not exist yet, or with `--follow` a folder
     file: PathBuf,
+    /// Keep adding every change until stopped, so that `tessel restore --at` can choose any moment
+    #[arg(long)]
+    follow: bool,
+    /// How much memory each host may use for changes that a new folder has yet to get [default: 256MiB]
+    #[arg(long, value_name = "SIZE", requires = "follow")]
+    keep: Option<ByteSize>,
+    /// Take another full backup after this much of changes. Older files can then be deleted
+    #[arg(long, value_name = "SIZE", requires = "follow", default_value = "4GiB")]
+    base_every: ByteSize,
     #[command(flatten)]
     client: Client,
 }
 
 impl Backup {
     pub fn run(self) -> Result<()> {
+        if self.follow {
+            let (keep_bytes, base_every_bytes) = (self.keep.map(|it| it.0), self.base_every.0);
+            return follow::follow(
+                &self.file,
+                &self.client,
+                follow::Limits { keep_bytes, base_every_bytes },
+            );
+        }
         ensure!(!self.file.exists(), "{} exists already; name a new file", self.file.display());
         if let Some(folder) = self.file.parent().filter(|it| !it.as_os_str().is_empty()) {
             ensure!(folder.is_dir(), "there is no folder {}; make it first", folder.display());
@@ -106,12 +127,16 @@ fn cut(client: &Client) -> Result<(Cut, Contents)> {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// A file from `tessel backup` or `tessel dump`, of this release or any earlier one
+    /// A file from `tessel backup` or `tessel dump`, of this release or any earlier one, or a folder
+    /// from `tessel backup --follow`
     file: PathBuf,
     /// Every node of the new cluster, each running `tessel node` on an empty folder
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "check")]
     #[arg(value_parser = crate::typed::word)]
     nodes: Vec<String>,
+    /// From such a folder, restore the state at this time, such as 2031-02-03T11:04:05Z [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = moment::parse)]
+    at: Option<WallTime>,
     /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]
     check: bool,
@@ -126,8 +151,15 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let file = self.file.to_string_lossy();
+        let source = Source::open(&self.file, self.at);
+        let mut source = if self.check { source? } else { source.context(UNCHANGED)? };
+        let time = source.moment().map(moment::print);
+        let as_of = time.as_ref().map(|time| format!(" as of {time}")).unwrap_or_default();
+        let dated = |mut report: serde_json::Value| {
+            time.iter().for_each(|time| report["at"] = time.as_str().into());
+            report
+        };
         if self.check {
-            let mut source = Source::open(&self.file)?;
             let mut ids = Ids::default();
             while let Some(mutations) = source.next_part()? {
                 // The file must fit a cluster of any size, and the smallest merges every host.
@@ -135,27 +167,36 @@ impl Restore {
             }
             let (cluster, taken_at) = source.origin();
             return Ok(if self.json {
-                say(json!({ "cluster": cluster.to_string(), "taken_at": taken_at }))
+                say(dated(json!({ "cluster": cluster.to_string(), "taken_at": taken_at })))
             } else {
-                say(format_args!("{file} is a whole backup of cluster {cluster}."))
+                say(format_args!("{file} is a whole backup of cluster {cluster}{as_of}."))
             }?);
         }
-        let map = restore(&self.file, &self.nodes, self.timeout)?;
+        let map = found(source, &self.file, &self.nodes, self.timeout)?;
         wait_until_whole(&map, &self.nodes, self.timeout);
         let (cluster, nodes) = (map.cluster.to_string(), map.members.len() as u64);
         Ok(if self.json {
-            say(json!({ "cluster": cluster, "nodes": nodes }))
+            say(dated(json!({ "cluster": cluster, "nodes": nodes })))
         } else {
             let nodes = counted(nodes, "node");
-            say(format_args!("Restored {file} into the new cluster {cluster}, with {nodes}."))
+            say(format_args!(
+                "Restored {file}{as_of} into the new cluster {cluster}, with {nodes}."
+            ))
         }?)
     }
 }
 
 /// Founds a cluster of the nodes at `addresses`, with the backup's variables and names.
 pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<Arc<ClusterMap>> {
-    const UNCHANGED: &str = "nothing was restored";
-    let mut source = Source::open(file).context(UNCHANGED)?;
+    found(Source::open(file, None).context(UNCHANGED)?, file, addresses, patience)
+}
+
+fn found(
+    mut source: Source,
+    file: &Path,
+    addresses: &[String],
+    patience: Duration,
+) -> Result<Arc<ClusterMap>> {
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
     let (needed, known) = (source.format(), restoring.map().formats.in_use);
     ensure!(

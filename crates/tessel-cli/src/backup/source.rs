@@ -1,26 +1,37 @@
-//! What a cluster can be restored from: a backup or a dump, told apart by how the file begins.
+//! What a cluster can be restored from: a backup or a dump, told apart by how the file begins, or
+//! the folder of a continuous backup.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tessel_store::archive::Archive;
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterId, Format};
+use tessel_wire::{ClusterId, Format, WallTime};
 
 use super::dump;
+use super::replay::Replayed;
 use crate::output::note;
 
 pub enum Source {
     Backup(Archive),
     Dump(Box<dump::Reader>),
+    Replayed(Replayed),
 }
 
 impl Source {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, at: Option<WallTime>) -> Result<Self> {
+        if path.is_dir() {
+            return Replayed::open(path, at).map(Self::Replayed);
+        }
         let could_not = || format!("could not read {}", path.display());
         let mut input = BufReader::new(File::open(path).with_context(could_not)?);
+        ensure!(
+            at.is_none(),
+            "{} has only one moment; `--at` needs a folder from `tessel backup --follow`",
+            path.display()
+        );
         if input.fill_buf().with_context(could_not)?.starts_with(&Archive::MAGIC) {
             return Ok(Self::Backup(Archive::open(path)?));
         }
@@ -40,14 +51,21 @@ impl Source {
     pub fn origin(&self) -> (ClusterId, u64) {
         match self {
             Self::Backup(archive) => (archive.contents.cluster, archive.contents.taken_at),
+            Self::Replayed(it) => (it.cluster, it.time.0 / 1_000_000),
             Self::Dump(reader) => (reader.cluster, reader.taken_at),
         }
+    }
+
+    /// The moment that was chosen from a continuous backup.
+    pub fn moment(&self) -> Option<WallTime> {
+        if let Self::Replayed(it) = self { Some(it.time) } else { None }
     }
 
     /// The oldest format that a cluster which is restored from it may have.
     pub fn format(&self) -> Format {
         match self {
             Self::Backup(archive) => archive.format(),
+            Self::Replayed(it) => it.format,
             Self::Dump(_) => Format::V0_2,
         }
     }
@@ -56,6 +74,7 @@ impl Source {
     pub fn next_part(&mut self) -> Result<Option<Vec<Mutation>>> {
         match self {
             Self::Backup(archive) => Ok(archive.next_part()?.map(|(_, mutations)| mutations)),
+            Self::Replayed(it) => Ok(it.next_part()),
             Self::Dump(reader) => {
                 let part = reader.next_part()?;
                 if part.is_none()

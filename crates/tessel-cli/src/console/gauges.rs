@@ -10,7 +10,9 @@ use tessel::Kind;
 use tessel_launch::Probe;
 use tessel_wire::inspect::Outline;
 use tessel_wire::jobs::Counts;
-use tessel_wire::{HostId, VarId};
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Answer, HostId, Priority, Query, Timestamp, VarId, feed};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
@@ -125,4 +127,36 @@ pub fn jobs_to_json((path, it): &(String, Counts)) -> serde_json::Value {
         "dead": it.dead,
         "oldest_ms": it.oldest().as_millis(),
     })
+}
+
+/// What one host keeps for one consumer of the feed.
+#[derive(Debug)]
+pub struct Backlog {
+    pub name: String,
+    pub host: HostId,
+    pub consumer: feed::Consumer,
+    pub lag: feed::Lag,
+}
+
+/// The consumers of the hosts that this node leads. No other host is asked, so an outage elsewhere hides none.
+pub fn backlogs(probe: Probe, status: &NodeStatus) -> Vec<Backlog> {
+    let (Ok(mut line), mut backlogs) = (probe.open(), Vec::new()) else { return Vec::new() };
+    let mut ask = |host, stamps| {
+        let request = feed::Request { at: Timestamp::NEVER, want: feed::Want::Status(stamps) };
+        let queries = vec![(host, Query::Feed(request.into()))];
+        let query = Request::Query { priority: Priority::default(), attempt: 1, queries };
+        let Response::Answers(mut answers) = line.ask(query).ok()? else { return None };
+        let Answer::Feed(reply) = answers.pop()? else { return None };
+        if let feed::Found::Status(status) = reply.found { Some(status) } else { None }
+    };
+    for host in status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host) {
+        let Some(feed::Status { consumers, .. }) = ask(host, Vec::new()) else { break };
+        if consumers.is_empty() {
+            continue;
+        }
+        let Some(behind) = ask(host, consumers.iter().map(|it| it.1.done).collect()) else { break };
+        let all = consumers.into_iter().zip(behind.lags);
+        backlogs.extend(all.map(|((name, consumer), lag)| Backlog { name, host, consumer, lag }));
+    }
+    backlogs
 }

@@ -11,7 +11,7 @@ use tessel_wire::capacity::Headroom;
 use tessel_wire::jobs::{Counts, State};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
 
-use super::gauges::{Disk, Queue};
+use super::gauges::{Backlog, Disk, Queue};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -62,12 +62,21 @@ const HEADROOM_GAUGES: [Metric<Headroom>; 2] = [
     ("tessel_reserve_bytes", "What the node keeps for its own work", |it| it.reserve_bytes),
 ];
 
+const FEED_GAUGES: [Metric<Backlog>; 3] = [
+    ("tessel_feed_kept_bytes", "The changes that a host keeps for a consumer", |it| it.lag.bytes),
+    ("tessel_feed_limit_bytes", "The most that it would keep", |it| it.consumer.terms.keep_bytes),
+    ("tessel_feed_lost", "Whether the consumer must start again", |it| {
+        it.consumer.lapse.is_some().into()
+    }),
+];
+
 /// All that one scrape reports.
 #[derive(Debug)]
 pub struct Report {
     pub status: NodeStatus,
     pub queues: Vec<Queue>,
     pub jobs: Vec<(String, Counts)>,
+    pub backlogs: Vec<Backlog>,
     pub disk: Option<Disk>,
     pub expiries: Vec<(&'static str, u64)>,
 }
@@ -101,6 +110,20 @@ impl Report {
         load.hosts
             .iter()
             .try_for_each(|it| busy.encode_family(&[("host", it.host.0)])?.encode_gauge(&it.busy))
+    }
+
+    fn encode_feed(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let labels =
+            |it: &Backlog| [("consumer", escaped(&it.name)), ("host", it.host.to_string())];
+        for (name, help, value) in FEED_GAUGES {
+            family(out, name, help, self.backlogs.iter().map(|it| (labels(it), value(it))))?;
+        }
+        let help = "The age of the oldest change that a host keeps for a consumer";
+        let mut lags =
+            out.encode_descriptor("tessel_feed_lag_seconds", help, None, MetricType::Gauge)?;
+        (self.backlogs.iter()).try_for_each(|it| {
+            lags.encode_family(&labels(it))?.encode_gauge(&(it.lag.age_us as f64 / 1e6))
+        })
     }
 
     fn encode_surroundings(&self, out: &mut DescriptorEncoder) -> fmt::Result {
@@ -175,6 +198,7 @@ impl Collector for Report {
         let help = "The time to write and flush one batch of the log";
         histogram(&mut out, "tessel_flush_seconds", help, &status.flushes)?;
         self.encode_load(&mut out)?;
+        self.encode_feed(&mut out)?;
         self.encode_surroundings(&mut out)
     }
 }

@@ -122,7 +122,8 @@ impl Console {
         let led = status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host);
         let (queues, disk) = (gauges::queues(probe, led), gauges::Disk::of(&self.folder));
         let jobs = gauges::jobs(probe, &queues);
-        Ok(metrics::Report { status, queues, jobs, disk, expiries: gauges::expiries() }.into_text())
+        let (backlogs, expiries) = (gauges::backlogs(probe, &status), gauges::expiries());
+        Ok(metrics::Report { status, queues, jobs, backlogs, disk, expiries }.into_text())
     }
 
     /// What `tessel status --json` prints, and the counters that the page draws its plots from.

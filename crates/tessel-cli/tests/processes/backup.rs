@@ -19,7 +19,7 @@ fn back_up(rig: &Rig, file: &Path) {
 }
 
 /// Nodes that wait to be made a cluster.
-fn candidates(dir: &Path, nodes: usize) -> Cluster {
+pub fn candidates(dir: &Path, nodes: usize) -> Cluster {
     let mut cluster = Plan::new(BINARY, dir, nodes).lay_out().unwrap();
     (0..nodes).for_each(|index| cluster.node_mut(index).restart().unwrap());
     cluster

@@ -174,7 +174,7 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
 }
 
 /// The value of the series that is written as `series`.
-fn metric(metrics: &str, series: &str) -> Option<f64> {
+pub fn metric(metrics: &str, series: &str) -> Option<f64> {
     metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
 }
 

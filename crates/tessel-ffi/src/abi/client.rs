@@ -26,6 +26,7 @@ use super::engine::Engine;
 use super::inbox::{Inbox, verb_of};
 use super::job::{Job, Locked, Wakeups};
 use super::{Reply, caught, encode, parse, process, unknown};
+use crate::feed::Feeds;
 use crate::{Arguments, Call, Fault, Limit, holds, operations};
 
 pub struct Client {
@@ -37,6 +38,7 @@ pub struct Client {
     /// The unfinished jobs, each under the token of the request that started it. None once closed.
     jobs: Mutex<Option<FxHashMap<u64, Arc<Job>>>>,
     wakeups: Arc<Wakeups>,
+    feeds: Feeds,
 }
 
 struct Connection {
@@ -56,6 +58,7 @@ impl Client {
             connection: Mutex::default(),
             jobs: Mutex::new(Some(FxHashMap::default())),
             wakeups: Arc::default(),
+            feeds: Feeds::default(),
         });
         let served = client.clone();
         // Tokio's budget would make a job that is ready look as if it had to wait.
@@ -108,13 +111,15 @@ impl Client {
                 let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
                 let code = args.optional(Arguments::number)?.map_or(0, i64::cast_unsigned);
                 let job = self.add_job(token, limit.clone())?;
-                self.drive(&job, |job| job.begin(Call::new(tessel, limit, code)))
+                self.drive(&job, |job| job.begin(Call::new(tessel, limit, code), &self.feeds))
             }
             "snapshot" => {
                 let (limit, tessel) = (self.limit(&mut args)?, self.tessel()?);
                 let lifetime = args.optional(Arguments::seconds)?;
                 let job = self.add_job(token, limit.clone())?;
-                self.drive(&job, |job| job.begin(Call::snapshot(tessel, limit, lifetime)))
+                self.drive(&job, |job| {
+                    job.begin(Call::snapshot(tessel, limit, lifetime), &self.feeds)
+                })
             }
             "connect"
             | "hosts"
@@ -126,6 +131,11 @@ impl Client {
             | "import" => {
                 let limit = self.limit(&mut args)?;
                 let question = self.question(verb, args)?;
+                self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
+            }
+            _ if verb.starts_with("feed.") => {
+                let limit = self.limit(&mut args)?;
+                let question = self.feeds.ask(self.tessel()?, verb, args)?;
                 self.drive(&self.add_job(token, limit)?, |job| job.ask(question))
             }
             _ => {
@@ -245,6 +255,7 @@ impl Client {
                 tokio::task::yield_now().await;
             }
         }
+        self.feeds.clear();
         let connection = self.connection.lock().take();
         if let Some(Connection { tessel, _holder: enlisted }) = connection {
             drop(enlisted);

@@ -66,9 +66,9 @@ pub struct Locked<'a> {
 
 impl Locked<'_> {
     /// Starts the job as a transaction.
-    pub fn begin(&mut self, call: Call) -> Poll<Reply> {
+    pub fn begin(&mut self, call: Call, feeds: &crate::feed::Feeds) -> Poll<Reply> {
         self.check_open()?;
-        self.state.transaction = Some(Transaction::new(call));
+        self.state.transaction = Some(Transaction::new(call, feeds.clone()));
         self.start(self.job.token, Work::NextAttempt)
     }
 

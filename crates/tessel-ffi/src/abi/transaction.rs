@@ -16,6 +16,7 @@ use tessel::binding::{self, Branch};
 use tessel::{AnyHandle, Attempt, Dynamic, HostId, Reason, Tx};
 
 use super::{Reply, process, unknown};
+use crate::feed::{self, Feeds};
 use crate::{Arguments, Call, ErrorKind, Fault, later, operations};
 
 const UNAWAITED: &str = "an operation was never awaited, so the transaction was not applied";
@@ -25,6 +26,7 @@ const ENDED_SCOPE: &str = "a `tx` was used after its body or branch ended";
 
 pub struct Transaction {
     call: Call,
+    feeds: Feeds,
     /// The attempt whose body is running.
     body: Option<Body>,
     /// The first rule that the latest attempt broke.
@@ -63,8 +65,8 @@ pub enum Step {
 }
 
 impl Transaction {
-    pub fn new(call: Call) -> Self {
-        Self { call, body: None, misuse: None, scopes: 0 }
+    pub fn new(call: Call, feeds: Feeds) -> Self {
+        Self { call, feeds, body: None, misuse: None, scopes: 0 }
     }
 
     /// `[scope, attempt, reason, nil]` for the next attempt, unless the last body's result stands.
@@ -155,6 +157,11 @@ impl Transaction {
             "scan" => {
                 let target = args.handle()?;
                 wait(async move { crate::scan::scan(&tx, &target, args).await })
+            }
+            "position" => wait(async move { feed::position(&tx).await }),
+            "save_feed" => {
+                let feeds = self.feeds.clone();
+                wait(async move { feeds.save_in(&tx, args).await })
             }
             "read_many" => {
                 let cells = args.rest(Arguments::handle)?;

@@ -12,6 +12,9 @@ use tessel_wire::{Answer, Seen};
 const HEAVY_BYTES: usize = 4 << 10;
 
 fn weight(answer: &Answer) -> usize {
+    if let Answer::Feed(reply) = answer {
+        return reply.weight();
+    }
     let Answer::Read { seen, .. } = answer else { return 0 };
     seen.iter().map(Seen::weight).sum()
 }

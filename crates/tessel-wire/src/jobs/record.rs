@@ -196,6 +196,14 @@ impl<'a> Job<'a> {
         Value::new(&bytes, self.refs.to_vec())
     }
 
+    /// The plain item that is as good as this record at `index`, if any is.
+    pub fn as_item(&self, index: u64) -> Option<Value> {
+        let &Self { bytes, refs, tries, place, .. } = self;
+        let is_plain = *self == Self { bytes, refs, tries, place, ..Self::default() };
+        (is_plain && JobKey::of(index) == JobKey::Generated && index & JobKey::DRAWN == 0)
+            .then(|| with_tries(&self.payload(), tries))
+    }
+
     /// Whether a correct worker could store it at `index`.
     pub fn is_valid_at(&self, index: u64) -> bool {
         let is_in_place = match self.id {

@@ -7,6 +7,7 @@ mod conveniences;
 mod deserializing;
 mod errors;
 mod faults;
+mod feed;
 mod jobs;
 mod keys;
 mod kinds;

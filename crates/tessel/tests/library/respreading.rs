@@ -148,3 +148,28 @@ async fn entries_expire_while_they_are_moved_and_afterwards() {
     });
     assert!(in_time(last_expiry).await.unwrap().is_some());
 }
+
+#[tokio::test]
+async fn a_consumer_of_the_old_parts_is_told_to_start_again() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let (mover, tessel) = (cluster.worker(0).await, cluster.worker(1).await);
+    let map = tessel.atomically(async |tx| tx.spread_map::<u8, u8>(FIRST)).await.unwrap();
+    let insert = async |key| tessel.atomically(async |tx| map.insert(tx, key, 0).await).await;
+    let open = || tessel.feed("it", [map.clone().erase()]);
+    let is_lost = |error| matches!(error, Error::FeedLost(tessel::feed::Loss::Respread));
+    let feed = open().await.unwrap();
+    insert(1).await.unwrap();
+    spread(&mover, &map.clone().erase(), &[HostId(2), HostId(3)]).await;
+
+    let now = tessel.snapshot(async |it| it.position().await).await.unwrap();
+    assert!(feed.seek(now).await.is_err_and(is_lost));
+    assert_eq!(in_time(feed.next()).await.unwrap().len(), 1);
+    assert!(in_time(feed.next()).await.is_err_and(is_lost));
+    assert!(open().await.is_err_and(is_lost));
+
+    tessel.drop_feed("it").await.unwrap();
+    let feed = open().await.unwrap();
+    insert(2).await.unwrap();
+    assert_eq!(in_time(feed.next()).await.unwrap()[0].changes[0].key, 2.into());
+}

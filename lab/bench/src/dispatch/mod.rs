@@ -5,6 +5,7 @@ mod bodies;
 mod classic;
 mod deferred;
 mod dispatcher;
+mod feed;
 mod jobs;
 mod late;
 pub(crate) mod long_call;
@@ -17,8 +18,11 @@ mod stock_take;
 mod versions;
 mod work;
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::{Result, anyhow, ensure};
 
+use self::feed::FeedReader;
 use self::jobs::Jobs;
 pub use self::options::Options;
 use self::orders::Orders;
@@ -102,6 +106,7 @@ pub(crate) struct Dispatch<'a> {
     /// These handles keep the queues and the setting from being reclaimed.
     _queues: Vec<Vec<Queue>>,
     _setting: Option<Setting>,
+    feed_reader: Option<FeedReader>,
     loading: Micros,
 }
 
@@ -144,6 +149,10 @@ impl<'a> Dispatch<'a> {
             name_all(&testbed, &bins, &queues).await?;
         }
 
+        let feed_reader = match options.feed {
+            true => Some(FeedReader::start(&testbed, &bins, START).await?),
+            false => None,
+        };
         let picker = Picker { shape, skew: options.skew, seed: testbed.seed };
         let work = Work::new(picker, &bins, &queues, setting.as_ref(), options);
         let mut work = EncodedWork::new(Scenario::Dispatch, &work)?;
@@ -151,12 +160,21 @@ impl<'a> Dispatch<'a> {
         let (jobs, versions, orders) = Default::default();
         let ledgers = Ledgers { stock: Stock::new(shape, START), jobs, versions, orders };
         let harness = Harness::start(&options.common, testbed, work, ledgers, observer).await?;
-        Ok(Self { harness, options, bins, _queues: queues, _setting: setting, loading })
+        Ok(Self {
+            harness,
+            options,
+            bins,
+            _queues: queues,
+            _setting: setting,
+            feed_reader,
+            loading,
+        })
     }
 
     /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
     pub async fn finish(self, scenario: &str, tally: &Tally, rate: Option<f64>) -> Result<Report> {
         let Self { mut harness, options, .. } = self;
+        let measured_from = SystemTime::now() - Duration::from_secs(options.common.seconds.into());
         let unstopped = harness.halt().await?;
         let mut report = harness.report(scenario, tally)?;
         let row = |kind| report.kinds.get(&kind).copied();
@@ -169,6 +187,9 @@ impl<'a> Dispatch<'a> {
         let rss_bytes = harness.rss_bytes_per_copy(tally);
         report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
         report.set("load_ms", in_ms(self.loading));
+        if let Some(reader) = self.feed_reader {
+            reader.finish(measured_from, &mut report).await?;
+        }
         describe(options, &mut report);
         harness.growth.report(tally, &mut report);
         if options.leases {

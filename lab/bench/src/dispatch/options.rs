@@ -51,6 +51,9 @@ pub struct Options {
     /// Add a client that sums all the bins from one snapshot, again and again
     #[arg(long)]
     pub stock_take: bool,
+    /// Add a client that follows the feed of every change, and saves its position
+    #[arg(long)]
+    pub feed: bool,
     /// Kill the busiest node this far into the measured time
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,

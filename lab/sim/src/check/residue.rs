@@ -58,6 +58,9 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         let Some(state) = states[0].filter(|_| states.iter().all(is_alike)) else {
             return Promise::Tidy.broken(format!("the replicas of host {host} differ"));
         };
+        if state.backlog().bytes() > 0 && !state.backlog().is_recording() {
+            return Promise::Tidy.broken(format!("host {host} keeps changes for no consumer"));
+        }
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
             Outcome::Prepared(..) | Outcome::Arrived(_) => false,
             Outcome::Committed(_) | Outcome::Returned(_)

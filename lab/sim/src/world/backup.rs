@@ -34,6 +34,8 @@ pub struct Backup {
     pub began: Time,
     /// When every host had its image.
     pub cut: Time,
+    /// Its place in the feed, or zero if it was cut without one.
+    pub stamp: Timestamp,
     /// Each host but the directory, as a restore would found it.
     pub hosts: BTreeMap<HostId, State>,
 }
@@ -44,11 +46,18 @@ pub struct Operator {
     /// Connections and requests are numbered from one count.
     numbers: u64,
     responses: BTreeMap<(ConnId, u64), Response>,
+    /// Those of the backup that is being taken.
+    lines: Vec<Line>,
 }
 
 impl Operator {
     pub fn receive(&mut self, conn: ConnId, message: ToWorker) {
         self.responses.insert((conn, message.id.0), message.response);
+    }
+
+    /// Its open connections to one life of a node.
+    pub fn connections(&self, node: NodeId, life: u32) -> impl Iterator<Item = ConnId> {
+        self.lines.iter().filter(move |it| (it.node, it.life) == (node, life)).map(|it| it.conn)
     }
 
     fn next_number(&mut self) -> u64 {
@@ -94,15 +103,38 @@ impl Session<'_> {
         }
     }
 
-    fn take(&mut self) -> Result<Backup, Spoilt> {
-        let (began, hosts) = (self.world.now(), Vec::from_iter(self.lines.keys().copied()));
-        cut::cut(&hosts, self)?;
+    fn take(&mut self, is_stamped: bool) -> Result<Backup, Spoilt> {
+        let (began, hosts) = (
+            self.world.now(),
+            Vec::from_iter(self.lines.keys().copied().filter(|&it| it != HostId::DIRECTORY)),
+        );
+        let stamp = match is_stamped {
+            true => cut::stamped_cut(&hosts, self).and_then(|stamp| self.place(stamp))?,
+            false => cut::cut(&hosts, self).map(|()| Timestamp::NEVER)?,
+        };
         if let Some(&host) = self.world.map.hosts.keys().last().filter(|it| !hosts.contains(it)) {
             return Err(Spoilt::Joined(host));
         }
         let cut = self.world.now();
         let hosts = hosts.into_iter().map(|host| Ok((host, self.read(host)?)));
-        Ok(Backup { began, cut, hosts: hosts.collect::<Result<_, _>>()? })
+        Ok(Backup { began, cut, stamp, hosts: hosts.collect::<Result<_, _>>()? })
+    }
+
+    /// Has the directory start any later host above a cut's stamp, and checks that it lists no other.
+    fn place(&mut self, stamp: Timestamp) -> Result<Timestamp, Spoilt> {
+        let (host, want) = (HostId::DIRECTORY, feed::Want::Status(Vec::new()));
+        let queries = vec![(host, Query::Feed(feed::Request { at: stamp, want }.into()))];
+        let id =
+            self.send(host, Request::Query { priority: Priority::default(), attempt: 1, queries });
+        match self.response(host, id)? {
+            Response::Answers(answers)
+                if let [Answer::Feed(reply)] = &answers[..]
+                    && reply.hosts.iter().all(|it| self.lines.contains_key(it)) =>
+            {
+                Ok(stamp)
+            }
+            _ => Err(Spoilt::Lapsed(host)),
+        }
     }
 
     fn read(&mut self, host: HostId) -> Result<State, Spoilt> {
@@ -150,8 +182,22 @@ impl Leaders for Session<'_> {
 
 impl World {
     /// Tries once to take a backup, while time passes. `meddle` is called before each request.
-    pub fn back_up(&mut self, mut meddle: impl FnMut(&mut Self)) -> Result<Backup, Spoilt> {
-        let hosts = self.map.hosts.keys().copied().filter(|&host| host != HostId::DIRECTORY);
+    pub fn back_up(&mut self, meddle: impl FnMut(&mut Self)) -> Result<Backup, Spoilt> {
+        self.back_up_as(false, meddle)
+    }
+
+    /// The same, for a backup that has a place in the feed.
+    pub fn back_up_stamped(&mut self) -> Result<Backup, Spoilt> {
+        self.back_up_as(true, |_| {})
+    }
+
+    fn back_up_as(
+        &mut self,
+        is_stamped: bool,
+        mut meddle: impl FnMut(&mut Self),
+    ) -> Result<Backup, Spoilt> {
+        let hosts =
+            self.map.hosts.keys().copied().filter(|&host| is_stamped || host != HostId::DIRECTORY);
         let leaders = hosts.map(|host| Ok((host, self.leader(host).ok_or(Spoilt::Lapsed(host))?)));
         let leaders: Vec<_> = leaders.collect::<Result<_, _>>()?;
         let open = |(host, node)| {
@@ -160,8 +206,9 @@ impl World {
             (host, Line { node, life: self.machine(node).life, conn })
         };
         let lines: BTreeMap<_, _> = leaders.into_iter().map(open).collect();
-        let backup = Session { world: self, lines: lines.clone(), meddle: &mut meddle }.take();
-        for Line { node, life, conn } in lines.into_values() {
+        self.operator.lines = lines.values().copied().collect();
+        let backup = Session { world: self, lines, meddle: &mut meddle }.take(is_stamped);
+        for Line { node, life, conn } in std::mem::take(&mut self.operator.lines) {
             if self.machine(node).life == life {
                 self.feed(node, Input::WorkerLeft(conn));
             }

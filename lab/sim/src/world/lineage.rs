@@ -92,6 +92,7 @@ impl World {
             self.stop_predecessors(id);
         }
         for host in map.replicas_on(id).filter(|host| map.hosts[host].contains(&gone)) {
+            self.has_overridden = true;
             self.tell_node(id, &Request::Override { host, gone });
         }
     }

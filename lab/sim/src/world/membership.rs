@@ -197,6 +197,7 @@ impl World {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
             self.nodes().into_iter().for_each(|node| self.stop_predecessors(node));
+            self.has_overridden = true;
             map.replicas_on(gone)
                 .for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
         }

@@ -105,6 +105,8 @@ pub struct World {
     mended: bool,
     /// Whether a leader has ever logged a member out.
     has_paired: bool,
+    /// Whether an operator has ever given an override.
+    pub(crate) has_overridden: bool,
     /// The hosts whose commits an operator may have left to one machine.
     on_one_machine: BTreeSet<HostId>,
     /// Whether half of the nodes that start read a wall clock of zero.
@@ -158,6 +160,7 @@ impl World {
             ordered: false,
             mended: false,
             has_paired: false,
+            has_overridden: false,
             on_one_machine: BTreeSet::new(),
             loses_clocks: false,
             hardware,

@@ -155,7 +155,8 @@ impl World {
     fn exchange(&mut self, node: NodeId, pauses_original: bool) {
         self.note_shown_commits(node);
         let (life, now) = (self.machine(node).life, self.now());
-        let mut inbox = Vec::new();
+        let mut inbox =
+            Vec::from_iter(self.operator.connections(node, life).map(Input::WorkerLeft));
         for conn in (0..self.connections.len() as u64).map(ConnId) {
             if (self.connection(conn).node, self.connection(conn).life) == (node, life) {
                 let unnoticed = self.dice.span(ms(1), ms(200));

@@ -5,7 +5,7 @@
 
 use tessel_base::{ConnId, Time};
 use tessel_wire::demand::{Demand, SMALL_BYTES, Verdict, at_most, require};
-use tessel_wire::worker::{FromWorker, Request, Response};
+use tessel_wire::worker::{FromWorker, Park, Request, Response};
 use tessel_wire::*;
 
 use super::{Conn, Sessions};
@@ -115,8 +115,13 @@ fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
 }
 
-/// No host may log a shape that one of its replicas might not know.
+/// No host may log a shape or a consumer that one of its replicas might not know.
 fn check_shapes(request: &Request, format: Format) -> Verdict {
+    if let Request::Query { queries, .. } | Request::Park(Park { prefetch: queries, .. }) = request
+    {
+        let is_feed = |(_, query): &(HostId, Query)| matches!(query, Query::Feed(_));
+        return require(format >= Format::V0_3 || !queries.iter().any(is_feed), feed::OLD_FORMAT);
+    }
     let Request::Commit { parts, .. } = request else { return Ok(()) };
     let has_records = |(_, part): &(HostId, Part)| {
         part.creates_record_table() || part.writes.iter().any(|it| matches!(it, Write::Expect(..)))

@@ -51,6 +51,8 @@ pub enum Purpose {
     /// The results of a transaction that is known to have committed.
     Results(TxId),
     Look(u64),
+    /// What the directory knows of the feed, for this new host.
+    Introduction(HostId),
     Watch,
     /// The reply only shows that the request need not be sent again.
     Tidy,

@@ -102,6 +102,11 @@ impl Guards {
         }
     }
 
+    /// The host's clock, or a later timestamp, when each check that is out was sent.
+    pub fn checks(&self) -> impl Iterator<Item = Timestamp> {
+        self.by_guard.values().filter_map(|it| Some(it.check.as_ref()?.1.look.empty_at?.0))
+    }
+
     fn make_due(&mut self, guard: &[VarId]) {
         if !self.due.contains(guard) {
             self.due.insert(guard.to_vec());

@@ -56,6 +56,11 @@ impl Claims {
         self.lines.len()
     }
 
+    /// For each look that is out, a timestamp below those of the claims that it may serve.
+    pub fn looks_out(&self) -> impl Iterator<Item = tessel_wire::Timestamp> {
+        self.guards.checks()
+    }
+
     /// Notes that `key` has changed, or that an item of its variable has become free.
     pub fn stir(&mut self, key: Key) {
         if self.lines.has_line(key) && self.stirred.last() != Some(&key) {

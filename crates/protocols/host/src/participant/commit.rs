@@ -12,6 +12,7 @@ use tessel_base::Rule;
 use tessel_shapes::Effect;
 use tessel_state::{Items, Variable};
 use tessel_wire::deferred::{Returned, Returns};
+use tessel_wire::feed::Edit;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::jobs::bag_of;
 use tessel_wire::log::{Arrival, Mutation, Outcome};
@@ -50,10 +51,11 @@ impl Participant {
     /// Logs a prepare and leaves its intents.
     pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) {
         // The timestamp is chosen at the vote, but a bound that covers it can share this flush.
-        self.accept(&valid, step);
+        let reading = self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
         step.speculative.begin_transaction(proposal.part.weight());
+        step.mark(|| Edit::Accepted(id.seal, Some(self.acceptance(reading))));
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
         let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
         self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
@@ -107,6 +109,7 @@ impl Participant {
     ) -> Vec<Key> {
         step.speculative.begin_transaction(proposal.part.weight());
         self.commits += proposal.members.len().max(1) as u64;
+        self.begin_part(proposal, timestamp, step);
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         let mut jobs = JobWrites::new(timestamp, version);
@@ -138,6 +141,7 @@ impl Participant {
         for member in &proposal.members {
             let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
             self.clock.raise(timestamp, step);
+            step.mark(|| Edit::Member(member.place));
             for write in writes.by_ref().take(member.writes as usize).filter(has_effect) {
                 self.apply_write(write, version.max(timestamp), &mut jobs, &mut changed, step);
             }
@@ -154,6 +158,7 @@ impl Participant {
             self.apply_write(write, version, &mut jobs, &mut changed, step);
         }
         self.close_jobs(jobs, &mut changed, step);
+        step.mark(|| Edit::End);
         self.barrier.record(results.iter().flat_map(|it| it.value.refs()).copied());
         self.timer_clocks.log_for_starts(step);
         self.clock.note_unflushed(version, step);

@@ -116,7 +116,7 @@ impl Participant {
         let version = self.clock.next(Timestamp::NEVER, step.now);
         self.clock.raise(version, step);
         let cell = Cell { version, content: Content::Value(thawed) };
-        step.speculative.mutation(Mutation::Cell(key, cell));
+        self.change_alone(Mutation::Cell(key, cell), step);
         self.clock.note_unflushed(version, step);
         self.on_freeze_written(step);
         Some(key)

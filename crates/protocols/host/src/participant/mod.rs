@@ -40,6 +40,7 @@ mod purge;
 mod put_back;
 mod read;
 mod reclaim;
+mod recording;
 mod recovery;
 mod timer_clocks;
 mod validate;

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use tessel_base::{Rule, Time};
 use tessel_wire::deferred::Returns;
+use tessel_wire::feed::Edit;
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Key, Recollection, Timestamp, TxId};
@@ -147,6 +148,7 @@ impl Participant {
     fn abort(&mut self, id: TxId, step: &mut Step) -> Option<Resolved> {
         let prepared = self.remove_prepared(id, step)?;
         step.speculative.mutation(Mutation::Outcome(id, None));
+        step.mark(|| Edit::Accepted(id.seal, None));
         Some(Resolved { prepared, changed: None })
     }
 

@@ -200,6 +200,7 @@ impl Participant {
             Query::Enrol(ref enrolment) => Ok(self.enrol(enrolment, step)),
             Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
             Query::Import(var) => Ok(self.import(var, step)),
+            Query::Feed(_) => unreachable!("the leader serves the feed by itself"),
             Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),
         }
     }

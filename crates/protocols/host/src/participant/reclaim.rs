@@ -87,7 +87,7 @@ impl Participant {
     /// Deletes variables that were unreachable when every clock was at most `since`.
     pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         self.clock.raise(since, step);
-        step.speculative.mutation(Mutation::Free(vars));
+        self.change_alone(Mutation::Free(vars), step);
     }
 
     /// Records a proposal that has just been accepted.
@@ -164,7 +164,11 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }
-            Query::Enrol(..) | Query::Export(..) | Query::Import(_) | Query::Recollect(_) => true,
+            Query::Enrol(..)
+            | Query::Export(..)
+            | Query::Import(_)
+            | Query::Recollect(_)
+            | Query::Feed(_) => true,
         },
     }
 }

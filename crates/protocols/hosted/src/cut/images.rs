@@ -48,6 +48,16 @@ impl Images {
                 leader.pause().remember(owner, step.now).then_some(Report::Done)
             }
             (Order::Hold, Some(leader)) => self.hold(owner, leader, step),
+            (Order::HoldAndTell, Some(leader)) => {
+                let held = self.hold(owner, leader, step);
+                held.map(|_| Report::Held(leader.participant().last_timestamp()))
+            }
+            (Order::ReleaseAbove(stamp), Some(leader)) => {
+                if tessel_host::rules::CutsRaiseClocks.kept() {
+                    leader.participant().raise_clock(stamp, step);
+                }
+                return self.obey(owner, (host, Order::Release), Some(leader), step);
+            }
             (Order::Release, Some(leader)) => {
                 match (leader.pause().release(owner, step.now), self.stages.get(&owner)) {
                     (true, Some(Stage::Held(state, _))) => {
@@ -175,7 +185,7 @@ fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
 
 fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
     let (mut part, mut bytes) = (Vec::new(), 0);
-    for mutation in mutations.filter(is_data) {
+    for mutation in mutations.filter(Mutation::is_backed_up) {
         bytes += frame::encoded_len(&mutation);
         part.push(mutation);
         if bytes >= PART_BYTES {
@@ -183,18 +193,4 @@ fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
         }
     }
     part
-}
-
-/// Whether a backup includes this mutation. It includes the variables, and a timestamp bound over
-/// their versions. The rest of a state describes this cluster's nodes, workers and transactions,
-/// which a restored cluster must not wait for.
-fn is_data(mutation: &Mutation) -> bool {
-    matches!(
-        mutation,
-        Mutation::Create(..)
-            | Mutation::Cell(..)
-            | Mutation::Cells(..)
-            | Mutation::Item(..)
-            | Mutation::TimestampBound(_)
-    )
 }

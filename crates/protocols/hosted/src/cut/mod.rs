@@ -15,8 +15,11 @@
 //! - A prepare in an image counts as having voted. A read that began after a snapshot had shown the
 //!   transaction could otherwise pass its intents, and be ordered before it.
 //! - A cut may leave hosts out, but no participant of a transaction that is undecided in an image.
+//! - A cut's **stamp** is the highest clock that any host had in its pause, and every host's clock is
+//!   raised to that before its commits resume. So the cut has exactly the transactions that the feed has
+//!   up to that stamp. A cluster of format 0.2 makes its cuts without one.
 //!
-//! Nothing here is logged or repeated. If any pause expires, the cut starts again.
+//! Nothing here is repeated. If any pause expires, the cut starts again.
 
 mod held;
 mod images;
@@ -31,7 +34,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::backup::{Order, Report};
-use tessel_wire::{HostId, Term, TxId};
+use tessel_wire::{HostId, Term, Timestamp, TxId};
 
 pub(crate) use self::held::HeldCommits;
 pub use self::images::Images;
@@ -65,6 +68,8 @@ pub struct Cutting {
     hosts: Vec<HostId>,
     stage: Stage,
     terms: Vec<Term>,
+    /// It is `None` if the cut is to have no stamp.
+    stamp: Option<Timestamp>,
     undecided: BTreeMap<TxId, Vec<HostId>>,
 }
 
@@ -78,9 +83,10 @@ enum Stage {
 }
 
 impl Cutting {
-    pub fn start(hosts: Vec<HostId>) -> (Self, Round) {
+    pub fn start(hosts: Vec<HostId>, is_stamped: bool) -> (Self, Round) {
         let (terms, undecided) = Default::default();
-        let mut cutting = Self { hosts, stage: Stage::Remembering, terms, undecided };
+        let stamp = is_stamped.then_some(Timestamp::NEVER);
+        let mut cutting = Self { hosts, stage: Stage::Remembering, terms, stamp, undecided };
         let first = cutting.tell_all(Stage::Remembering, Order::Remember);
         (cutting, first)
     }
@@ -89,6 +95,7 @@ impl Cutting {
         let (mut out, mut returns) = (BTreeSet::new(), BTreeMap::new());
         for (&host, report) in self.hosts.iter().zip(reports) {
             match (self.stage, report) {
+                (Stage::Holding, Report::Held(clock)) => self.stamp = self.stamp.max(Some(clock)),
                 // The others are released at once. A host that did not hold fails its release too.
                 (Stage::Holding, _) | (Stage::Remembering | Stage::Settling, Report::Done) => {}
                 (Stage::Releasing, Report::Released(term, prepared)) => {
@@ -104,8 +111,10 @@ impl Cutting {
             }
         }
         Ok(match self.stage {
-            Stage::Remembering => self.tell_all(Stage::Holding, Order::Hold),
-            Stage::Holding => self.tell_all(Stage::Releasing, Order::Release),
+            Stage::Remembering => self
+                .tell_all(Stage::Holding, self.stamp.map_or(Order::Hold, |_| Order::HoldAndTell)),
+            Stage::Holding => self
+                .tell_all(Stage::Releasing, self.stamp.map_or(Order::Release, Order::ReleaseAbove)),
             Stage::Releasing if tessel_host::rules::CutProvesLead.kept() => Round::Confirm,
             Stage::Releasing => self.on_confirmed(&[])?,
             Stage::Finding => {
@@ -142,6 +151,11 @@ impl Cutting {
         &self.terms
     }
 
+    /// The cut's stamp, once the hosts have been released. It is zero if the cut has none.
+    pub fn stamp(&self) -> Timestamp {
+        self.stamp.unwrap_or_default()
+    }
+
     fn tell_all(&mut self, stage: Stage, order: Order) -> Round {
         self.stage = stage;
         Round::Orders(self.hosts.iter().map(|&host| (host, order.clone())).collect())
@@ -164,7 +178,20 @@ pub trait Leaders {
 /// Makes a cut. Each of `hosts` is left with its part of one state, to be read with
 /// [`Order::Next`].
 pub fn cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<(), L::Error> {
-    let (mut cutting, mut round) = Cutting::start(hosts.to_vec());
+    run(hosts, false, leaders).map(drop)
+}
+
+/// As [`cut`], and returns the cut's stamp. The cluster must use format 0.3.
+pub fn stamped_cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<Timestamp, L::Error> {
+    run(hosts, true, leaders)
+}
+
+fn run<L: Leaders>(
+    hosts: &[HostId],
+    is_stamped: bool,
+    leaders: &mut L,
+) -> Result<Timestamp, L::Error> {
+    let (mut cutting, mut round) = Cutting::start(hosts.to_vec(), is_stamped);
     loop {
         round = match round {
             Round::Orders(orders) => cutting.on_reports(leaders.order(orders)?)?,
@@ -172,7 +199,7 @@ pub fn cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<(), L::Error
                 let terms = hosts.iter().map(|&host| leaders.confirm(host));
                 cutting.on_confirmed(&terms.collect::<Result<Vec<_>, _>>()?)?
             }
-            Round::Done => return Ok(()),
+            Round::Done => return Ok(cutting.stamp()),
         }
     }
 }

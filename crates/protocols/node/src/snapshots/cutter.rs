@@ -125,7 +125,7 @@ impl Cutter {
         }
         let readers = Vec::from_iter(self.waiting.extract_if(.., |it| current.suits(it)));
         current.readers.extend(readers);
-        let (cutting, round) = Cutting::start(current.leaders.keys().copied().collect());
+        let (cutting, round) = Cutting::start(current.leaders.keys().copied().collect(), true);
         current.cutting = Some(cutting);
         self.start_round(round, post);
     }
@@ -208,7 +208,8 @@ impl Cutter {
             unreachable!("only a cut that has begun can finish");
         };
         let image = |((host, node), &term)| ImageAt { host, node, term };
-        let cut = Cut { id, images: leaders.into_iter().zip(cutting.terms()).map(image).collect() };
+        let images = leaders.into_iter().zip(cutting.terms()).map(image).collect();
+        let cut = Cut { id, stamp: cutting.stamp(), images };
         readers.iter().for_each(|it| post.reply(it.asker, Reply::Opened(cut.clone())));
         self.due = post.now;
     }

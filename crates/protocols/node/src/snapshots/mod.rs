@@ -211,7 +211,7 @@ impl Node {
             (Message::Pace | Message::Order(..), None) => return Some(lost(host)),
             (Message::Pace, Some(hosted)) => return Some(hosted.pace(now)),
             (Message::Order(cut, order), Some(hosted)) => {
-                if let Order::Hold = order {
+                if let Order::Hold | Order::HoldAndTell = order {
                     let Some((leader, mut step)) = hosted.as_leader(now) else {
                         return Some(lost(host));
                     };

@@ -62,6 +62,11 @@ impl Table {
         self.tombstones.iter().copied()
     }
 
+    /// Whether it is a [record table](Shape::RecordTable).
+    pub fn has_records(&self) -> bool {
+        self.shape == Shape::RecordTable
+    }
+
     /// Whether the table has any tombstones.
     pub fn has_tombstones(&self) -> bool {
         !self.tombstones.is_empty()

@@ -77,11 +77,19 @@ impl RecordLayout {
 
     /// The counter fields of a stored record, each with the index of its count.
     pub fn pointers(record: &mut Dynamic) -> impl Iterator<Item = (u64, &mut Dynamic)> {
-        fields_of(record).iter_mut().filter_map(|(_, field)| {
-            let (_, index) = field.as_ext().filter(|&(tag, _)| tag == POINTER)?;
-            Some((u64::from_be_bytes(index.try_into().ok()?), field))
-        })
+        fields_of(record).iter_mut().filter_map(|(_, field)| Some((pointer_in(field)?, field)))
     }
+
+    /// The names of those fields, each with the index of its count.
+    pub(crate) fn named_pointers(record: &Dynamic) -> impl Iterator<Item = (&str, u64)> {
+        let fields = record.as_map().into_iter().flatten();
+        fields.filter_map(|(name, field)| name.as_str().zip(pointer_in(field)))
+    }
+}
+
+fn pointer_in(field: &Dynamic) -> Option<u64> {
+    let (_, index) = field.as_ext().filter(|&(tag, _)| tag == POINTER)?;
+    Some(u64::from_be_bytes(index.try_into().ok()?))
 }
 
 fn fields_of(record: &mut Dynamic) -> &mut [(Dynamic, Dynamic)] {

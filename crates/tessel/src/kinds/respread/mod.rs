@@ -70,7 +70,7 @@ pub async fn respread(
 }
 
 /// A collection's parts. It has counter fields only if it is a record map.
-async fn read_layout(tx: &Tx, collection: &AnyHandle) -> Attempt<RecordLayout> {
+pub(crate) async fn read_layout(tx: &Tx, collection: &AnyHandle) -> Attempt<RecordLayout> {
     let id = tx.admit(collection)?;
     let layout = match id.kind {
         Kind::RecordMap => RecordLayout::stored_in(&tx.core.read(id.var.head()).await?),

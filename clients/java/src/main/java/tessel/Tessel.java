@@ -201,6 +201,37 @@ public final class Tessel implements AutoCloseable {
     }
   }
 
+  /**
+   * Opens the consumer with this name, to follow the changes {@code of} some variables, or else of
+   * everything. A new consumer starts now, and any other at its saved position. With a null name it
+   * saves nothing.
+   *
+   * <p>Each host keeps up to 256 MiB of changes for a consumer. It fails with {@link
+   * TesselException.Kind#FEED_LOST} if it falls further behind, or is opened again elsewhere.
+   */
+  public Feed feed(String name, Handle... of) {
+    return openFeed(name, null, of);
+  }
+
+  /**
+   * As {@link #feed(String, Handle...)}, with another limit on what each host keeps for a new
+   * consumer.
+   */
+  public Feed feed(String name, long keepBytes, Handle... of) {
+    return openFeed(name, keepBytes, of);
+  }
+
+  /** Ends the consumer with this name, if there is one, so that nothing is kept for it. */
+  public void dropFeed(String name) {
+    refuseNesting();
+    ask(Object.class, "feed.drop", name);
+  }
+
+  private Feed openFeed(String name, Long keepBytes, Handle[] of) {
+    refuseNesting();
+    return new Feed(this, this.<Long>ask(Long.class, "feed.open", name, List.of(of), keepBytes));
+  }
+
   private static void refuseNesting() {
     if (IN_BODY.get()) {
       throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
@@ -267,7 +298,7 @@ public final class Tessel implements AutoCloseable {
   }
 
   /** Makes a request that is not part of a transaction. */
-  private <T> T ask(Type result, String verb, Object... arguments) {
+  <T> T ask(Type result, String verb, Object... arguments) {
     Stream<Object> head = Stream.of(verb, seconds(timeout));
     long job = newJob();
     return connection.ask(

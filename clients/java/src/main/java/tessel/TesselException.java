@@ -32,6 +32,8 @@ public final class TesselException extends RuntimeException {
     FULL,
     /** A snapshot has passed its lifetime or a limit, or has lost a node. Take another. */
     SNAPSHOT_LOST,
+    /** A consumer of the feed has fallen too far behind, or has been taken over or dropped. */
+    FEED_LOST,
     /** The program made a mistake, such as a nested transaction or a retry that read nothing. */
     MISUSE,
     /** A folder of certificates cannot be used. */

@@ -309,6 +309,11 @@ public final class Tx {
     return ask(Map.class, "name.names", prefix);
   }
 
+  /** This snapshot has exactly the transactions that a {@link Feed} has up to this position. */
+  public String position() {
+    return ask(String.class, "position");
+  }
+
   /** Each entry that a map has in this snapshot, in no order. */
   public <K, V> Iterable<Map.Entry<K, V>> scan(TMap<K, V> map) {
     return Scan.ofItems(this, map, TypeOf.generic(Map.Entry.class, map.content(0), map.content(1)));

@@ -169,6 +169,16 @@ public final class Driver {
       case "count" -> (long) ((List) first).size();
       case "notes" -> List.copyOf(notes);
 
+      case "position" -> tx.position();
+      case "feed.open",
+          "feed.read",
+          "feed.position",
+          "feed.save",
+          "feed.save_in",
+          "feed.seek",
+          "feed.close",
+          "feed.drop" ->
+          Feeds.call(tessel, tx, name, args);
       case "hosts" -> tessel.hosts();
       case "new_host" -> tessel.newHost();
       case "resolve" -> tessel.resolve((String) first);

@@ -1,0 +1,123 @@
+import type { Options } from "./client.js";
+import { readReply } from "./native.js";
+import type { Tx } from "./tx.js";
+
+/** Makes a request that is not part of a transaction. */
+type Ask = <T>(options: Options | undefined, verb: string, ...args: unknown[]) => Promise<T>;
+
+/** The kinds of change. */
+export type Op = "create" | "set" | "remove" | "put" | "take" | "reclaim";
+
+type ChangeReply = [string, Op, Uint8Array, string | null, Uint8Array, Uint8Array];
+
+const decodeReply = (bytes: Uint8Array): unknown => readReply(Buffer.from(bytes), 0);
+
+/** What one committed transaction did to the variables that a feed follows. */
+export interface Transaction {
+  /** Save this once the transaction has been dealt with. Positions sort as text. */
+  position: string;
+  /** When it committed, by its hosts' clocks. */
+  time: Date;
+  changes: Change[];
+}
+
+/** One change to one variable. A handle inside it may already have been reclaimed. */
+export class Change<K = any, V = any> {
+  /** The `id` of the handle that is followed. */
+  readonly variable: string;
+  readonly op: Op;
+  /** The counter field of a record, if nothing else in that record has changed. */
+  readonly field: string | null;
+  readonly #reply: ChangeReply;
+
+  /** @internal */
+  constructor(reply: ChangeReply) {
+    [this.variable, this.op, , this.field] = this.#reply = reply;
+  }
+
+  /** A map's key, an array's index, or a number for an item of a bag or queue. Otherwise `null`. */
+  get key(): K {
+    return decodeReply(this.#reply[2]) as K;
+  }
+
+  /** The new value or count, or the item that was put or taken. */
+  get value(): V {
+    return decodeReply(this.#reply[4]) as V;
+  }
+
+  /** What was set over or removed. */
+  get old(): V | null {
+    return decodeReply(this.#reply[5]) as V | null;
+  }
+}
+
+/** A consumer that is open, from `Tessel.feed`. Use `for await` to get each transaction. */
+export class Feed {
+  readonly #ask: Ask;
+  readonly #number: number;
+  /** What an iteration has fetched and not yet yielded, last first, and the position before. */
+  #unread: Transaction[] = [];
+  #readTo = "";
+
+  /** @internal */
+  constructor(ask: Ask, number: number) {
+    this.#ask = ask;
+    this.#number = number;
+  }
+
+  /** Waits for the next transactions, through outages too. A timeout or an abort loses nothing. */
+  async next(options?: Options): Promise<Transaction[]> {
+    if (this.#unread.length > 0) return this.#unread.splice(0).reverse();
+    const reply = await this.#ask<[string, number, ChangeReply[]][]>(
+      options,
+      "feed.next",
+      this.#number,
+    );
+    return reply.map(([position, seconds, changes]) => ({
+      position,
+      time: new Date(1000 * seconds),
+      changes: changes.map((change) => new Change(change)),
+    }));
+  }
+
+  /** Every transaction up to here has been returned. It advances while nothing changes, too. */
+  async position(): Promise<string> {
+    return this.#unread.length > 0
+      ? this.#readTo
+      : this.#ask(undefined, "feed.position", this.#number);
+  }
+
+  /** Records that the consumer is done up to `position`, and is to resume there. */
+  async save(position: string, options?: Options): Promise<void> {
+    await this.#ask(options, "feed.save", this.#number, position);
+  }
+
+  /** As `save`, as part of a transaction. */
+  saveIn(tx: Tx, position: string): Promise<void> {
+    return tx.scope.ask("save_feed", [this.#number, position]);
+  }
+
+  /** Saves `position` and goes on from there. It may be a snapshot's, or be kept elsewhere. */
+  async seek(position: string, options?: Options): Promise<void> {
+    await this.#ask(options, "feed.seek", this.#number, position);
+    this.#unread = [];
+  }
+
+  /** Stops reading. A consumer that has a name stays, until `Tessel.dropFeed`. */
+  async close(): Promise<void> {
+    await this.#ask(undefined, "feed.close", this.#number);
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  async *[Symbol.asyncIterator](): AsyncIterator<Transaction> {
+    for (;;) {
+      if (this.#unread.length === 0) this.#unread = (await this.next()).reverse();
+      const transaction = this.#unread.pop()!;
+      this.#readTo = transaction.position;
+      yield transaction;
+    }
+  }
+}

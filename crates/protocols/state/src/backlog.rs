@@ -1,0 +1,296 @@
+//! What a host keeps for the [feed](tessel_wire::feed): its consumers, and the changes that they may
+//! still need.
+//!
+//! The log has only markers around each part. Every replica works the entries out from the mutations
+//! between them, so any kind of write is covered, and an entry shares its values with the variables.
+
+use std::collections::BTreeMap;
+
+use imbl::Vector;
+use rustc_hash::FxHashMap;
+use tessel_wire::feed::{Acceptance, Change, Consumer, Edit, Entry, Form, Header};
+use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::Residence;
+use tessel_wire::{Timestamp, frame};
+
+use super::{State, Undo};
+
+/// A snapshot starts another mutation once one has entries of this weight.
+const SLICE_BYTES: usize = 256 << 10;
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Backlog {
+    consumers: BTreeMap<String, Consumer>,
+    /// Whether some consumer has not lapsed.
+    is_recording: bool,
+    /// Whether a part has begun and not ended. That is never so between two entries of the log.
+    is_in_part: bool,
+    accepted: FxHashMap<u64, Acceptance>,
+    entries: Vector<Entry>,
+    /// The number of the first entry.
+    first: u64,
+    bytes: u64,
+}
+
+impl Backlog {
+    /// The consumers by name, with those that have lapsed.
+    pub fn consumers(&self) -> &BTreeMap<String, Consumer> {
+        &self.consumers
+    }
+
+    /// Whether any consumer wants the host's changes.
+    pub fn is_recording(&self) -> bool {
+        self.is_recording
+    }
+
+    /// When the prepared part with this tie was accepted, if the host was recording then.
+    pub fn accepted(&self, tie: u64) -> Option<Acceptance> {
+        self.accepted.get(&tie).copied()
+    }
+
+    /// The number of the first entry.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
+    /// The number that the next entry will have.
+    pub fn end(&self) -> u64 {
+        self.first + self.entries.len() as u64
+    }
+
+    /// The weight of all the entries.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The entries from the one with this number on, which must not have been trimmed.
+    pub fn entries_from(&self, number: u64) -> impl Iterator<Item = &Entry> {
+        let rest = (number - self.first) as usize..self.entries.len();
+        (!rest.is_empty()).then(|| self.entries.focus().narrow(rest)).into_iter().flatten()
+    }
+
+    /// The number of the first part that may have a stamp above `done`, or else the end.
+    pub fn seek(&self, done: Timestamp) -> u64 {
+        let (mut low, mut high, mut entries) = (0, self.entries.len(), self.entries.focus());
+        while low < high {
+            let middle = low + (high - low) / 2;
+            let header = (low..=middle).rev().find_map(|at| match entries.index(at) {
+                Entry::Part(Header { applied, .. }) => Some((at, *applied)),
+                _ => None,
+            });
+            match header {
+                Some((at, applied)) if applied > done => high = at,
+                _ => low = middle + 1,
+            }
+        }
+        self.first + low as u64
+    }
+
+    pub(super) fn is_in_part(&self) -> bool {
+        self.is_in_part
+    }
+
+    /// The mutations that build it from the default one, which are the same for equal backlogs.
+    pub(super) fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
+        let accepted = BTreeMap::from_iter(self.accepted).into_iter();
+        let mut entries = self.entries.into_iter();
+        let slices = std::iter::from_fn(move || {
+            let (mut slice, mut bytes) = (Vec::new(), 0);
+            while bytes < SLICE_BYTES
+                && let Some(entry) = entries.next()
+            {
+                bytes += entry.weight();
+                slice.push(entry);
+            }
+            (!slice.is_empty()).then_some(Edit::Entries(slice))
+        });
+        (self.consumers.into_iter().map(|(name, it)| Edit::Consumer((name, Some(it)).into())))
+            .chain(accepted.map(|(tie, it)| Edit::Accepted(tie, Some(it))))
+            .chain((self.first > 0).then_some(Edit::Trim(self.first)))
+            .chain(slices)
+            .map(Mutation::Feed)
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.bytes += entry.weight() as u64;
+        self.entries.push_back(entry);
+    }
+
+    /// Drops the entries from the one with this number on.
+    pub(super) fn truncate(&mut self, end: u64) {
+        while self.end() > end
+            && let Some(entry) = self.entries.pop_back()
+        {
+            self.bytes -= entry.weight() as u64;
+        }
+    }
+
+    fn trim(&mut self, first: u64) {
+        for _ in self.first..first.min(self.end()) {
+            self.bytes -= self.entries.pop_front().map_or(0, |entry| entry.weight() as u64);
+        }
+        self.first = self.first.max(first);
+    }
+
+    fn set_consumer(&mut self, name: String, consumer: Option<Consumer>) {
+        match consumer {
+            Some(consumer) => self.consumers.insert(name, consumer),
+            None => self.consumers.remove(&name),
+        };
+        self.is_recording = self.consumers.values().any(|it| it.lapse.is_none());
+        if !self.is_recording {
+            self.accepted = FxHashMap::default();
+        }
+    }
+}
+
+impl State {
+    /// Taking back an `End` opens no part, so the inverses of the mutations add no entry. Taking back the
+    /// `Begin` then drops all its entries.
+    pub(super) fn edit_backlog(&mut self, edit: Edit) -> Undo {
+        let end = self.backlog.end();
+        match edit {
+            Edit::Accepted(tie, new) => {
+                let old = match new {
+                    Some(new) => self.backlog.accepted.insert(tie, new),
+                    None => self.backlog.accepted.remove(&tie),
+                };
+                return Undo::Mutation(Mutation::Feed(Edit::Accepted(tie, old)));
+            }
+            Edit::Begin(header) => {
+                self.backlog.is_in_part = true;
+                self.backlog.push(Entry::Part(header));
+            }
+            Edit::Member(place) => self.backlog.push(Entry::Member(place)),
+            Edit::Context(key) => {
+                if let Some(content) = self.cell(key).map(|cell| cell.content.clone()) {
+                    self.backlog.push(Entry::Change(Change::Context(key, content)));
+                }
+            }
+            Edit::End => self.backlog.is_in_part = false,
+            Edit::Closed(mark) => self.backlog.push(Entry::Closed(mark)),
+            Edit::Entries(entries) => entries.into_iter().for_each(|it| self.backlog.push(it)),
+            Edit::Trim(first) => {
+                let old = self.backlog.clone();
+                self.backlog.trim(first);
+                return Undo::Backlog(old.into());
+            }
+            Edit::Consumer(consumer) => {
+                let old = self.backlog.clone();
+                self.backlog.set_consumer(consumer.0, consumer.1);
+                return Undo::Backlog(old.into());
+            }
+        }
+        Undo::Entries(end)
+    }
+
+    /// Adds to the backlog what a mutation that is about to be applied will change.
+    #[inline(never)]
+    pub(super) fn record(&mut self, mutation: &Mutation) {
+        if let Mutation::Free(vars) = mutation {
+            for &var in vars {
+                let form = self.variable(var).map(|it| it.outline().into());
+                if let Some(form) = form.or(self.variables.is_dormant(var).then_some(Form::Var)) {
+                    self.backlog.push(Entry::Change(Change::Free(var, form)));
+                }
+            }
+        } else if let Some(change) = self.change_by(mutation) {
+            self.backlog.push(Entry::Change(change));
+        }
+    }
+
+    /// Whether the feed would miss a change if this mutation were applied now.
+    pub(super) fn would_miss(&self, mutation: &Mutation) -> bool {
+        self.backlog.is_recording
+            && !self.backlog.is_in_part
+            && match mutation {
+                Mutation::Free(vars) => {
+                    vars.iter().any(|&it| self.variables.residence(it) != Residence::Gone)
+                }
+                _ => self.change_by(mutation).is_some(),
+            }
+    }
+
+    fn change_by(&self, mutation: &Mutation) -> Option<Change> {
+        let var = mutation.variable()?;
+        Some(match *mutation {
+            Mutation::Cell(key, ref new) => {
+                let variable = self.variable(var)?;
+                let old = variable.cell(key.index).filter(|old| old.content != new.content)?;
+                let (old, new) = (old.content.clone(), new.clone());
+                Change::Cell { key, form: variable.outline().into(), old, new }
+            }
+            Mutation::Item(key, ref new) => {
+                let variable = self.variable(var)?;
+                let value = new.as_ref().or_else(|| variable.items()?.items.get(&key.index))?;
+                let (form, value) = (variable.outline().into(), value.clone());
+                Change::Item { key, form, value, is_put: new.is_some() }
+            }
+            _ => Change::Other(var, frame::encode(mutation).into()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::feed::Terms;
+    use tessel_wire::{Cell, Content, HostId, Shape, VarId};
+
+    use super::*;
+    use crate::SpeculativeState;
+
+    const VAR: VarId = VarId { host: HostId(1), maker: 1, serial: 1 };
+
+    fn recording() -> SpeculativeState {
+        let (mut state, terms) = (State::default(), Terms { keep_bytes: 1, is_temporary: false });
+        let consumer = Consumer { done: Timestamp(0), terms, lapse: None };
+        let shape = Shape::Array { len: 100, fill: Content::Count(0) };
+        state.apply(Mutation::Create(VAR, shape, Timestamp(1)));
+        state.apply(Mutation::Feed(Edit::Consumer(("a".into(), Some(consumer)).into())));
+        SpeculativeState::new(state)
+    }
+
+    fn apply_part(state: &mut SpeculativeState, at: u64, cells: u64) {
+        let (accepted, applied) = (Acceptance::default(), Timestamp(at));
+        let header = Header { tie: at, participants: 1, accepted, applied };
+        state.mutation(Mutation::Feed(Edit::Begin(header)));
+        for index in 0..cells {
+            let cell = Cell { version: applied, content: Content::Count(at as i64) };
+            state.mutation(Mutation::Cell(VAR.at(index), cell));
+        }
+        state.mutation(Mutation::Feed(Edit::End));
+    }
+
+    #[test]
+    fn a_backlog_survives_a_snapshot_and_a_rollback() {
+        let mut leader = recording();
+        (2..200).for_each(|at| apply_part(&mut leader, at, 50));
+        leader.mutation(Mutation::Feed(Edit::Trim(7)));
+        leader.mutation(Mutation::Feed(Edit::Accepted(1, Some(Acceptance::default()))));
+        leader.settle(leader.head());
+        let before = leader.state().clone();
+        apply_part(&mut leader, 200, 3);
+        leader.mutation(Mutation::Feed(Edit::Trim(500)));
+        apply_part(&mut leader, 201, 3);
+        leader.mutation(Mutation::Feed(Edit::Consumer(("a".into(), None).into())));
+        assert_ne!(leader.state().clone().into_digest(), before.clone().into_digest());
+        leader.roll_back();
+        let mut rebuilt = State::default();
+        before.clone().into_mutations().for_each(|mutation| rebuilt.apply(mutation));
+        assert_eq!([leader.state().backlog(), rebuilt.backlog()], [before.backlog(); 2]);
+    }
+
+    #[test]
+    fn a_seek_finds_the_first_later_part_whatever_the_sizes_of_the_parts() {
+        let (mut leader, mut starts) = (recording(), Vec::new());
+        for at in 2..60 {
+            starts.push(leader.state().backlog().end());
+            apply_part(&mut leader, at, at * at % 23);
+        }
+        starts.push(leader.state().backlog().end());
+        leader.mutation(Mutation::Feed(Edit::Trim(2)));
+        let found = (2..60).map(|done| leader.state().backlog().seek(Timestamp(done)));
+        assert_eq!(Vec::from_iter(found), starts[1..]);
+    }
+}

@@ -1,0 +1,273 @@
+//! Following the [feed](tessel_wire::feed).
+//!
+//! Commit timestamps cannot order a feed, since hosts may apply one commit at different ones. Instead a
+//! transaction's **stamp** is the highest of the readings that its participants' clocks had as they
+//! accepted it. A host applies a transaction at or above its stamp, and a session's next commit is born
+//! above that. So a transaction has a higher stamp than any that it conflicts with and follows, and than
+//! its session's earlier ones. The order of stamps is therefore a serial order.
+//!
+//! - A transaction is passed on only once every host has a closed mark at or above its stamp. All its
+//!   parts have then arrived, and so have all the transactions before it.
+//! - The directory counts as a host. It lists the others, and any that it has yet to list will have
+//!   readings above its mark.
+//! - A consumer starts above the clock that each host had as it began to record. A part that was not
+//!   recorded had been applied by then, and so belongs to a transaction before that start.
+//! - A cut has exactly the transactions whose stamps are at most its own (`hosted/cut/mod.rs`).
+
+mod joiner;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::try_join_all;
+use tessel_wire::feed::{
+    self, Found, Lag, Lapse, Position, Reply, Status, Terms, Transaction, Want,
+};
+use tessel_wire::snapshot::Failure;
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Answer, Format, HostId, Query, Timestamp, VarId, WallTime, limits};
+
+use self::joiner::{Joiner, Stream};
+use crate::reader::inapt;
+use crate::{Error, Worker};
+
+/// A host that is ahead of the others is not read while this much of it is waiting for them.
+const AHEAD_BYTES: usize = 2 << 20;
+
+/// Reads one consumer's transactions, in order.
+pub struct Follower {
+    worker: Worker,
+    name: String,
+    /// The variables whose changes are wanted, or `None` for all.
+    vars: Option<BTreeSet<VarId>>,
+    sources: BTreeMap<HostId, Source>,
+    joiner: Joiner,
+    position: Position,
+    /// The highest clock that any host has shown.
+    clock: Timestamp,
+    /// Every transaction from before this time has a stamp up to this one.
+    checkpoint: Option<(WallTime, Timestamp)>,
+    complete_until: WallTime,
+}
+
+#[derive(Default)]
+struct Source {
+    stream: Stream,
+    next: Option<u64>,
+    has_more: bool,
+    /// The closed mark and the weight of each page that has not all been passed on.
+    waiting: Vec<(Timestamp, usize)>,
+}
+
+/// How far a consumer is behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// The most at any one host.
+    pub lag: Lag,
+    /// Why it cannot go on, if it cannot.
+    pub lapse: Option<Lapse>,
+}
+
+impl Worker {
+    /// Has every host keep its changes for a consumer. Returns the position from which that can follow,
+    /// which is before every transaction that begins after this call. It is safe to repeat.
+    pub async fn subscribe(&self, name: &str, terms: Terms) -> Result<Position, Error> {
+        let (mut hosts, want) = (self.feed_hosts().await?, Want::Subscribe(name.into(), terms));
+        hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
+        let replies = self.ask_all(&hosts, Timestamp::NEVER, want).await?;
+        let start = replies.iter().map(|reply| reply.clock).max().unwrap_or_default();
+        self.ask_all(&hosts, start, Want::Status(Vec::new())).await?;
+        Ok(Position::after(start))
+    }
+
+    /// Has every host forget a consumer, if it knows it.
+    pub async fn unsubscribe(&self, name: &str) -> Result<(), Error> {
+        let (mut hosts, want) = (self.feed_hosts().await?, Want::Unsubscribe(name.into()));
+        hosts.extend(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want.clone()).await?.hosts);
+        self.ask_all(&hosts, Timestamp::NEVER, want).await.map(drop)
+    }
+
+    /// The consumers, as the directory knows them.
+    pub async fn consumers(&self) -> Result<Vec<(String, feed::Consumer)>, Error> {
+        self.feed_hosts().await?;
+        let want = Want::Status(Vec::new());
+        Ok(status_in(self.ask_feed(HostId::DIRECTORY, Timestamp::NEVER, want).await?)?.consumers)
+    }
+
+    /// How far each of these consumers is behind, if it is done with the given stamp.
+    pub async fn standings(&self, of: &[(String, Timestamp)]) -> Result<Vec<Standing>, Error> {
+        let (hosts, want) = (self.feed_hosts().await?, of.iter().map(|it| it.1).collect());
+        let replies = self.ask_all(&hosts, Timestamp::NEVER, Want::Status(want)).await?;
+        let mut standings = vec![Standing::default(); of.len()];
+        for (host, reply) in hosts.into_iter().zip(replies) {
+            let Status { consumers, lags, .. } = status_in(reply)?;
+            for ((Standing { lag, lapse }, here), (name, _)) in
+                standings.iter_mut().zip(lags).zip(of)
+            {
+                let known = consumers.iter().find(|it| it.0 == *name);
+                *lapse = lapse.or(known.map_or(Some(Lapse::Dropped(host)), |it| it.1.lapse));
+                *lag =
+                    Lag { bytes: lag.bytes.max(here.bytes), age_us: lag.age_us.max(here.age_us) };
+            }
+        }
+        Ok(standings)
+    }
+
+    /// The position of a cut that has this stamp and these hosts. Fails if the cut has left out a host
+    /// that was joining, and whose changes may come before that position.
+    pub async fn position_of_cut(
+        &self,
+        stamp: Timestamp,
+        has: impl Fn(HostId) -> bool,
+    ) -> Result<Position, Error> {
+        let status = || Want::Status(Vec::new());
+        for host in self.ask_feed(HostId::DIRECTORY, stamp, status()).await?.hosts {
+            if host != HostId::DIRECTORY
+                && !has(host)
+                && status_in(self.ask_feed(host, stamp, status()).await?)?.born < stamp
+            {
+                return Err(Error::Snapshot(Failure::Joined(host)));
+            }
+        }
+        Ok(Position::after(stamp))
+    }
+
+    /// Follows a consumer's feed from just after `position`.
+    pub fn follow(
+        &self,
+        name: &str,
+        vars: Option<BTreeSet<VarId>>,
+        position: Position,
+    ) -> Follower {
+        Follower {
+            worker: self.clone(),
+            name: name.into(),
+            vars,
+            sources: BTreeMap::new(),
+            joiner: Joiner::new(position),
+            position,
+            clock: position.stamp,
+            checkpoint: None,
+            complete_until: WallTime::default(),
+        }
+    }
+
+    /// The hosts in this node's map. A node that does not know format 0.3 would hang up at a query
+    /// about the feed, so this comes before any.
+    async fn feed_hosts(&self) -> Result<BTreeSet<HostId>, Error> {
+        crate::call::refuse_nesting()?;
+        let Response::Map(map) = self.request(Request::Map).await? else { return Err(inapt()) };
+        if map.formats.in_use < Format::V0_3 {
+            return Err(Error::Invalid(feed::OLD_FORMAT.into()));
+        }
+        Ok(map.hosts.keys().copied().collect())
+    }
+
+    async fn ask_all(
+        &self,
+        hosts: &BTreeSet<HostId>,
+        at: Timestamp,
+        want: Want,
+    ) -> Result<Vec<Reply>, Error> {
+        try_join_all(hosts.iter().map(|&host| self.ask_feed(host, at, want.clone()))).await
+    }
+
+    async fn ask_feed(&self, host: HostId, at: Timestamp, want: Want) -> Result<Reply, Error> {
+        let query = Query::Feed(feed::Request { at, want }.into());
+        let Answer::Feed(reply) = self.ask(host, query).await? else { return Err(inapt()) };
+        match reply.found {
+            Found::Lapsed(lapse) => Err(Error::Feed(lapse)),
+            Found::TooMany => Err(Error::Invalid(format!(
+                "the feed has {} consumers already; drop one with `tessel feed --drop`",
+                limits::CONSUMERS
+            ))),
+            _ => Ok(*reply),
+        }
+    }
+}
+
+fn status_in(reply: Reply) -> Result<Status, Error> {
+    if let Found::Status(status) = reply.found { Ok(status) } else { Err(inapt()) }
+}
+
+impl Follower {
+    /// Every transaction up to here has been returned.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Every transaction from before this time has been returned, by the hosts' wall clocks.
+    pub fn complete_until(&self) -> WallTime {
+        self.complete_until
+    }
+
+    /// Whether another poll is sure to get further at once.
+    pub fn has_more(&self) -> bool {
+        let mark = self.mark();
+        self.sources.values().any(|it| it.has_more && it.stream.mark == mark)
+    }
+
+    /// Asks the hosts once, and returns the next transactions, which may be none. The hosts may then
+    /// drop whatever comes before `saved`. Nothing is lost if this fails or is dropped.
+    pub async fn poll(&mut self, saved: Position) -> Result<Vec<Transaction>, Error> {
+        crate::call::refuse_nesting()?;
+        if self.sources.is_empty() {
+            let hosts = self.worker.feed_hosts().await?;
+            self.sources.extend(hosts.into_iter().map(|host| (host, Source::default())));
+        }
+        let (done, mark) = (saved.min(self.position).done(), self.mark());
+        let hosts = Vec::from_iter(self.sources.keys().copied());
+        let ask = |&host| self.worker.ask_feed(host, self.clock, self.want(host, done, mark));
+        let replies = try_join_all(hosts.iter().map(ask)).await?;
+
+        let began = replies.iter().map(|reply| reply.wall).min().unwrap_or_default();
+        hosts.iter().zip(replies).for_each(|(&host, reply)| self.take_in(host, reply));
+        if self.sources.len() == hosts.len() {
+            self.checkpoint.get_or_insert((began, self.clock));
+        }
+        let mark = self.mark();
+        let Some(ready) = self.joiner.release(mark).map_err(Error::Feed)? else {
+            return Ok(Vec::new());
+        };
+        self.position = self.position.max(Position::after(mark));
+        self.sources.values_mut().for_each(|it| it.waiting.retain(|page| page.0 > mark));
+        if let Some((time, _)) = self.checkpoint.take_if(|(_, stamp)| *stamp <= mark) {
+            self.complete_until = self.complete_until.max(time);
+        }
+        Ok(ready)
+    }
+
+    /// The lowest of the hosts' closed marks.
+    fn mark(&self) -> Timestamp {
+        self.sources.values().map(|it| it.stream.mark).min().unwrap_or_default()
+    }
+
+    fn want(&self, host: HostId, done: Timestamp, mark: Timestamp) -> Want {
+        let (source, name) = (&self.sources[&host], self.name.clone());
+        let waiting: usize = source.waiting.iter().map(|page| page.1).sum();
+        if source.stream.mark > mark && waiting >= AHEAD_BYTES {
+            return Want::Keep(name, done);
+        }
+        let own = |vars: &BTreeSet<VarId>| {
+            vars.range(VarId::root(host)..).take_while(|it| it.host == host).copied().collect()
+        };
+        Want::Read { name, done, from: source.next, vars: self.vars.as_ref().map(own) }
+    }
+
+    fn take_in(&mut self, host: HostId, reply: Reply) {
+        self.clock = self.clock.max(reply.clock);
+        for &listed in &reply.hosts {
+            self.sources
+                .entry(listed)
+                .or_insert_with(|| Source { has_more: true, ..Source::default() });
+        }
+        let (weight, source) = (reply.weight(), self.sources.entry(host).or_default());
+        if let Found::Page(page) = reply.found {
+            (source.next, source.has_more) = (Some(page.next), page.has_more);
+            page.entries.into_iter().for_each(|entry| self.joiner.add(&mut source.stream, entry));
+            match source.waiting.last_mut() {
+                Some((mark, bytes)) if *mark == source.stream.mark => *bytes += weight,
+                _ => source.waiting.push((source.stream.mark, weight)),
+            }
+        }
+    }
+}

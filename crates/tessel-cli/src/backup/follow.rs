@@ -1,0 +1,291 @@
+//! `tessel backup --follow`: a consumer of the feed that keeps a [folder](tessel_store::changes) current.
+//!
+//! - A position is saved in the cluster only once the folder durably has everything up to it.
+//! - A base is written on a thread of its own, so that a large one does not leave the feed unread.
+
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tessel::feed::{Feed, Loss, Options, Position};
+use tessel::{Error, Tessel, binding};
+use tessel_store::archive;
+use tessel_store::changes::{ChangeFolder, ChangeWriter, Chunk, Head, Moment, Start};
+use tessel_wire::WallTime;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use super::leaders::is_forbidden;
+use super::{RETRY_AFTER, cut};
+use crate::client::Client;
+use crate::feed::{Stop, is_saved};
+use crate::moment;
+use crate::output::{note, say, sentence};
+
+/// How often the folder is made durable.
+const FLUSH_EVERY: Duration = Duration::from_millis(500);
+/// Another file of changes is begun once one is this large.
+const FILE_BYTES: u64 = 64 << 20;
+
+pub struct Limits {
+    pub keep_bytes: Option<u64>,
+    /// A new base is taken after this many bytes of changes.
+    pub base_every_bytes: u64,
+}
+
+struct Follower<'a> {
+    tessel: &'a Tessel,
+    client: &'a Client,
+    limits: Limits,
+    folder: ChangeFolder,
+    head: Head,
+    /// The number of the newest file.
+    number: u32,
+    /// The base that is being written. It returns when it was cut.
+    base: Option<JoinHandle<Result<WallTime>>>,
+    /// The size of the changes since the last base, unless no base leads to them.
+    since_base: Option<u64>,
+}
+
+/// An open consumer, and the file that its transactions go to.
+struct Run {
+    feed: Feed,
+    writer: ChangeWriter,
+    file_bytes: u64,
+    end: Moment,
+    flushed: Instant,
+}
+
+pub fn follow(path: &Path, client: &Client, limits: Limits) -> Result<()> {
+    ensure!(!path.is_file(), "{} is a file, and `--follow` needs a folder", path.display());
+    let folder = ChangeFolder(path.into());
+    let _lock = (folder.lock()?)
+        .with_context(|| format!("another `tessel backup` is writing to {}", path.display()))?;
+    client.with_cluster(async |tessel| {
+        let stop = Stop::on_signals()?;
+        let mut follower = Follower::new(tessel, client, limits, folder)?;
+        loop {
+            let Err(error) = follower.run(&stop).await else { return Ok(()) };
+            match error.downcast_ref() {
+                Some(Error::FeedLost(Loss::Lapsed(_) | Loss::Saved(_))) => follower.head.end = None,
+                Some(Error::Unreachable(_) | Error::Disconnected | Error::Snapshot(_)) => {}
+                _ if error.is::<NoBase>() => {}
+                _ => return Err(error),
+            }
+            match follower.head.end {
+                Some(_) => note(format_args!("Trying again, since {}.", sentence(&error))),
+                None => note(format_args!("Starting from a new base, since {}.", sentence(&error))),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    })
+}
+
+/// Marks the errors of a base that is worth trying again.
+#[derive(Debug)]
+struct NoBase;
+
+impl std::fmt::Display for NoBase {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("no base was taken")
+    }
+}
+
+/// Marks an error, unless it is the folder's or the certificate's, which will not mend.
+fn no_base(error: anyhow::Error) -> anyhow::Error {
+    let is_lasting = is_forbidden(&error) || error.is::<tessel_store::StoreError>();
+    if is_lasting { error } else { error.context(NoBase) }
+}
+
+impl<'a> Follower<'a> {
+    fn new(
+        tessel: &'a Tessel,
+        client: &'a Client,
+        limits: Limits,
+        folder: ChangeFolder,
+    ) -> Result<Self> {
+        let (numbers, cluster) = (folder.numbers()?, tessel.cluster());
+        let head = match folder.head() {
+            Ok(head) => head,
+            Err(_) if numbers.is_empty() => {
+                let consumer = format!("backup-{:x}", WallTime::from(SystemTime::now()).0);
+                let head = Head { cluster, consumer, end: None };
+                folder.set_head(&head).map(|()| head)?
+            }
+            Err(why) => {
+                bail!("{why}; keep that folder for what it can restore, and name a new one")
+            }
+        };
+        let path = folder.0.display();
+        ensure!(
+            head.cluster == cluster,
+            "{path} follows cluster {}, and not {cluster}; name a new folder",
+            head.cluster
+        );
+        let since_base = bytes_since_base(&folder, &numbers);
+        let number = numbers.last().copied().unwrap_or(0);
+        Ok(Self { tessel, client, limits, folder, head, number, base: None, since_base })
+    }
+
+    /// Follows until it is told to stop, and then catches up.
+    async fn run(&mut self, stop: &Stop) -> Result<()> {
+        let Some(mut run) = stop.unless(self.open()).await.transpose()? else {
+            bail!(
+                "it was stopped before it could follow, so the last changes are not in the backup"
+            )
+        };
+        while stop.unless(self.step(&mut run)).await.transpose()?.is_some() {}
+        self.finish_base().await?;
+        let patience = self.client.timeout;
+        let catch_up = async {
+            // The hosts may have been asked for the first of these two moments before the signal.
+            for _ in 0..2 {
+                let known = run.feed.complete_until().await.max(Some(run.end.time.into()));
+                while run.feed.complete_until().await <= known {
+                    run.read().await?;
+                }
+            }
+            self.flush(&mut run).await
+        };
+        let caught_up = timeout(patience, catch_up).await;
+        ensure!(
+            self.since_base.is_some(),
+            "no base was taken, so the latest changes cannot be restored"
+        );
+        self.report("until", self.head.end.unwrap_or_default().time)?;
+        caught_up
+            .context("the cluster did not answer, so its last changes are not in the backup")?
+    }
+
+    async fn open(&mut self) -> Result<Run> {
+        self.finish_base().await?;
+        let (name, keep_bytes) = (self.head.consumer.clone(), self.limits.keep_bytes);
+        if self.head.end.is_none() {
+            self.since_base = None;
+            self.tessel.drop_feed(&name).await?;
+        }
+        let feed = self
+            .tessel
+            .feed_with(Options { name: Some(name), keep_bytes, ..Options::default() })
+            .await?;
+        let (writer, end) = match self.head.end {
+            Some(end) => (self.begin_file(Start { after: end.position, base: None })?, end),
+            None => self.begin_base(None).await?,
+        };
+        self.set_end(end)?;
+        feed.seek(Position::new(self.head.cluster, end.position)).await?;
+        Ok(Run { feed, writer, file_bytes: 0, end, flushed: Instant::now() })
+    }
+
+    /// It is safe to drop.
+    async fn step(&mut self, run: &mut Run) -> Result<()> {
+        let bytes = run.read().await?;
+        self.since_base = self.since_base.map(|since| since + bytes);
+        if run.flushed.elapsed() < FLUSH_EVERY {
+            return Ok(());
+        }
+        self.flush(run).await?;
+        if self.base.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_base().await?;
+        }
+        if self.base.is_none()
+            && self.since_base.is_none_or(|it| it >= self.limits.base_every_bytes)
+        {
+            (run.writer, run.file_bytes) = (self.begin_base(Some(run.end)).await?.0, 0);
+        } else if run.file_bytes >= FILE_BYTES {
+            (run.writer, run.file_bytes) =
+                (self.begin_file(Start { after: run.end.position, base: None })?, 0);
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self, run: &mut Run) -> Result<()> {
+        run.file_bytes += run.writer.append(&Chunk { transactions: Vec::new(), end: run.end })?;
+        run.writer.flush()?;
+        run.flushed = Instant::now();
+        self.set_end(run.end)?;
+        Ok(is_saved(run.feed.save(Position::new(self.head.cluster, run.end.position)).await)
+            .map(drop)?)
+    }
+
+    fn set_end(&mut self, end: Moment) -> Result<()> {
+        self.head.end = Some(end);
+        Ok(self.folder.set_head(&self.head)?)
+    }
+
+    fn begin_file(&mut self, start: Start) -> Result<ChangeWriter> {
+        self.number += 1;
+        Ok(self.folder.create(self.number, self.head.cluster, &start)?)
+    }
+
+    /// Cuts a base, and starts to write it. Returns its moment, and a file for the changes after `end`, or
+    /// else after that moment.
+    async fn begin_base(&mut self, end: Option<Moment>) -> Result<(ChangeWriter, Moment)> {
+        let client = self.client.clone();
+        let (mut cut, mut contents) =
+            spawn_blocking(move || cut(&client)).await?.map_err(no_base)?;
+        let time = WallTime::from(SystemTime::now());
+        contents.taken_at = time.0 / 1_000_000;
+        let stamp = cut.stamp.context(tessel_wire::feed::OLD_FORMAT).map_err(no_base)?;
+        let base = Moment {
+            position: binding::position_of_cut(self.tessel, stamp, &contents.hosts).await?,
+            time,
+        };
+        let writer =
+            self.begin_file(Start { after: end.unwrap_or(base).position, base: Some(base) })?;
+        let path = self.folder.base(self.number);
+        let write = move || archive::write(&path, cut.format, &contents, cut.parts()).map(|_| time);
+        (self.base, self.since_base) = (Some(spawn_blocking(write)), Some(0));
+        Ok((writer, base))
+    }
+
+    async fn finish_base(&mut self) -> Result<()> {
+        let Some(base) = &mut self.base else { return Ok(()) };
+        let written = base.await?;
+        self.base = None;
+        let time = written.inspect_err(|_| self.since_base = None).map_err(no_base)?;
+        self.report("from", time)
+    }
+
+    fn report(&self, word: &str, time: WallTime) -> Result<()> {
+        let (folder, time) = (self.folder.0.to_string_lossy(), moment::print(time));
+        Ok(match self.client.json {
+            true => say(
+                json!({ "cluster": self.head.cluster.to_string(), "folder": folder, word: time }),
+            ),
+            false => say(format_args!(
+                "{folder} can restore cluster {} {word} {time}.",
+                self.head.cluster
+            )),
+        }?)
+    }
+}
+
+impl Run {
+    /// Appends the next transactions, if there are any, and returns their size. It is safe to drop.
+    async fn read(&mut self) -> Result<u64> {
+        let (transactions, position) = self.feed.poll_stored().await?;
+        self.end.position = position;
+        let mut bytes = 0;
+        if !transactions.is_empty() {
+            bytes = self.writer.append(&Chunk { transactions, end: self.end })?;
+            self.file_bytes += bytes;
+        }
+        let time = self.feed.complete_until().await.map(WallTime::from);
+        self.end.time = self.end.time.max(time.unwrap_or_default());
+        Ok(bytes)
+    }
+}
+
+/// The size of the changes since the last base that was cut, unless that was never finished.
+fn bytes_since_base(folder: &ChangeFolder, numbers: &[u32]) -> Option<u64> {
+    let mut bytes = 0;
+    for &number in numbers.iter().rev() {
+        bytes += folder.changes(number).metadata().ok()?.len();
+        if folder.open(number).ok()?.start.base.is_some() {
+            return folder.base(number).exists().then_some(bytes);
+        }
+    }
+    None
+}

@@ -1,0 +1,245 @@
+//! `tessel feed`, continuous backups, and restoring to a moment.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tessel::{HostId, Tessel};
+use tessel_launch::Plan;
+
+use crate::backup::candidates;
+use crate::inside::{get, metric};
+use crate::ledger::Ledger;
+use crate::rig::{BINARY, PATIENCE, Process, Rig, Up, eventually, in_time, signal, tessel, text};
+
+/// Returns once the folder has a base.
+fn follow(rig: &Rig, folder: &Path, flags: &[&str]) -> Process {
+    let mut follower =
+        rig.tessel(&[&["backup", "--follow", text(folder), "--timeout", "50"], flags].concat());
+    assert!(follower.line().contains("can restore"));
+    follower
+}
+
+fn stop(follower: Process) {
+    signal(follower.pid(), Signal::TERM);
+    follower.ok();
+}
+
+/// The last moment that a folder can restore.
+fn reach(folder: &Path) -> String {
+    let output = eventually("the folder can be read between two writes", || {
+        Some(tessel(&["restore", text(folder), "--check", "--json"]).output())
+            .filter(|it| it.status.success())
+    });
+    serde_json::from_slice::<Value>(&output.stdout).unwrap()["at"].as_str().unwrap().into()
+}
+
+/// Waits until a running follower has come some way.
+fn await_progress(folder: &Path) {
+    let before = reach(folder);
+    eventually("the backup goes on", || (reach(folder) > before).then_some(()));
+}
+
+fn now() -> String {
+    let output = std::process::Command::new("date").args(["-u", "+%FT%T.%6NZ"]).output().unwrap();
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+fn lines(output: String) -> Vec<Value> {
+    output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn the_command_prints_each_transaction_once_and_metrics_show_the_lag() {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan { pages: true, timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), 1) };
+    let cluster = plan.start().unwrap();
+    let run = |args: &[&str]| {
+        tessel(&[args, &["--timeout", "50", "-a", cluster.node(0).address()]].concat())
+    };
+    let read = || lines(run(&["feed", "dock", "--consumer", "report", "--once"]).ok());
+    run(&["set", "dock", "1"]).ok();
+    assert_eq!(read(), [(); 0].map(|()| Value::Null));
+    run(&["set", "dock", r#"{"open": "\u001b"}"#]).ok();
+    run(&["set", "other", "3"]).ok();
+
+    let lag = || {
+        metric(
+            &get(cluster.node(0), "/metrics").1,
+            r#"tessel_feed_lag_seconds{consumer="report",host="1"}"#,
+        )
+    };
+    eventually("the metrics show a lag", || lag().filter(|&seconds| seconds > 0.0));
+    let listed = run(&["feed", "--list", "--json"]).json();
+    assert!(listed["consumer"] == "report" && listed["kept_bytes"].as_u64() > Some(0), "{listed}");
+    let [line] = &read()[..] else { panic!("one transaction has changed the dock") };
+    let id = run(&["get", "dock", "--json"]).json()["id"].take();
+    let change = json!({ "variable": id, "name": "dock", "op": "set", "value": { "open": "\u{1b}" }, "old": 1 });
+    assert_eq!(line["changes"], json!([change]));
+    assert!(read().is_empty());
+
+    run(&["feed", "nothing"]).fails_with("nothing is registered");
+    run(&["feed", "--consumer", "report", "--after", "7"]).fails_with("not a position");
+    run(&["feed", "--drop", "report"]).ok();
+    assert_eq!((run(&["feed", "--list", "--json"]).ok(), lag()), (String::new(), None));
+}
+
+/// Runs the commands under "Undo a bad deploy" in `docs/operating.md`, with this test's own places and times.
+#[test]
+fn the_documented_steps_undo_a_bad_deploy() {
+    let page =
+        include_str!("../../../../docs/operating.md").split_once("## Undo a bad deploy").unwrap().1;
+    let steps = Vec::from_iter(
+        page.lines().filter_map(|line| line.split('#').next()?.strip_prefix("tessel ")),
+    );
+    let [keep, check, restore, look] = steps[..] else { panic!("the steps are now {steps:?}") };
+    let (rig, dir) = (Rig::new(3), tempfile::tempdir().unwrap());
+    let (folder, new) = (dir.path().join("folder"), candidates(&dir.path().join("new"), 3));
+    let run = |step: &str, time: &str| {
+        let step =
+            step.replace("/backups/shop", text(&folder)).replace("2031-02-03T11:04:00Z", time);
+        let places = ["d:7400", "e:7400", "f:7400"].into_iter().zip(new.addresses());
+        let step = places.fold(step, |step, (name, address)| step.replace(name, &address));
+        rig.tessel(&Vec::from_iter(step.split_whitespace().chain(["--timeout", "50"])))
+    };
+    run("set price 10", "").ok();
+    let mut follower = run(keep, "");
+    follower.line();
+    run("set price 12", "").ok();
+    let deployed = now();
+    run("set price 0", "").ok();
+    run("set litter 1", "").ok();
+    stop(follower);
+
+    run(check, &deployed).ok();
+    run(restore, &deployed).ok();
+    assert_eq!(run(look, "").ok(), "12");
+    run(&look.replace("price", "litter"), "").fails_with("nothing is registered");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_moment_restores_whole_though_the_follower_and_a_node_are_killed_and_a_host_joins() {
+    let mut rig = Rig::new(3);
+    let (ledger, folder) = (Ledger::start(&rig.addresses()).await, rig.dir.path().join("folder"));
+    let worker = rig.worker(2).await;
+    ledger.register(&worker).await;
+    let (mut follower, mut moments) = (follow(&rig, &folder, &[]), Vec::new());
+    for step in 0..3 {
+        match step {
+            0 => {
+                drop(follower);
+                ledger.expect_progress();
+                follower = rig.tessel(&["backup", "--follow", text(&folder), "--timeout", "50"]);
+            }
+            1 => {
+                rig.add_node(&[]).unwrap();
+                rig.settle();
+                let name =
+                    async |tx: &tessel::Tx| tx.register("late", &tx.on(HostId(4)).var(4)?).await;
+                in_time(async { while worker.atomically(name).await.is_err() {} }).await;
+            }
+            _ => rig.node_mut(0).kill(),
+        }
+        ledger.expect_progress();
+        await_progress(&folder);
+        // Unrelated commits may be out of the order of their times, by as much as one takes.
+        let before = ledger.acknowledged();
+        ledger.expect_progress();
+        moments.push((before, now(), ledger.acknowledged()));
+    }
+    ledger.audit(&worker).await;
+    stop(follower);
+
+    for (step, (before, time, after)) in moments.into_iter().enumerate() {
+        let dir = tempfile::tempdir().unwrap();
+        let new = candidates(dir.path(), 1);
+        let address = new.node(0).address();
+        tessel(&["restore", text(&folder), "--at", &time, address, "--timeout", "50"]).ok();
+        let auditor = Tessel::connect(address).await.unwrap();
+        Ledger::audit_restored(&auditor, &before, &after).await;
+        assert_eq!(auditor.lookup::<tessel::AnyHandle>("late").await.is_ok(), step > 0);
+    }
+}
+
+#[test]
+fn a_damaged_or_missing_file_is_refused_with_the_last_moment_that_can_be_restored() {
+    let (rig, early) = (Rig::new(1), now());
+    let folder = rig.dir.path().join("folder");
+    stop(follow(&rig, &folder, &[]));
+    let mut ends = vec![reach(&folder)];
+    for value in ["2", "3"] {
+        rig.tessel(&["set", "price", value, "--timeout", "50"]).ok();
+        let follower = rig.tessel(&["backup", "--follow", text(&folder), "--timeout", "50"]);
+        await_progress(&folder);
+        rig.tessel(&["backup", "--follow", text(&folder)]).fails_with("another `tessel backup`");
+        stop(follower);
+        ends.push(reach(&folder));
+    }
+    let check = |flags: &[&str]| tessel(&[&["restore", text(&folder), "--check"], flags].concat());
+    check(&["--at", &early]).fails_with("the first moment that can be restored is");
+    check(&["--at", &now()]).fails_with(&format!("can be restored is {}", ends[2]));
+    check(&["--at", "11:04"]).fails_with("expected a time with its offset");
+
+    type Harm = fn(&Path, Vec<u8>);
+    let (remove, flip): (Harm, Harm) = (
+        |path, _| fs::remove_file(path).unwrap(),
+        |path, mut bytes| {
+            bytes[40] ^= 1;
+            fs::write(path, bytes).unwrap()
+        },
+    );
+    let cut: Harm = |path, bytes| fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
+    for (name, harm, words) in [
+        (
+            "00000002.changes",
+            remove,
+            format!("it is missing; the last moment that can be restored is {}", ends[0]),
+        ),
+        (
+            "00000002.changes",
+            flip,
+            format!("wrong; the last moment that can be restored is {}", ends[0]),
+        ),
+        (
+            "00000003.changes",
+            remove,
+            format!("missing; the last moment that can be restored is {}", ends[1]),
+        ),
+        ("00000003.changes", cut, "cut short; the last moment that can be restored is".into()),
+        (
+            "head",
+            remove,
+            format!("it is missing; the last moment that can be restored is {}", ends[2]),
+        ),
+        ("00000001.base", cut, "cut short; no moment can be restored".into()),
+    ] {
+        let (path, whole) = (folder.join(name), fs::read(folder.join(name)).unwrap());
+        harm(&path, whole.clone());
+        check(&[]).fails_with(&words);
+        assert_eq!(check(&["--at", &ends[0]]).output().status.success(), !name.ends_with("base"));
+        fs::write(path, whole).unwrap();
+    }
+    Rig::new(1).tessel(&["backup", "--follow", text(&folder)]).fails_with("name a new folder");
+}
+
+#[test]
+fn a_follower_that_has_fallen_behind_takes_a_new_base_and_the_gap_is_refused() {
+    let rig = Rig::new(1);
+    let folder = rig.dir.path().join("folder");
+    stop(follow(&rig, &folder, &["--keep", "64KiB"]));
+    let end = reach(&folder);
+    rig.tessel(&["set", "large", &format!("{:?}", "x".repeat(100_000)), "--timeout", "50"]).ok();
+    let in_gap = now();
+    stop(follow(&rig, &folder, &[]));
+    tessel(&["restore", text(&folder), "--check", "--at", &in_gap])
+        .fails_with(&format!(" is {end}"));
+
+    for old in ["00000001.base", "00000001.changes"] {
+        fs::remove_file(folder.join(old)).unwrap();
+    }
+    let up = Up::with_flags(&rig.dir.path().join("new"), 1, &["--restore", text(&folder)]);
+    assert!(
+        tessel(&["get", "large", "--timeout", "50", "-a", &up.addresses()[0]]).ok().len() > 100_000
+    );
+}

@@ -1,0 +1,135 @@
+//! What a feed follows: from the handles that a program has chosen, to the variables that hosts know.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tessel_wire::{VarId, feed as wire, frame};
+use tessel_worker::{Copies, WorkQueue};
+use twox_hash::XxHash64;
+
+use super::Loss;
+use crate::kinds::respread::read_layout;
+use crate::{AnyHandle, Attempt, Error, Id, Kind, Result, Tessel, Tx};
+
+/// How a stored variable belongs to a chosen one.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Role {
+    /// It is the part at `place` among so many. An array's elements are dealt out among its parts.
+    Part { place: u64, of: u64 },
+    /// Only its cell at this index is chosen.
+    Cell(u64),
+}
+
+impl Role {
+    pub const WHOLE: Self = Self::Part { place: 0, of: 1 };
+}
+
+pub(super) struct Selection {
+    /// They keep the chosen variables alive.
+    handles: BTreeMap<Id, AnyHandle>,
+    roles: BTreeMap<VarId, Vec<(Id, Role)>>,
+    /// The variables that list the parts of the chosen collections.
+    lists: BTreeSet<VarId>,
+    pub has_everything: bool,
+}
+
+impl Selection {
+    pub async fn of(tessel: &Tessel, handles: Vec<AnyHandle>, everything: bool) -> Result<Self> {
+        let handles = BTreeMap::from_iter(handles.into_iter().map(|it| (it.id(), it)));
+        let mut roles = BTreeMap::<_, Vec<_>>::new();
+        for (id, handle) in handles.clone() {
+            for (var, role) in
+                tessel.atomically(async move |tx| stored_in(tx, &handle).await).await?
+            {
+                roles.entry(var).or_default().push((id, role));
+            }
+        }
+        let lists = handles.keys().filter(|id| can_be_respread(id.kind)).map(|id| id.var).collect();
+        Ok(Self { has_everything: everything || handles.is_empty(), handles, roles, lists })
+    }
+
+    /// The variables to ask the hosts for, or `None` for all.
+    pub fn vars(&self) -> Option<BTreeSet<VarId>> {
+        (!self.has_everything).then(|| self.roles.keys().chain(&self.lists).copied().collect())
+    }
+
+    /// Fails if this transaction has given a chosen collection new parts.
+    pub fn outlasts(&self, transaction: &wire::Transaction) -> Result<()> {
+        let is_switch = |it: &wire::Change| matches!(it, wire::Change::Cell { key, .. } if self.lists.contains(&key.var));
+        match transaction.changes.iter().any(is_switch) {
+            true => Err(Error::FeedLost(Loss::Respread)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if a chosen collection has other parts by now.
+    pub async fn check_parts(&self, tessel: &Tessel) -> Result<()> {
+        let spread = self.handles.values().filter(|it| can_be_respread(it.kind()));
+        let now = Self::of(tessel, spread.cloned().collect(), false).await?;
+        match now.roles.keys().all(|var| self.roles.contains_key(var)) {
+            true => Ok(()),
+            false => Err(Error::FeedLost(Loss::Respread)),
+        }
+    }
+
+    /// The chosen variables that `var` belongs to.
+    pub fn roles(&self, var: VarId) -> &[(Id, Role)] {
+        self.roles.get(&var).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn digest(&self) -> Digest {
+        let ids = self.handles.keys().filter(|_| !self.has_everything);
+        let chosen = ids.fold(0, |seed, id| XxHash64::oneshot(seed, id.to_string().as_bytes()));
+        let stored = XxHash64::oneshot(0, &frame::encode(&self.vars()));
+        Digest { chosen: chosen as u32, stored: stored as u32 }
+    }
+}
+
+/// It is equal for selections that have the same changes.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Digest {
+    chosen: u32,
+    stored: u32,
+}
+
+impl Digest {
+    /// Whether it is of the same collections as an `earlier` one, but of other parts.
+    pub fn is_respread(self, earlier: Self) -> bool {
+        self.chosen == earlier.chosen && self.stored != earlier.stored
+    }
+}
+
+fn can_be_respread(kind: Kind) -> bool {
+    use Kind::*;
+    matches!(kind, RecordMap | SpreadMap | SpreadVarArray | SpreadCounterArray)
+}
+
+/// The variables that hold what a handle stands for.
+async fn stored_in(tx: &Tx, handle: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
+    let id = tx.admit(handle)?;
+    Ok(match id.kind {
+        Kind::Var | Kind::Counter | Kind::MVar | Kind::Sem => vec![(id.var, Role::Cell(id.extent))],
+        Kind::Copied => {
+            let copies = Copies::listed_in(&tx.core.read(id.var.head()).await?);
+            vec![(
+                copies.ok_or(Error::Mislabelled(id.var.head()))?.all()[0].value.var,
+                Role::Cell(0),
+            )]
+        }
+        Kind::WorkQueue => vec![(WorkQueue { root: id.var, max_tries: 1 }.ready(), Role::WHOLE)],
+        Kind::Chan => {
+            let why = format!("a feed cannot follow the channel {id}; read a `dup` of it instead");
+            return Err(Error::Invalid(why).into());
+        }
+        Kind::OrderedMap => parts_of(tx, &handle.part(tx.orders_of(handle).await?.records)).await?,
+        kind if can_be_respread(kind) => parts_of(tx, handle).await?,
+        _ => vec![(id.var, Role::WHOLE)],
+    })
+}
+
+/// It reads the list, since the one that the connection remembers may be out of date.
+async fn parts_of(tx: &Tx, collection: &AnyHandle) -> Attempt<Vec<(VarId, Role)>> {
+    let parts = read_layout(tx, collection).await?.parts;
+    let of = parts.len() as u64;
+    Ok(parts.iter().zip(0..).map(|(part, place)| (part.var, Role::Part { place, of })).collect())
+}

@@ -1,0 +1,194 @@
+//! The feed of changes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tessel::feed::{Change, Feed, Loss, Op, Options, Transaction};
+use tessel::{Bytes, Dynamic, Error, Tessel, Tx};
+
+use crate::support::*;
+
+/// Everything up to now.
+async fn drain(tessel: &Tessel, feed: &Feed) -> Vec<Transaction> {
+    let (end, mut all) = (tessel.snapshot(async |s| s.position().await).await.unwrap(), Vec::new());
+    while feed.position() < end {
+        all.extend(in_time(feed.poll()).await.unwrap());
+    }
+    all
+}
+
+fn told(transactions: &[Transaction]) -> Vec<String> {
+    let tell = |Change { variable, op, key, field, value, .. }: &Change| {
+        let key = if matches!(op, Op::Put | Op::Take) { &Dynamic::Nil } else { key };
+        format!("{} {} {key}{} {value}", variable.kind(), op.word(), field.as_deref().unwrap_or(""))
+    };
+    transactions.iter().map(|it| Vec::from_iter(it.changes.iter().map(tell)).join("; ")).collect()
+}
+
+#[tokio::test]
+async fn each_kind_of_change_is_told_in_the_programs_terms() {
+    let (tessel, _folder) = alone().await;
+    let (queue, slot) = (tessel.queue::<u8>().await.unwrap(), tessel.mvar(Some(1)).await.unwrap());
+    let (setting, cells) = (tessel.copied(1).await.unwrap(), tessel.array(9, 0_i64).await.unwrap());
+    let records = tessel.record_map::<u8, BTreeMap<String, i64>>(&["a", "b"]).await.unwrap();
+    let record =
+        |a, b, c| BTreeMap::from([("a", a), ("b", b), ("c", c)].map(|(k, v)| (k.to_owned(), v)));
+    let of = [
+        queue.erase(),
+        slot.erase(),
+        setting.erase(),
+        cells.at(4).unwrap().erase(),
+        records.erase(),
+    ];
+    let feed = tessel.feed("all", of).await.unwrap();
+    macro_rules! run {
+        ($tx:ident: $($body:expr;)+) => { $(tessel.atomically(async |$tx| $body).await.unwrap();)+ };
+    }
+    run! { tx:
+        queue.put_later(tx, 7, Duration::from_millis(1));
+        queue.pop(tx).await;
+        slot.take(tx).await;
+        setting.write(tx, 2).await;
+        cells.at(3)?.write(tx, 1);
+        cells.at(4)?.write(tx, 1);
+        records.insert(tx, 1, record(1, 2, 3)).await;
+        records.insert(tx, 1, record(1, 5, 4)).await;
+        records.add(tx, 1, "a", 2).await;
+        records.take(tx, 1, "b", 5).await;
+        records.remove(tx, 1).await;
+    }
+    let expected = [
+        "queue put nil 7",
+        "queue take nil 7",
+        "mvar remove nil nil",
+        "copied set nil 2",
+        "var set nil 1",
+        r#"record-map set 1 {"a": 1, "b": 2, "c": 3}"#,
+        r#"record-map set 1 {"a": 1, "b": 5, "c": 4}"#,
+        "record-map set 1a 3",
+        "record-map set 1b 0",
+        "record-map remove 1 nil",
+    ];
+    assert_eq!(told(&drain(&tessel, &feed).await), expected);
+}
+
+#[tokio::test]
+async fn a_feed_of_everything_has_creations_and_names_but_no_saved_position() {
+    let (tessel, _folder) = alone().await;
+    let feed = tessel.feed("all", []).await.unwrap();
+    let _other = tessel.feed("other", []).await.unwrap();
+    let bins = tessel.counters(3, 5).await.unwrap();
+    tessel.register("bins", &bins).await.unwrap();
+    tessel.atomically(async |tx| bins.at(2)?.add(tx, 1)).await.unwrap();
+    let all = drain(&tessel, &feed).await;
+    let changes = Vec::from_iter(all.iter().flat_map(|it| &it.changes));
+    let [create, name, add] = changes[..] else { panic!("{changes:?}") };
+    assert_eq!(
+        (create.variable, create.op, create.value_as().unwrap()),
+        (bins.id(), Op::Create, 5)
+    );
+    assert_eq!((name.key.as_str(), name.value_as().unwrap()), (Some("bins"), bins.erase()));
+    assert_eq!((add.variable, add.key_as().unwrap(), add.value_as().unwrap()), (bins.id(), 2, 6));
+    feed.save(feed.position()).await.unwrap();
+    assert_eq!(drain(&tessel, &feed).await, []);
+}
+
+#[tokio::test]
+async fn calls_that_commit_together_come_one_by_one_and_can_be_resumed_between() {
+    on_one_host_and_two(async |here, there| {
+        let (hot, count) = (here.var(0_i64).await.unwrap(), there.counter(0).await.unwrap());
+        let open = async || here.feed("hot", [hot.erase(), count.erase()]).await.unwrap();
+        let feed = open().await;
+        let step = async |tx: &Tx| hot.modify(tx, |n| n + 1).await.and(count.add(tx, 1));
+        join_all((0..300).map(|_| async { here.atomically(step).await.unwrap() })).await;
+        let all = drain(&here, &feed).await;
+        let values =
+            |it: &Transaction| Vec::from_iter(it.changes.iter().map(|it| it.value.clone()));
+        assert!(all.iter().map(values).eq((1..=300).map(|n| vec![Dynamic::from(n); 2])));
+        for nth in [100, 101, 250] {
+            open().await.save(all[nth].position).await.unwrap();
+            assert_eq!(drain(&here, &open().await).await, all[nth + 1..]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_transaction_of_many_pages_comes_whole() {
+    let (tessel, _folder) = alone().await;
+    let bins = tessel.counters(60_000, 0).await.unwrap();
+    let feed = tessel.feed("wide", [bins.erase()]).await.unwrap();
+    for _ in 0..2 {
+        let add = async |tx: &Tx| (0..60_000).try_for_each(|at| bins.at(at)?.add(tx, 1));
+        tessel.atomically(add).await.unwrap();
+    }
+    assert!(drain(&tessel, &feed).await.iter().map(|it| it.changes.len()).eq([60_000; 2]));
+}
+
+#[tokio::test]
+async fn a_consumer_that_falls_behind_is_told_so_and_one_that_is_only_quiet_goes_on() {
+    let (tessel, _folder) = alone().await;
+    let (busy, quiet) = (tessel.var(Bytes::new()).await.unwrap(), tessel.var(0).await.unwrap());
+    let open = async |name: &str| {
+        let (name, of, keep_bytes) = (Some(name.into()), vec![quiet.erase()], Some(1 << 20));
+        tessel.feed_with(Options { name, of, keep_bytes, everything: false }).await.unwrap()
+    };
+    let (stopped, running) = (open("stopped").await, open("running").await);
+    let start = running.position();
+    for round in 0..4 {
+        set(&tessel, &busy, Bytes::from(vec![round; 200_000])).await;
+        assert_eq!(drain(&tessel, &running).await, []);
+        let passed = Some(running.position());
+        eventually(async || {
+            running.poll().await.unwrap();
+            tessel.feeds().await.unwrap()[0].position >= passed
+        })
+        .await;
+    }
+    let error = in_time(stopped.next()).await.unwrap_err();
+    assert!(error.to_string().contains("fell further behind"), "{error}");
+    assert!(matches!(open("stopped").await.next().await, Err(Error::FeedLost(Loss::Lapsed(_)))));
+    assert!(tessel.feeds().await.unwrap().iter().map(|it| it.loss.is_some()).eq([false, true]));
+
+    // Another database would still have the first position, since no change has come.
+    let running = open("running").await;
+    running.seek(start).await.unwrap();
+    tessel.drop_feed("stopped").await.unwrap();
+    let anew = open("stopped").await;
+    set(&tessel, &quiet, 1).await;
+    for feed in [running, anew] {
+        assert_eq!(told(&drain(&tessel, &feed).await), ["var set nil 1"]);
+    }
+}
+
+#[tokio::test]
+async fn an_ordered_map_shows_its_entries_and_not_its_trees() {
+    let (tessel, _folder) = alone().await;
+    let map = tessel.ordered_map::<u8, u8>(&tessel::Schema::new()).await.unwrap();
+    let feed = tessel.feed("it", [map.clone().erase()]).await.unwrap();
+    tessel.atomically(async |tx| map.insert(tx, 1, 2).await).await.unwrap();
+    tessel.atomically(async |tx| map.remove(tx, 1).await).await.unwrap();
+    assert_eq!(
+        told(&drain(&tessel, &feed).await),
+        ["ordered-map set 1 2", "ordered-map remove 1 nil"]
+    );
+}
+
+#[tokio::test]
+async fn a_job_is_an_entry_from_its_claim_to_its_end() {
+    let (tessel, _folder) = alone().await;
+    let queue = tessel.work_queue::<u8>(2).await.unwrap();
+    let feed = tessel.feed("it", [queue.clone().erase()]).await.unwrap();
+    tessel.atomically(async |tx| queue.put(tx, 7)).await.unwrap();
+    let claim = tessel.atomically(async |tx| queue.claim(tx, Duration::from_secs(3600)).await);
+    let claim = claim.await.unwrap();
+    tessel.atomically(async |tx| claim.lease.finish(tx).await).await.unwrap();
+    let all = Vec::from_iter(drain(&tessel, &feed).await.into_iter().flat_map(|it| it.changes));
+    assert_eq!(
+        Vec::from_iter(all.iter().map(|it| it.op)),
+        [Op::Put, Op::Take, Op::Set, Op::Remove]
+    );
+    assert!(all.iter().all(|it| it.key == all[0].key));
+    assert_eq!(all[2].value.to_string(), r#"{"job": 7, "state": "leased", "tries": 1}"#);
+}

@@ -1,0 +1,104 @@
+//! The feed of changes. Worker `i` starts on node `i + 1`, and hosts are led by their homes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::{Fault, FeedAudit, Hardware, Order, World, ms, rules};
+use tessel_wire::feed::{OLD_FORMAT, Position, Terms};
+use tessel_wire::host::Request;
+use tessel_wire::{Format, HostId, Key, NodeId, Query, VarId};
+use tessel_worker::Error;
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HostId(2)).at(0);
+
+fn subscribe(world: &mut World, terms: Terms) -> Result<Position, Error> {
+    let result = Rc::new(RefCell::new(None));
+    let slot = result.clone();
+    world.spawn(0, async move |it| _ = slot.replace(Some(it.worker.subscribe("it", terms).await)));
+    world.run_until("an answer", |_| result.borrow().is_some()).unwrap();
+    result.take().unwrap()
+}
+
+/// For all the replicas together, how many have a consumer, and the size of their backlogs.
+fn kept(world: &World) -> (usize, u64) {
+    let replicas =
+        world.map().hosts.iter().flat_map(|(&host, nodes)| nodes.iter().map(move |&it| (host, it)));
+    let backlogs =
+        replicas.filter_map(|(host, node)| Some(world.node(node)?.state(host)?.state().backlog()));
+    backlogs.fold((0, 0), |sum, it| (sum.0 + usize::from(it.is_recording()), sum.1 + it.bytes()))
+}
+
+#[test]
+fn a_new_host_commits_nothing_until_it_knows_the_consumers() {
+    let story = |seed| -> Verdict {
+        let (mut world, audit) = (World::ready(3, 3, seed)?, FeedAudit::default());
+        audit.keep_running(&mut world, 0, seed);
+        world.run_until("the consumer to begin", |_| audit.has_begun())?;
+        audit.back_up(&mut world).expect("nothing has failed");
+        world.hold(|packet| {
+            let Some(Request::Query(_, query)) = packet.request() else { return false };
+            packet.from == NodeId(4) && matches!(**query, Query::Feed(_))
+        });
+        world.inflict(Fault::Order(Order::Join));
+        world.run_until("the new host to be led", |it| {
+            it.map().hosts.len() == 5 && it.leader(HostId(4)).is_some()
+        })?;
+        world.call(1, [Set(VarId::root(HostId(4)).at(0))]);
+        world.run_for(ms(300));
+        world.release();
+        world.settle()?;
+        audit.judge(&mut world)?;
+        world.judge(Fences::MayStay)
+    };
+    for seed in 0..8 {
+        story(seed).unwrap_or_else(|it| panic!("{seed}: {it}"));
+    }
+    let broken =
+        (0..8).filter_map(|seed| rules::NewHostsAwaitIntroduction.broken_in(|| story(seed)).err());
+    assert!(broken.filter(|it| it.promise == Promise::Saved).count() > 0);
+}
+
+#[test]
+fn a_consumer_that_is_left_behind_delays_no_writer_and_soon_costs_nothing() {
+    for (keep_bytes, is_temporary) in [(20_000, false), (u64::MAX, true)] {
+        let mut world = World::ready(3, 3, 0).unwrap();
+        world.complete(1, [Set(A), Set(B)]).unwrap();
+        assert_eq!(kept(&world), (0, 0));
+        subscribe(&mut world, Terms { keep_bytes, is_temporary }).unwrap();
+        world.complete(1, [Set(A), Set(B)]).unwrap();
+        world.run_for(ms(500));
+        assert!(matches!(kept(&world), (12, 1..)));
+        world.repeat(1, [Set(A), Set(B)], ms(1000));
+        world.run_for(ms(62_000));
+        // The two hosts that had no changes have no reason to drop a lasting consumer.
+        assert_eq!(kept(&world), (if is_temporary { 0 } else { 6 }, 0));
+        assert!(world.history().calls.iter().all(|call| call.ended() - call.began < ms(50)));
+        world.judge(Fences::MayStay).unwrap();
+    }
+}
+
+#[test]
+fn a_consumer_outlasts_its_worker_but_not_an_override() {
+    let mut world = World::ready(3, 3, 0).unwrap();
+    subscribe(&mut world, Terms { keep_bytes: u64::MAX, is_temporary: false }).unwrap();
+    world.complete(0, [Set(A), Set(B)]).unwrap();
+    world.inflict(Fault::ExitWorker(0));
+    world.run_for(ms(2000));
+    assert_eq!(kept(&world).0, 12);
+    world.inflict(Fault::Kill(NodeId(3)));
+    world.inflict(Fault::Override(NodeId(1), NodeId(3)));
+    world.run_for(ms(2000));
+    assert_eq!(kept(&world), (0, 0));
+}
+
+#[test]
+fn there_is_no_feed_until_the_upgrade_is_finalised() {
+    let mut world =
+        World::ready_on(Hardware { format: Format::V0_2, ..Hardware::plain(3, 3) }, 0).unwrap();
+    let refusal = subscribe(&mut world, Terms { keep_bytes: 1, is_temporary: false });
+    assert_eq!(refusal, Err(Error::Invalid(OLD_FORMAT.into())));
+}

@@ -1,0 +1,130 @@
+"""The blocking form of the feed, and the example that keeps a SQLite table."""
+
+import dataclasses
+import os
+import random
+import signal
+import sqlite3
+import subprocess
+import sys
+import threading
+from contextlib import closing, suppress
+
+import pytest
+from conftest import ROOT, cluster_of, eventually
+
+import tessel
+
+
+@dataclasses.dataclass
+class Job:
+    count: int
+
+
+def test_an_iteration_can_be_left_and_a_timeout_loses_nothing(t):
+    jobs = t.map()
+    with t.feed(of=jobs) as feed:
+        with pytest.raises(tessel.Timeout):
+            feed.next(timeout=0.01)
+        for count in range(3):
+            t.atomically(jobs.insert, ("dock", count), Job(count))
+        first = next(feed)
+        (change,) = first.changes
+        assert (change.variable, change.key, change.value_as(Job)) == (jobs.id, ("dock", 0), Job(0))
+        position = feed.position()
+        second = feed.next()[0]
+        assert first.position <= position < second.position
+        assert second.changes[0].value == {"count": 1}
+
+
+def test_a_position_moves_with_its_transaction(t):
+    orders, total = t.queue(), t.counter()
+    t.feed("totals", orders).close()
+    for units in (3, 4):
+        t.atomically(orders.push, units)
+    for expected in (3, 7):
+        feed = t.feed("totals", orders)
+
+        def count(tx, transaction, feed=feed):
+            total.add(tx, transaction.changes[0].value)
+            feed.save_in(tx, transaction.position)
+
+        t.atomically(count, next(feed))
+        assert t.atomically(total.get) == expected
+    t.drop_feed("totals")
+
+
+BINS, UNITS = 40, 100
+
+
+def move_stock(t, stock, stopped):
+    def move(tx, source, target):
+        record = stock.get(tx, source)
+        if record and stock.get(tx, target):
+            stock.add(tx, target, "count", record["count"])
+            stock.remove(tx, source)
+        elif record:
+            stock.insert(tx, target, {"sku": source, "count": record["count"] // 2})
+            stock.take(tx, source, "count", record["count"] // 2)
+
+    while not stopped.wait(0.002):
+        with suppress(tessel.Unreachable):
+            t.atomically(move, *(f"A{n}" for n in random.sample(range(BINS), 2)))
+
+
+def test_the_example_keeps_its_table_exact_while_it_and_nodes_are_killed_and_hosts_move(tmp_path):
+    def table():
+        """The rows and their position. No transaction changes the total, so each state has it."""
+        with closing(sqlite3.connect(tmp_path / "db")) as db, suppress(sqlite3.OperationalError):
+            if rows := db.execute("select * from stock, progress").fetchall():
+                assert sum(row[2] for row in rows) == BINS * UNITS
+                return {row[0]: {"sku": row[1], "count": row[2]} for row in rows}, rows[0][3]
+        return {}, ""
+
+    def start():
+        command = [sys.executable, ROOT / "examples/stock_table.py", tmp_path / "db"]
+        return subprocess.Popen(command, env=os.environ | {"TESSEL_ADDRESS": cluster.addresses[3]})
+
+    with closing(sqlite3.connect(tmp_path / "db")) as db:
+        db.execute("pragma journal_mode = wal")  # That change fails while anyone else is reading.
+    with cluster_of(4, tmp_path / "data") as cluster, tessel.connect(cluster.addresses[3]) as t:
+        stock, stopped = t.spread_record_map(t.hosts(), ["count"]), threading.Event()
+        full = {"sku": "tea", "count": UNITS}
+        t.atomically(lambda tx: [stock.insert(tx, f"A{n}", full) for n in range(BINS)])
+        t.register("stock", stock)
+        movers = [threading.Thread(target=move_stock, args=(t, stock, stopped)) for _ in range(3)]
+        consumer = start()
+        try:
+            for mover in movers:
+                mover.start()
+            for fault in (
+                lambda: None,
+                lambda: cluster.ask("drain", "2", "--no-wait", "--timeout", "90"),
+                lambda: eventually(lambda: is_settled(cluster.ask("status"))),
+                lambda: os.kill(cluster.nodes[0]["pid"], signal.SIGKILL),
+                lambda: None,
+            ):
+                fault()
+                before = table()[1]
+                eventually(lambda before=before: table()[1] > before)
+                consumer.kill()
+                assert consumer.wait() == -signal.SIGKILL
+                consumer = start()
+            stopped.set()
+            for mover in movers:
+                mover.join()
+            eventually(lambda: is_equal(t, stock, table()[0]))
+        finally:
+            stopped.set()
+            consumer.kill()
+            consumer.wait()
+
+
+def is_settled(status):
+    return status["healthy"] and not any(host["moving_to"] for host in status["hosts"])
+
+
+def is_equal(t, stock, rows):
+    with suppress(tessel.Unreachable):
+        return dict(t.atomically(stock.items)) == rows
+    return False
