@@ -51,6 +51,10 @@ The simulator replays each history against a plain list of jobs. It found three 
 
 The last two came from one wrong guess: that a transaction's net write to a job says all that the host must check.
 
+A fourth showed in one seed of some thousands. Counts rest on three keys: the tally, and the heads of the bag and the dead
+letters. A rerun paired prefetched counts with a newer head, and so missed a plain put. Now the counts are never older than
+the heads, and the host dates them by all three keys.
+
 ## Figures
 
 These are single runs on 8 cores of a machine that was busy with other work, so they differ by about a fifth from run to run.

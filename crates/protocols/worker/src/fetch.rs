@@ -297,7 +297,9 @@ impl State {
     fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
         self.locks.note_read(key);
-        self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
+        // A report at a tally stays true only while its queue's heads do, so it must not be older than those.
+        let is_report = matches!((key.index, want), (tessel_wire::jobs::TALLY, Want::Jobs(_)));
+        self.prefetched.remove(&key).filter(|sighting| sighting.want == *want && !is_report)
     }
 
     fn receive(

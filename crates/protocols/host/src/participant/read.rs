@@ -263,7 +263,8 @@ impl Participant {
             Some(answer) => answer,
             None => {
                 let found = self.read_exactly(ask, cell, policy, view)?;
-                (found, self.unchanged_since(ask.key, cell.version, view))
+                let since = self.unchanged_since(ask.key, cell.version, view);
+                (found, since.max(heads_behind(ask, view)))
             }
         };
         let since = if since == Timestamp::NEVER { since } else { since.max(self.frozen.version) };
@@ -385,6 +386,14 @@ impl Participant {
         }
         found
     }
+}
+
+/// A report at a work queue's tally shows plain items and dead letters too, which change only their heads.
+/// It is true only since the later version of those, so a worker that has read older ones finds a conflict.
+fn heads_behind(ask: &Ask, view: View) -> Timestamp {
+    let (jobs::TALLY, Want::Jobs(_)) = (ask.key.index, &ask.want) else { return Timestamp::NEVER };
+    let version = |var: VarId| view.state.version(var.head());
+    version(ask.key.var).max(version(jobs::dead_letters_of(ask.key.var)))
 }
 
 /// Returns an item and the start of its validity interval, or `None` if the attempt has taken them all.
