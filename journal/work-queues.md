@@ -55,6 +55,13 @@ A fourth showed in one seed of some thousands. Counts rest on three keys: the ta
 letters. A rerun paired prefetched counts with a newer head, and so missed a plain put. Now the counts are never older than
 the heads, and the host dates them by all three keys.
 
+Two of 5,000 seeds still fail, on `87a6c283` with that fix (`a669f76a`) applied:
+
+- `--timers --seed 3643`: after a failover, a claim that found its first queue empty has the same timestamp as a submit to
+  that queue. The history seems valid if the claim goes first, but the model tries only one order for a tie.
+- `--timers --deferred --seed 1580`: the general checker finds no place for an attempt that committed nothing and used no
+  work queue. Its reads were confirmed, but not the room for its put. The cause is not known.
+
 ## Figures
 
 These are single runs on 8 cores of a machine that was busy with other work, so they differ by about a fifth from run to run.
