@@ -60,7 +60,7 @@ Two of 5,000 seeds still fail, on `87a6c283` with that fix (`a669f76a`) applied:
 - `--timers --seed 3643`: after a failover, a claim that found its first queue empty has the same timestamp as a submit to
   that queue. The history seems valid if the claim goes first, but the model tries only one order for a tie.
 - `--timers --deferred --seed 1580`: the general checker finds no place for an attempt that committed nothing and used no
-  work queue. Its reads were confirmed, but not the room for its put. The cause is not known.
+  work queue. It read a queue at the timestamp of a deferred take from it. The cause is not known.
 
 ## Figures
 
