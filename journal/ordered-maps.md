@@ -25,20 +25,21 @@ refused as keys, since their text would sort wrongly. Entries cannot expire, bec
 
 One leaf takes one commit for each round trip, which was about 120 a second here. So a leaf that is busy in one place
 opens an inbox (`worker/src/tree/inbox.rs`). These are single runs of `examples/map_rates.rs`, with three nodes and 600
-connections on eight cores of a busy machine, and debug assertions on. A hash map took 35,000 to 50,000 a second.
+connections on eight cores of a busy machine, and debug assertions on. A hash map took 35,000 to 51,000 a second.
 
 | each change in turn | inserts a second | attempts each |
 | --- | ---: | ---: |
 | an inbox for the gap beside the last key, which any late insertion drains | 1,900 | 1.16 |
 | late insertions drain nothing, a rotation reruns with locks, and a rerun gives back a leaf that it does not need | 4,400 to 7,500 | 1.04 to 1.22 |
 | an inbox begins by covering its whole leaf | 12,600 and 15,600 | 1.02 |
+| an insertion decodes only the head of such a leaf; by then each map also had nine parts, and not three | 23,100 | 1.01 |
 
 The first design looked right with 32 tasks, where 32 of 6,000 calls were rerun. The second seemed to be held back by
 admission, since the one tree that was traced had no conflicts. That guess was wrong. Another tree's inbox had missed the
 busy end of its leaf, and in a closed loop nearly every worker ended up queued there.
 
-An insertion now decodes only the head of a leaf that has an inbox. That change was not measured by itself. An insertion
-into an inbox still takes two rounds of reads, fetches the whole leaf, and may race others to rotate.
+That is 45% of the hash map's rate in the same run, and so short of the goal. An insertion into an inbox still takes
+two rounds of reads, fetches the whole leaf, and may race others to rotate.
 
 With scattered keys, in a release build, the map took 26,800 inserts a second beside a hash map's 48,200, and 16,200 with
 one index. Gets were 117,000 beside 121,000. Before an attempt remembered its decoded pages, it took 15,500 beside 37,600.
