@@ -82,6 +82,9 @@ pub struct Common {
     /// Where place 0 listens for the others [default: port 7399 on the machine of node 1]
     #[arg(long, value_name = "HOST:PORT", help_heading = "A running cluster")]
     pub meet: Option<String>,
+    /// Give place 0 no workers, so that it can check the answers on a machine that is not measured
+    #[arg(long, requires = "meet", help_heading = "A running cluster")]
+    pub controller_apart: bool,
 }
 
 impl Common {
@@ -92,6 +95,7 @@ impl Common {
         ensure!(self.seconds > 0, "--seconds must be at least 1");
         ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");
         ensure!(self.place < self.machines, "--place counts from 0, so must be below --machines");
+        ensure!(!self.controller_apart || self.machines > 1, "--controller-apart needs --machines");
         let is_sane = |rate: f64| rate.is_finite() && rate > 0.0;
         ensure!(self.rate.is_none_or(is_sane), "--rate must be a number above 0");
         Ok(())

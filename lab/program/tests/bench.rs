@@ -303,19 +303,24 @@ fn a_node_that_is_killed_from_outside_is_noticed() {
 
 /// Runs on three machines, which are all this one.
 fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
+    passes_at_places(&[], &["0", "1", "2"], flags, figures)
+}
+
+/// The first of the `places` is to print the result.
+fn passes_at_places(options: &[&str], places: &[&str], flags: &str, figures: &str) -> Value {
     let dir = tempfile::tempdir().unwrap();
     let in_a_row = |ports: &Vec<Claim>| ports[0].port() + 3 == ports[3].port();
     let ports = std::iter::repeat_with(|| Claim::any(4).unwrap()).find(in_a_row).unwrap();
-    let machine = |place| {
+    let machine = |&place| {
         let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
         fleet.env("TESSEL", built::tessel()).args(["--port", &ports[1].port().to_string()]);
-        fleet.args(["127.0.0.1,127.0.0.1,127.0.0.1", place]).arg(dir.path().join(place));
-        start(&mut fleet, flags)
+        fleet.args(options).args(["127.0.0.1,127.0.0.1,127.0.0.1", place]);
+        start(fleet.arg(dir.path().join(place)), flags)
     };
-    let [first, others @ ..] = ["0", "1", "2"].map(machine);
-    let result = passes(first, figures);
+    let mut runs: Vec<_> = places.iter().map(machine).collect();
+    let result = passes(runs.remove(0), figures);
     assert_eq!(result["nodes"], 3);
-    for output in others.map(|other| other.wait_with_output().unwrap()) {
+    for output in runs.into_iter().map(|other| other.wait_with_output().unwrap()) {
         assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
     }
     result
@@ -324,6 +329,13 @@ fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
 #[test]
 fn a_fleet_merges_its_machines() {
     passes_on_a_fleet("dispatch --bins 5000 --rate 300 --seconds 2", "clock_error_ms");
+}
+
+#[test]
+fn a_fleet_can_have_its_controller_on_a_further_machine() {
+    let (options, places) = (["--controller", "127.0.0.1"], ["controller", "0", "1", "2"]);
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 2";
+    assert_eq!(passes_at_places(&options, &places, flags, "clock_error_ms")["machines"], 4);
 }
 
 #[test]

@@ -56,7 +56,8 @@ impl Pool {
         let mut own: Vec<_> = testbed.hosts.iter().map(|host| host.home.clone()).collect();
         if common.machines > 1 {
             observer(Event::Stage(format!("waiting for {} more machines", common.machines - 1)));
-            own = meeting::endpoints_at(&common.address).await?;
+            let seats = if common.controller_apart { &[][..] } else { &common.address };
+            own = meeting::endpoints_at(seats).await?;
             places = Places::gather(common, &testbed.tessel, &sender).await?;
             observer(Event::Stage("timing bare commits on the idle machines".into()));
             match places.time_bare_commits(common, &mut records).await? {

@@ -14,7 +14,7 @@ mod wake_log;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tessel::{TVar, Tessel, Tx};
@@ -55,6 +55,7 @@ struct Storm<'a> {
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
+    ensure!(!common.controller_apart, "storm makes its writes from place 0, which needs a node");
     let mut storm = Storm::start(options, observer).await?;
     let mut report = storm.testbed.describe("storm", common)?;
     if common.machines == 1 {
