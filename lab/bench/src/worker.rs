@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::{Signal, getpid, kill_process};
-use tessel::{Attempt, Error, Failure, NodeId, Tessel, Tx, binding};
+use tessel::{AnyResult, Attempt, Error, Failure, NodeId, Tessel, Tx, binding};
 use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -216,6 +216,8 @@ pub struct Worker {
     process: Rc<Process>,
     rng: RefCell<SmallRng>,
     serials: Cell<u32>,
+    /// The results of the commits that were in doubt, and were applied. Their `Later`s stay empty.
+    pub resolved: RefCell<Vec<AnyResult>>,
 }
 
 impl Worker {
@@ -224,7 +226,8 @@ impl Worker {
         let serials = Cell::new(process.used_serials);
         let seed = (process.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
-        Ok(Self { number, tessel, seat: endpoint.node.into(), process, rng, serials })
+        let resolved = RefCell::default();
+        Ok(Self { number, tessel, seat: endpoint.node.into(), process, rng, serials, resolved })
     }
 
     /// Moves the worker's connection to its host's node, whenever that changes.
@@ -326,8 +329,10 @@ impl Worker {
                 }
                 Err(Failure::NotApplied(error)) => bail!(error),
                 Err(Failure::InDoubt(id)) => {
-                    let outcome = timeout(RESOLVING, self.tessel.resolve(&id)).await;
-                    let outcome = outcome.with_context(|| format!("{id} stays in doubt"))??;
+                    let outcome = timeout(RESOLVING, self.tessel.resolve_with_results(&id)).await;
+                    let (outcome, results) =
+                        outcome.with_context(|| format!("{id} stays in doubt"))??;
+                    self.resolved.borrow_mut().extend(results);
                     anyhow::ensure!(outcome != tessel::Outcome::Forgotten, "{id} was forgotten");
                     break outcome == tessel::Outcome::Committed;
                 }

@@ -256,7 +256,13 @@ impl<B: Bodies> Dispatcher<B> {
         };
         let (claimed, timing) = self.worker.call(now(), body).await?;
         wake();
-        let taken = claimed.map(B::taken).transpose()?;
+        let taken = match self.worker.resolved.borrow_mut().pop() {
+            Some(result) => {
+                let (lease, tries) = result.lease().unzip();
+                Some(Taken { job: result.get()?, lease, tries: tries.unwrap_or(1) })
+            }
+            None => claimed.map(B::taken).transpose()?,
+        };
         if let Some(Taken { job, tries, .. }) = &taken {
             reader.record_commit(&self.worker);
             let operation = if *tries == 1 { Operation::Claim } else { Operation::ClaimAgain };
