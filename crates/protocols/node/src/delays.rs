@@ -3,6 +3,9 @@
 //! Only delay that the machine imposes counts. If a node is slow because it is busy, moving its
 //! leaderships would only move the load. So the driver leaves the node's own CPU time out of every
 //! stall, and times a flush on the thread that makes it.
+//!
+//! The stalls are also left out of the round trips that admission goes by. Sending less would not
+//! shorten them, and would only leave this node's workers with a backlog.
 
 use std::time::Duration;
 
@@ -11,12 +14,18 @@ use tessel_wire::replica::Delays;
 
 use crate::timing;
 
+/// A round trip waits this many times as long for stalls as the event loop does at one wakeup. It waits
+/// in the kernel too, in both directions, and the loop does not notice short stalls.
+const STALLS_IN_A_ROUND_TRIP: u32 = 16;
+
 /// See the [module](self).
 #[derive(Default)]
 pub struct DelayMeter {
     window_began: Time,
     /// The wait for a stall to end, summed over every moment of this window, in square seconds.
     waiting: f64,
+    /// A moving average of the windows' mean waits.
+    mean_wait: Duration,
     flushes: u32,
     flushing: Duration,
     /// The mean flush in the last window that had any, and when that window ended.
@@ -36,6 +45,12 @@ impl DelayMeter {
         self.flushing += took;
     }
 
+    /// The part of a round trip's queueing `delay` that this machine's stalls do not explain. Load can
+    /// cause stalls too, so they excuse only so much.
+    pub fn without_stalls(&self, delay: Duration) -> Duration {
+        delay.saturating_sub(timing::MAX_EXCUSED_DELAY.min(STALLS_IN_A_ROUND_TRIP * self.mean_wait))
+    }
+
     /// Returns the window's delays, if it is over.
     pub fn poll(&mut self, now: Time) -> Option<Delays> {
         let window = Some(now - self.window_began).filter(|&it| it >= timing::SLOWNESS_WINDOW)?;
@@ -45,7 +60,8 @@ impl DelayMeter {
             None if now - self.last_flush.1 < timing::PROBATION => self.last_flush,
             None => Default::default(),
         };
-        *self = Self { window_began: now, last_flush, ..Self::default() };
+        let mean_wait = (self.mean_wait + Duration::from_secs_f64(stall)) / 2;
+        *self = Self { window_began: now, mean_wait, last_flush, ..Self::default() };
         let micros = |seconds: f64| (seconds * 1e6).round() as u32;
         Some(Delays { stall_us: micros(stall), flush_us: micros(last_flush.0.as_secs_f64()) })
     }

@@ -519,6 +519,7 @@ impl Node {
             PeerMessage::Timing(timing) => {
                 if let Some(delay) = self.detector.handle(from, timing, now) {
                     let is_contended = timing.is_contended || self.detector.is_contended(now);
+                    let delay = self.delay_meter.without_stalls(delay);
                     self.gateway.handle_delay(from, delay, is_contended, now);
                 }
             }

@@ -52,3 +52,8 @@ pub const LOAD_WINDOW: Duration = ROLL_CALL_INTERVAL;
 pub const OVERLOAD_PATIENCE: Duration = times(LOAD_WINDOW, 10);
 /// A host that was moved to relieve a node then stays for this long.
 pub const REST_AFTER_MOVE: Duration = times(OVERLOAD_PATIENCE, 20);
+
+// Slow machines.
+
+/// The most of a round trip's delay that is put down to this machine's stalls, and not to congestion.
+pub const MAX_EXCUSED_DELAY: Duration = times(TARGET_DELAY, 4);

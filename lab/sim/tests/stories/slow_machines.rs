@@ -1,5 +1,6 @@
 //! One machine is slow but alive. The workers on the others hardly notice.
 
+use tessel_sim::Weather;
 use tessel_wire::status::Role;
 
 use super::*;
@@ -69,4 +70,29 @@ fn no_lead_moves_when_every_machine_is_slow() {
             Ok(())
         });
     }
+}
+
+/// Node 2 is offered 3,000 calls in 3 s, while round trips take much longer than admission allows. Its
+/// machine is stopped half the time, for a `stall` at a time. Returns how many calls end meanwhile.
+fn calls_done_with_long_round_trips(stall: Duration) -> Verdict<usize> {
+    let mut world = World::ready(3, 3, 0)?;
+    let shape = Shape::Array { len: 3000, fill: Content::Count(0) };
+    let bins = world.create(1, [Create(A.host(), shape)])?[0];
+    world.inflict(Fault::HalveCpu(NodeId(2), stall));
+    slowest_write(&mut world, ms(1500))?;
+    world.inflict(Fault::Weather(Weather { lateness: 1.0, delay: ms(90), ..Weather::default() }));
+    let mut calls = Vec::new();
+    for bin in 0..3000 {
+        calls.push(world.call(1, [Add(bins.at(bin), 1)]));
+        world.run_for(ms(1));
+    }
+    Ok(calls.iter().filter(|&&call| the_call(&world, call).end.is_some()).count())
+}
+
+#[test]
+fn a_machines_own_stalls_are_not_taken_for_congestion() -> Verdict {
+    let congested = calls_done_with_long_round_trips(Duration::ZERO)?;
+    let stalled = calls_done_with_long_round_trips(ms(24))?;
+    assert!(stalled > 2500 && congested < 1500, "{stalled} and {congested} calls ended");
+    Ok(())
 }
