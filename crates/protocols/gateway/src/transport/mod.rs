@@ -10,6 +10,7 @@
 //! it did nothing with it. Whenever else a commit may have been lost, the transport sends a status
 //! query instead, which either finds the commit or fences it out.
 
+mod breaks;
 mod bulk;
 mod cut_off;
 mod route;
@@ -27,6 +28,7 @@ use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
+use self::breaks::Breaks;
 use self::bulk::Bulk;
 pub use self::cut_off::CutOffCheck;
 use self::route::Route;
@@ -139,6 +141,7 @@ pub struct Transport {
     /// The requests that a busy leader has handed back, and when to send each again.
     postponed: BTreeSet<(Time, RequestId)>,
     bulk: Bulk,
+    breaks: Breaks,
     /// When some route is next to be checked.
     check_at: Time,
     /// See [`Self::out_of_reach`].
@@ -165,6 +168,7 @@ impl Transport {
             pending,
             postponed,
             bulk,
+            breaks: Breaks::default(),
             check_at: Time::NEVER,
             out_of_reach: Vec::new(),
             probes: TokenBucket::new(timing::PROBE_INTERVAL, PROBE_BURST),
@@ -399,6 +403,12 @@ impl Transport {
     /// The link to `node` has broken, so requests or their replies may have been lost. They are sent
     /// again once a leader has been heard from.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        if is_dead || self.breaks.note(node, now) {
+            self.doubt_node(node, is_dead, now);
+        }
+    }
+
+    fn doubt_node(&mut self, node: NodeId, is_dead: bool, now: Time) {
         self.pending.values_mut().filter(|it| it.holder == Some(node)).for_each(Pending::doubt);
         self.bulk.on_broken_link(node);
         for (&host, route) in &mut self.routes {
@@ -485,6 +495,9 @@ impl Transport {
 impl Transport {
     /// Sends the postponed requests that are due, and searches for the leaders that have gone quiet.
     pub fn poll(&mut self, detector: &mut Detector, now: Time) {
+        for node in self.breaks.take_due(now) {
+            self.doubt_node(node, false, now);
+        }
         while let Some(&(_, id)) = self.postponed.first().filter(|(due, _)| *due <= now) {
             self.postponed.pop_first();
             self.send(id);
@@ -528,7 +541,8 @@ impl Transport {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.postponed.first().map_or(Time::NEVER, |&(due, _)| due).min(self.check_at)
+        let postponed = self.postponed.first().map_or(Time::NEVER, |&(due, _)| due);
+        postponed.min(self.check_at).min(self.breaks.next_timer())
     }
 
     fn probe(&mut self, host: HostId, now: Time) {
