@@ -9,6 +9,7 @@ use tessel_wire::{Access, Ask, Key, Want};
 use super::Kind;
 use super::locks::Locks;
 use super::small_map::SmallMap;
+use super::view::View;
 
 /// How many sequences of takes a session remembers, and how long each may be.
 const MAX_SEQUENCES: usize = 64;
@@ -38,6 +39,18 @@ impl Prefetch {
             self.asks.entry(key).or_insert_with(|| want.clone());
         } else if self.takes.len() < TAKES && !self.takes.contains(&key) {
             self.takes.push(key);
+        }
+    }
+
+    /// Asks for the exact count wherever the attempt with this `view` found one out of bounds. A host
+    /// takes no shared lock for that answer, since a call that gets it usually parks.
+    pub fn lock_shortfalls(&mut self, view: &View) {
+        for (&key, want) in self.asks.iter_mut() {
+            if matches!(want, Want::Within(_))
+                && view.known(key).is_some_and(|it| it.exact.is_some())
+            {
+                *want = Want::Exact;
+            }
         }
     }
 

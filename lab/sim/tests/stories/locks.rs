@@ -65,3 +65,21 @@ fn a_call_keeps_the_age_of_a_slow_first_attempt() {
         Ok(())
     });
 }
+
+/// A pop's prepare is slow to become durable, so the queue still reads as full, but no commit may rely on that.
+#[test]
+fn a_call_that_relies_on_a_queue_being_full_waits_for_an_undecided_pop() {
+    tell(|world| {
+        let queue = world.create(0, [Create(HostId(2), Shape::Queue { capacity: Some(1) })])?[0];
+        world.complete(0, [PutBounded(queue, 1), Read(C)])?;
+        world.run_for(ms(20));
+        for node in world.nodes() {
+            world.inflict(Fault::StallDisk(node, ms(40)));
+        }
+        world.call(1, [Pop(Items::Queue(queue)), Set(A)]);
+        world.run_for(ms(5));
+        let call = world.complete(2, [OrElse(vec![PutBounded(queue, 1)], vec![]), Set(C)])?;
+        assert!(the_call(world, call).attempts.len() <= 4, "{:?}", the_call(world, call));
+        Ok(())
+    });
+}

@@ -361,6 +361,9 @@ impl Call {
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
             self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
+            if saw_the_end && self.locks().attempt > 1 {
+                self.prefetch.lock_shortfalls(&attempt.view);
+            }
             self.locks().advance(&changes, saw_the_end);
             self.prefetch.changes = changes;
         }
