@@ -210,8 +210,11 @@ impl Pass<'_> {
 
     fn insert_in_leaf(&mut self, leaf: Key, entry: &Entry, may_open: bool) -> Result<(), Pause> {
         // A leaf cannot split within an inbox's span. But draining is too slow for every late insertion to do.
-        let bytes = self.firm_page(leaf)?.weight_in(&Span::all());
-        if !may_open || rotates(entry) || bytes > MAX_LEAF_BYTES {
+        // A bulk edit does not weigh the leaf, which holds all its entries until the pass ends.
+        if !may_open
+            || rotates(entry)
+            || self.firm_page(leaf)?.weight_in(&Span::all()) > MAX_LEAF_BYTES
+        {
             self.drain(leaf, |inbox| inbox.span.has(entry))?;
         }
         let has_lost = self.state.locks.has_changed(leaf);
