@@ -52,8 +52,8 @@ class TOrderedMap(TRecordMap[K, T]):
     def range(self, tx: Attempt, **range: Unpack[Range]) -> list[tuple[K, T]]:
         """Each key in a range with its value, in order. With no options, that is the whole map.
 
-        - `index` names the index to sort by. A bound is then a value of its field, or a tuple of
-          its fields, and not a key.
+        - `index` names the index to sort by. A bound is then a value of its first field, or a
+          tuple of the first few, and only those fields are compared.
         - `start` and `through` are bounds that are in the range. `after` and `before` are not.
         - `equal` is both `start` and `through`.
         - `prefix` keeps the text or bytes that begin with it, or the tuples that begin with its

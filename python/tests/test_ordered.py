@@ -31,7 +31,19 @@ def test_ranges_give_typed_keys_and_records(t):
         assert lots.first(s, index="expiry", after=noon) is None
 
 
+@pytest.mark.parametrize("bound", ["b", ("b",)])
+def test_a_bound_on_an_indexs_first_field_compares_only_that(t, bound):
+    lots = t.ordered_map(indexes={"sku": ["sku", "expires"]})
+    t.load(lots, enumerate({"sku": sku, "expires": 1} for sku in ["a", "b", "b", "bb"]))
+    kept = dict(before=[0], through=[0, 1, 2], equal=[1, 2], start=[1, 2, 3], after=[3])
+    with t.snapshot() as s:
+        found = {edge: list(dict(lots.range(s, index="sku", **{edge: bound}))) for edge in kept}
+    assert found == kept
+
+
 def test_mistakes_are_named(t):
+    with pytest.raises(tessel.Misuse, match="at least 1"):
+        t.atomically(lambda tx: tx.ordered_map().range_page(tx, limit=0))
     with pytest.raises(tessel.Misuse, match="a range has no `stop`"):
         t.atomically(lambda tx: tx.ordered_map().range(tx, stop=3))
     with pytest.raises(tessel.Misuse, match='"expires" is not a list'):

@@ -14,7 +14,7 @@ export interface Schema<V> {
 
 /** Some of an ordered map's entries, in some order. Each bound narrows it, unless it is undefined. */
 export interface Range {
-  /** The index to sort by. A bound is then a value of its field, or an array of its fields. */
+  /** The index to sort by. A bound is then on its first field, or is an array of the first few. */
   index?: string;
   /** The least key in the range. */
   start?: unknown;

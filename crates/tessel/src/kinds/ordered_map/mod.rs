@@ -214,10 +214,13 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> TOrderedM
         range: Range,
     ) -> impl Future<Output = Attempt<RangePage<K, V>>> {
         let most = range.limit.unwrap_or(PAGE_ENTRIES);
-        tx.operation(
-            "`TOrderedMap::range_page`",
-            async move { self.read(tx, &range.limit(most)).await },
-        )
+        tx.operation("`TOrderedMap::range_page`", async move {
+            // It would have no bookmark, and so would pass for the end of the range.
+            if most == 0 {
+                return Err(Error::Invalid("a page's limit must be at least 1".into()).into());
+            }
+            self.read(tx, &range.limit(most)).await
+        })
     }
 
     async fn read(&self, tx: &Tx, range: &Range) -> Attempt<RangePage<K, V>> {

@@ -11,8 +11,8 @@ use crate::{Bytes, Dynamic, Error, Result, value};
 
 /// Some of a [`TOrderedMap`](crate::TOrderedMap)'s entries, in some order.
 ///
-/// Each bound narrows the range. It is a key, or in an index it is a value of the indexed field, or a tuple of the
-/// indexed fields. A tuple may be shorter than the keys are, and then sorts just before those that begin with it.
+/// Each bound narrows the range. It is a key, and a tuple sorts just before the longer keys that begin with it.
+/// In an index it is a value of the first field, or a tuple of the first few, and only those fields are compared.
 #[derive(Clone, Debug, Default)]
 #[must_use]
 pub struct Range {
@@ -107,7 +107,8 @@ impl Range {
             if order.fields.len() > 1 && !is_tuple(&key) {
                 key = vec![key].into();
             }
-            let form = if let Edge::Prefix = edge { prefix_form(&key) } else { sort_form(&key) };
+            let is_prefix = order.fields.len() > 1 || matches!(edge, Edge::Prefix);
+            let form = if is_prefix { prefix_form(&key) } else { sort_form(&key) };
             let Span { start, end } = Span::of_prefix(&form?);
             let allowed = match edge {
                 Edge::Start => Span { start, ..Span::all() },
