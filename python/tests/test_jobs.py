@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 
 import pytest
+from conftest import cluster_of, eventually
 
 import tessel
 
@@ -74,3 +75,65 @@ def test_spread_collections_keep_their_types(t):
     array, table = t.spread_array(t.hosts(), 9, job), t.spread_map(t.hosts(), of=(str, Job))
     t.atomically(lambda tx: table.insert(tx, "a", tx.read(array.at(tx, 8))))
     assert (len(array), t.atomically(table.items)) == (9, [("a", job)])
+
+
+def jobs_in(tx, queue, state):
+    page, cursor = queue.page(tx, state, limit=1)
+    while cursor:
+        more, cursor = queue.page(tx, state, cursor, limit=1)
+        page += more
+    assert getattr(queue.counts(tx), state) == len(page)
+    return sorted(it.job for it in page)
+
+
+def test_a_page_has_the_jobs_that_its_own_transaction_has_changed(t):
+    queue = t.work_queue(3)
+    t.atomically(queue.put, "old")
+
+    def change_and_list(tx):
+        queue.submit(tx, "new")
+        queue.claim(tx, 3600)
+        return jobs_in(tx, queue, "ready"), jobs_in(tx, queue, "leased")
+
+    assert t.atomically(change_and_list) == (["new"], ["old"])
+
+
+def test_counts_and_pages_allow_for_their_own_transactions_timers(t):
+    queue, other = t.work_queue(3), t.work_queue(3)
+    timers = {job: t.atomically(queue.put_later, job, 3600) for job in "abcde"}
+    ids = {it.job: it.id for it in t.atomically(queue.page, "delayed")[0]}
+
+    def change_and_list(tx):
+        timers["a"].cancel(tx)
+        timers["b"].reschedule(tx, 7200)
+        queue.cancel(tx, ids["c"])
+        queue.set_priority(tx, ids["d"], 1)
+        queue.put_later(tx, "f", 3600)
+        other.put_later(tx, "g", 3600)
+        return jobs_in(tx, queue, "delayed")
+
+    assert t.atomically(change_and_list) == t.atomically(jobs_in, queue, "delayed") == list("bdef")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_job_from_put_later_keeps_its_id_once_it_is_due(t):
+    queue = t.work_queue(3)
+    timer = t.atomically(queue.put_later, "job", 3600)
+    [listed], _ = t.atomically(queue.page, "delayed")
+    t.atomically(timer.reschedule, 0)
+    t.atomically(lambda tx: tx.check(queue.len(tx)))
+    assert t.atomically(queue.cancel, listed.id)
+
+
+def test_an_array_that_is_spread_anew_keeps_only_what_its_elements_refer_to(tmp_path):
+    with cluster_of(3, tmp_path, TESSEL_RECLAIM_EVERY="0.5") as cluster:
+        with tessel.connect(cluster.address) as t:
+            array = t.spread_array(t.hosts()[:1], 1)
+            t.atomically(lambda tx: array.at(tx, 0).write(tx, tx.var(0)))
+            t.register("array", array)
+        cluster.ask("spread", "array", "--hosts", "1,2")
+        with tessel.connect(cluster.address) as t:
+            array = t.lookup("array")
+            held = t.atomically(lambda tx: array.at(tx, 0).read(tx).id)
+            t.atomically(lambda tx: array.at(tx, 0).write(tx, None))
+        eventually(lambda: cluster.is_collected(held))

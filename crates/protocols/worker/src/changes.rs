@@ -94,6 +94,10 @@ impl Changes {
         self.created.keys().copied()
     }
 
+    pub fn changed_cells(&self) -> impl Iterator<Item = Key> {
+        self.cells.keys().copied()
+    }
+
     pub fn cell(&self, key: Key) -> Option<&Change> {
         self.deferred.note_use(key);
         self.cells.get(&key).inspect(|_| self.note_look(key))

@@ -3,14 +3,16 @@
 //! Each is one round of reads, which reserve nothing. They rely on the queue's tally and on both its heads,
 //! so a call that retries on them is woken by any change to any job.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_wire::jobs::*;
-use tessel_wire::{Schedule, Value};
+use tessel_wire::{Delivery, Key, Schedule, Value, VarId};
 
 use super::WorkQueue;
 use super::by_id::id_of;
 use crate::attempt::{Attempt, Halt, each};
+use crate::changes::Change;
 use crate::{Error, Items, Stop, Tx};
 
 /// How many jobs a work queue has in each state.
@@ -81,6 +83,55 @@ impl Attempt {
         records.filter(move |it| is_dead(it.1)).map(|(at, record)| (Listed::At(at), record.clone()))
     }
 
+    /// The queue's timers that the attempt has changed, each with the job that it held and the one that it holds.
+    /// A question carries only records, so the host's answer does not allow for these.
+    fn own_timers(&self, queue: WorkQueue) -> BTreeMap<VarId, [Option<JobInfo>; 2]> {
+        let job_in = |timer: Key, cell: Result<Value, Halt>| {
+            let delivery = Delivery::of(&cell.ok()?)?;
+            let record = Job::of_delivery(queue.ready(), &delivery)?.to_value();
+            JobInfo::of(Listed::Timer(timer.var), &record)
+        };
+        let is_near = |key: &Key| key.index == 0 && key.host() == queue.root.host;
+        (self.changes.changed_cells().filter(is_near))
+            .map(|it| (it.var, [job_in(it, self.read_stored(it)), job_in(it, self.read(it))]))
+            .filter(|(_, jobs)| jobs.iter().any(Option::is_some))
+            .collect()
+    }
+
+    fn list_jobs(
+        &mut self,
+        queue: WorkQueue,
+        state: State,
+        from: Cursor,
+        most: u16,
+    ) -> Result<(Vec<JobInfo>, Option<Cursor>), Halt> {
+        let Report::Page(mut jobs, next) = self.survey(queue, About::Page(state, from, most))?
+        else {
+            return Err(Error::WrongKind(queue.root.head()).into());
+        };
+        if state == State::Dead {
+            jobs.retain(|(_, record)| match Job::of(record).map(|job| job.stage) {
+                Some(Stage::Dead { letter }) => !self.has_taken_letter(queue, letter),
+                _ => false,
+            });
+            jobs.extend(self.own_dead(queue).filter(|_| next.is_none()));
+        }
+        let timers = self.own_timers(queue);
+        let describe = |(listed, record): (Listed, Value)| match listed {
+            Listed::Timer(timer) if timers.contains_key(&timer) => None,
+            // The host was sent the attempt's own records without their payloads.
+            Listed::At(index) => match self.changes.cell(queue.ready().at(index)) {
+                Some(Change::Set(own)) => JobInfo::of(listed, own),
+                _ => JobInfo::of(listed, &record),
+            },
+            _ => JobInfo::of(listed, &record),
+        };
+        let mut page = Vec::from_iter(jobs.into_iter().filter_map(describe));
+        let armed = timers.into_values().filter_map(|[_, now]| now);
+        page.extend(armed.filter(|job| job.state == state && next.is_none()));
+        Ok((page, next))
+    }
+
     fn count_jobs(&mut self, queue: WorkQueue) -> Result<Counts, Halt> {
         let Report::Counts(mut counts) = self.survey(queue, About::Counts)? else {
             return Err(Error::WrongKind(queue.root.head()).into());
@@ -90,6 +141,13 @@ impl Attempt {
             + self.own_dead(queue).count() as i64
             - self.changes.sets_from(letters.head()).count() as i64;
         counts.dead = counts.dead.saturating_add_signed(added);
+        for [before, now] in self.own_timers(queue).into_values() {
+            for (job, step) in [now.zip(Some(1)), before.zip(Some(-1))].into_iter().flatten() {
+                let is_leased = job.state == State::Leased;
+                let count = if is_leased { &mut counts.leased } else { &mut counts.delayed };
+                *count = count.saturating_add_signed(step);
+            }
+        }
         Ok(counts)
     }
 }
@@ -129,20 +187,6 @@ impl WorkQueue {
         }
         tx.require_job_records().await?;
         tx.record_own_puts(self.ready())?;
-        tx.run(|attempt| {
-            let about = About::Page(state, from, most as u16);
-            let Report::Page(mut jobs, next) = attempt.survey(self, about)? else {
-                return Err(Error::WrongKind(self.root.head()).into());
-            };
-            if state == State::Dead {
-                jobs.retain(|(_, record)| match Job::of(record).map(|job| job.stage) {
-                    Some(Stage::Dead { letter }) => !attempt.has_taken_letter(self, letter),
-                    _ => false,
-                });
-                jobs.extend(attempt.own_dead(self).filter(|_| next.is_none()));
-            }
-            Ok((jobs.iter().filter_map(|(at, record)| JobInfo::of(*at, record)).collect(), next))
-        })
-        .await
+        tx.run(|attempt| attempt.list_jobs(self, state, from, most as u16)).await
     }
 }

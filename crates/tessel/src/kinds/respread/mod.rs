@@ -25,6 +25,7 @@ const FEW_CHANGES: u64 = 10_000;
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// How many deleted parts a host remembers, so that it can wake the calls that were parked on them.
 const DELETIONS_KEPT: usize = 256;
+const FILL_SAMPLES: u64 = 7;
 
 /// What spreading a collection anew has taken.
 #[derive(Clone, Copy, Debug)]
@@ -94,13 +95,12 @@ async fn create_parts(
     first: Id,
     hosts: &[HostId],
 ) -> Attempt<(Vec<AnyHandle>, Option<Content>)> {
-    // The last element is the likeliest never to have been written.
-    let last = first.extent.checked_sub(1).map(|index| first.var.at(index));
-    let fill = match (whole.kind, last) {
-        (Kind::SpreadMap | Kind::RecordMap, _) => None,
-        (_, None) => return Err(Error::Invalid(format!("{whole} has no elements")).into()),
-        (Kind::SpreadVarArray, Some(last)) => Some(Content::Value(tx.core.read(last).await?)),
-        (_, Some(last)) => Some(Content::Count(tx.core.count(last).await?)),
+    let fill = match whole.kind {
+        Kind::SpreadMap | Kind::RecordMap => None,
+        _ if first.extent == 0 => {
+            return Err(Error::Invalid(format!("{whole} has no elements")).into());
+        }
+        kind => Some(choose_fill(tx, kind, first).await?),
     };
     let part = |(place, &host): (u64, &HostId)| {
         let len = whole.extent.saturating_sub(place).div_ceil(hosts.len() as u64);
@@ -109,6 +109,24 @@ async fn create_parts(
         tx.on(host).create(first.kind, len, shape)
     };
     Ok(((0..).zip(hosts).map(part).collect::<Attempt<_>>()?, fill))
+}
+
+/// The commonest content in a sample of a part's elements, since elements that hold the fill take no room.
+/// It has no handle, because an array keeps what its fill refers to even when no element does.
+async fn choose_fill(tx: &Tx, whole: Kind, part: Id) -> Attempt<Content> {
+    let indexes = (0..part.extent).step_by(part.extent.div_ceil(FILL_SAMPLES) as usize);
+    let mut sample = Vec::new();
+    for key in indexes.map(|index| part.var.at(index)) {
+        sample.push(match whole {
+            Kind::SpreadVarArray => Content::Value(tx.core.read(key).await?),
+            _ => Content::Count(tx.core.count(key).await?),
+        });
+    }
+    sample.retain(|it| it.refs().is_empty());
+    match sample.iter().max_by_key(|&it| sample.iter().filter(|&other| other == it).count()) {
+        Some(commonest) => Ok(commonest.clone()),
+        None => Ok(Content::Value(tx.encode(&())?)),
+    }
 }
 
 struct Mover<'a> {
