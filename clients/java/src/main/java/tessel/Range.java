@@ -7,8 +7,8 @@ import java.util.Map;
  * Some of a {@link TOrderedMap}'s entries, in some order. Each method returns a new range, in which
  * its argument replaces any that the same method was given before.
  *
- * <p>A bound is a key. In an index it is a value of the first field, or a list of the first few, and
- * only those fields are compared.
+ * <p>A bound is a key. In an index it is a value of the first field, or a list of the first few,
+ * and only those fields are compared.
  */
 public final class Range {
   private final Map<String, Object> options;
