@@ -89,30 +89,44 @@ fn await_other_answer<'a>(
             errand.locks = Some(errand.draw_priority());
             errand.next = Some(errand.draw_priority());
             (errand.reason, _) = errand.sleep(pages.clone(), None, false).await?;
-            match errand.compare_ranges(ranges, notes).await {
+            match errand.compare_ranges(&pages, ranges, notes).await {
                 // A parked call outlasts an outage.
                 Err(Error::Unreachable(_)) => errand = errand.worker.errand(),
                 // Whatever else has gone wrong, the body may meet it for itself.
-                _ => return Ok(Reason::Woken),
+                reason => return Ok(reason.unwrap_or(Reason::Woken)),
             }
         }
     })
 }
 
 impl Call {
-    /// Runs attempts that park while the ranges are unchanged.
-    async fn compare_ranges(&mut self, ranges: &[&RangeRead], notes: &Notes) -> Result<(), Error> {
+    /// Runs attempts that park while the ranges are unchanged. Returns why the body is to rerun.
+    async fn compare_ranges(
+        &mut self,
+        pages: &[Parked],
+        ranges: &[&RangeRead],
+        notes: &Notes,
+    ) -> Result<Reason, Error> {
         loop {
             let tx = self.begin().await?;
             match are_unchanged(&tx, ranges, notes).await {
-                Ok(false) => return Ok(()),
                 Ok(true) => _ = tx.retry(),
                 Err(Stop::Error(error)) => return Err(error),
-                Err(_) => {}
+                Ok(false) | Err(_) => {}
             }
+            // What the body saw may have been lost with its leader. Then no commit has changed it.
+            let is_in_doubt = tx.inspect(|state| {
+                let term_now = |page: &Parked| state.attempt.view.term(page.key.host());
+                pages
+                    .iter()
+                    .any(|page| page.unsure_in.is_some() && page.unsure_in != term_now(page))
+            });
             // The errand parks on the pages themselves.
             _ = tx.with(|state| Ok(state.attempt.trees.take()));
-            self.finish(false).await?;
+            // Another answer counts only once it is confirmed, since it too may yet be lost.
+            if self.finish(false).await? == Finish::Done {
+                return Ok(if is_in_doubt { Reason::Conflict } else { Reason::Woken });
+            }
         }
     }
 }
