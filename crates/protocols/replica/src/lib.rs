@@ -589,6 +589,9 @@ impl Replica {
     /// Frees the entries that are kept only for a follower that is far behind, which then needs a
     /// snapshot.
     pub fn save_memory(&mut self) {
+        // A few large entries can each keep a page of the allocator's, of megabytes, from being given back.
+        self.consensus
+            .trim(self.consensus.applied().min(self.oldest_needed()), self.sizes.message_bytes);
         let most = self.sizes.tail_bytes + self.kept_for_snapshots();
         self.consensus.trim(self.consensus.applied(), most);
     }
