@@ -279,3 +279,22 @@ tests:
       - { series: 'tessel_build_info{job="tessel",instance="b",version="2",commit="d"}', values: _x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselConsumerBehind fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_feed_kept_bytes{job="tessel",instance="a",consumer="slow",host="1"}', values: 60x90 }
+      - { series: 'tessel_feed_limit_bytes{job="tessel",instance="a",consumer="slow",host="1"}', values: 100x90 }
+      - { series: 'tessel_feed_lost{job="tessel",instance="a",consumer="lost",host="1"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselConsumerBehind"}', value: 2 }]
+  - name: TesselConsumerBehind is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_feed_kept_bytes{job="tessel",instance="a",consumer="quick",host="1"}', values: 40x90 }
+      - { series: 'tessel_feed_limit_bytes{job="tessel",instance="a",consumer="quick",host="1"}', values: 100x90 }
+      - { series: 'tessel_feed_lost{job="tessel",instance="a",consumer="quick",host="1"}', values: 0x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
