@@ -195,6 +195,24 @@ fn an_audit_notices_half_a_commit() {
     }
 }
 
+/// The write to `X` ends before the push begins, which tempts the search to place the rotation first.
+#[test]
+fn a_queue_is_rotated_in_the_order_of_timestamps() {
+    for others in [&[][..], &["b"]] {
+        tells_apart(Promise::InOrder, |story, flawed| {
+            let create = Op::On(THING, Act::Create(Thing::Queue([].into(), None)));
+            let fill = [create, put("a")].into_iter().chain(others.iter().map(|it| put(it)));
+            story.commit(0, 5, &Vec::from_iter(fill));
+            story.commit(2, 20, &[pop("a"), put("a")]).verdicts[0].0 = Time(15_000);
+            story.0.calls[1].end = Some((Time(15_000), End::Done));
+            story.commit(4, 30, &[write(X, "x")]);
+            story.commit(10, 10, &[put("c")]);
+            let last = if flawed { ["a", "c"] } else { ["c", "a"] };
+            story.commit(20, 40, &Vec::from_iter(others.iter().chain(&last).map(|it| pop(it))));
+        });
+    }
+}
+
 #[test]
 fn write_skew_is_noticed() {
     tells_apart(Promise::InOrder, |story, flawed| {

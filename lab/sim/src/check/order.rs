@@ -7,9 +7,11 @@
 //! Every attempt on a cut is in that order too, even one that was rerun. Its place must be between the
 //! start of its call and the start of its body. If its call succeeded with it, it must have changed nothing.
 
+use std::collections::VecDeque;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_base::Time;
-use tessel_wire::{Access, Key, Timestamp};
+use tessel_wire::{Access, Key, Timestamp, Value};
 
 use super::serial::Serial;
 use crate::history::{AttemptId, End, History};
@@ -175,15 +177,26 @@ fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     access.set(Access::READ, model::acts(ops).any(is_exact));
     let after = before.after(key, ops).filter(|after| effect == Effect::Applied && after != before);
     match (before, after) {
+        (Thing::Queue(old, _), None) if effect == Effect::Applied && rotates(key, old, ops) => {
+            access |= Access::PUSH | Access::POP;
+        }
         (_, None) => {}
         (Thing::Queue(old, _), Some(Thing::Queue(new, _))) => {
-            access.set(Access::PUSH, new.back().is_some_and(|item| !old.contains(item)));
-            access.set(Access::POP, old.front().is_some_and(|item| !new.contains(item)));
+            // An item that is popped and pushed again is in both, so only the order shows what happened.
+            let (old, new) = (Vec::from_iter(old), Vec::from_iter(&new));
+            access.set(Access::PUSH, !old.ends_with(&new));
+            access.set(Access::POP, !new.starts_with(&old));
         }
         (Thing::Count(_) | Thing::Bag(_), _) => access |= Access::CHANGE,
         _ => access |= Access::WRITE,
     }
     access
+}
+
+/// Whether `ops`, which leave a queue's `items` as they are, would move them behind one more item.
+fn rotates(key: Key, items: &VecDeque<Value>, ops: &[Op]) -> bool {
+    let longer = Thing::Queue(items.iter().cloned().chain([Value::default()]).collect(), None);
+    longer.after(key, ops).is_some_and(|after| after != longer)
 }
 
 impl Transaction<'_> {
