@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use tessel_base::{Rule, Time};
+use tessel_sim::check::jobs::{self, FIRST_JOB, FOR_EVER, JobEvent};
 use tessel_sim::check::timers::{self, CommittedEvent, MAX_TRIES, Payload, TimerEvent};
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::history::History;
@@ -103,6 +104,7 @@ fn judge(timer_events: &[(u64, TimerEvent)]) -> Verdict {
         CommittedEvent {
             timer_event,
             worker: 0,
+            call: at as usize,
             timestamp: Timestamp(at),
             began,
             known: began + ms(1),
@@ -142,4 +144,27 @@ fn the_checker_notices_what_no_rule_breaks() {
         Some(Promise::Saved),
         "tries were left"
     );
+}
+
+/// One transaction claims the job that it submits, so the other may find the queues empty. The history
+/// lists a deferred claim after all other events.
+#[test]
+fn the_model_of_work_queues_replays_commits_whole_though_they_share_a_timestamp() {
+    let event = |(call, event)| CommittedEvent {
+        timer_event: TimerEvent::Job(event),
+        worker: 0,
+        call,
+        timestamp: Timestamp(5),
+        began: Time(0),
+        known: Time(1),
+    };
+    let (job, (name, group, priority, delay)) = (FIRST_JOB, Default::default());
+    let events = [
+        (0, JobEvent::Submitted { job, name, group, priority, delay, is_new: true }),
+        (1, JobEvent::NothingToClaim),
+        (0, JobEvent::Claimed { job, tries: 1, lease: 1, length: FOR_EVER }),
+    ];
+    let events = events.map(event);
+    jobs::check(&events).unwrap();
+    assert!(jobs::check(&events[..2]).is_err(), "without the claim, the two do not commute");
 }

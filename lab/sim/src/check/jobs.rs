@@ -79,14 +79,15 @@ struct Model(BTreeMap<u64, Job>);
 pub fn check(events: &[CommittedEvent]) -> Verdict {
     let of_job = |it: &CommittedEvent| {
         if let TimerEvent::Job(event) = it.timer_event {
-            Some((it.timestamp, it.worker, it.began, event))
+            Some((it.timestamp, it.call, event))
         } else {
             None
         }
     };
     let mut events = Vec::from_iter(events.iter().filter_map(of_job));
-    events.sort_by_key(|it| (it.0, it.1, it.2));
-    replay(events.into_iter().map(|it| (it.0, it.3)))
+    // Commits that share a timestamp must commute, but only as wholes.
+    events.sort_by_key(|&(timestamp, call, _)| (timestamp, call));
+    replay(events.into_iter().map(|(timestamp, _, event)| (timestamp, event)))
 }
 
 /// Checks events that are in their serial order, each with its commit's timestamp.

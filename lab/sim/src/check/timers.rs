@@ -27,6 +27,8 @@ pub struct CommittedEvent {
     pub timer_event: TimerEvent,
     /// The worker that ran the attempt.
     pub worker: usize,
+    /// The attempt's call, which commits at most once.
+    pub call: usize,
     /// The timer event's place in the serial order.
     pub timestamp: Timestamp,
     /// When its attempt began.
@@ -48,6 +50,7 @@ pub fn committed_events(history: &History) -> Vec<CommittedEvent> {
         Some(CommittedEvent {
             timer_event,
             worker: call.worker,
+            call: number,
             timestamp,
             began: history.attempt(id).began,
             known,
